@@ -17,6 +17,7 @@ from .checks import CHECKS, tally
 from .clients import RECOVERY_S
 from .companions import Companions
 from .faults import Faults
+from .fork_checks import forks_are_exact
 from .handlers import Handler
 from .migrations import migrating
 from .model import Model
@@ -54,10 +55,10 @@ def check_record(args: argparse.Namespace) -> int:
 
 def judge(entries: list[record.Entry]) -> int:
     model = Model(entries)
-    counts, checks = tally(model), CHECKS
+    counts, checks = tally(model), [*CHECKS, forks_are_exact]
     parts = [shop_checks, ledger_checks, bank_checks] if model.run["shops"] else []
     for part in parts + ([lake_checks] if model.of("sink") else []):
-        counts, checks = counts | part.tally(model), checks + part.CHECKS
+        counts, checks = counts | part.tally(model), [*checks, *part.CHECKS]
     print(json.dumps(dict(sorted(counts.items()))))
     if not model.of("verify"):
         print("The record has no report from `fencepost verify`, so the bucket is not checked.")

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from datetime import UTC, datetime
 from functools import partial
 
-from . import shops
+from . import forks, shops
 from .clients import insist
 from .companions import Command
 from .record import RFC_3339
@@ -77,5 +77,6 @@ class Backups:
                 read = partial(self.wire.get, *asked, lsn=heads[volume])
             if insist(read)["status"] not in (200, 404):
                 raise RuntimeError(f"{node.name} does not export {volume}: see {self.rig.folder}")
+        forks.audit(self.wire, node.url, recovered=True)
         node.kill()
         shutil.rmtree(node.cache)

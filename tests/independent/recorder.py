@@ -10,7 +10,7 @@ from functools import partial
 from itertools import product
 from multiprocessing.synchronize import Event
 
-from . import banks, consumers, ledgers, shops
+from . import banks, consumers, forks, ledgers, shops
 from .clients import User, insist, read_whole_log
 from .follower import Follower, follow_to_head
 from .sql import load_extension
@@ -114,6 +114,7 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
         spawn.Process(target=work, args=(target, index, seed, transact, stop), daemon=True)
         for index in range(processes)
     ]
+    workers.append(spawn.Process(target=forks.breed, args=(target, seed, stop), daemon=True))
     if target.consumers:
         consumers.keep_whole(User(wire, "keeper", seed))
         args = (target, seed, stop, met_retention)
@@ -170,6 +171,7 @@ def audit(target: Target, seed: int) -> None:
 
     with ThreadPoolExecutor(len(target.volumes)) as pool:
         list(pool.map(audit_volume, range(len(target.volumes)), target.volumes))
+    forks.audit(wire, target.nodes[0])
     for shop in target.shops:
         shops.audit(User(wire, f"audit-{shop[-4:]}", seed), shop)
     for ledger in target.ledgers:

@@ -55,6 +55,11 @@ class Target:
         return [prefix + name for name in ("vault", "branch") if self.extension]
 
     @property
+    def forks(self) -> str:
+        """The prefix of the family of forks."""
+        return self.prefix.removesuffix("-") + "fork-"
+
+    @property
     def tills(self) -> str:
         """The prefix of the volumes that open during the run."""
         return self.prefix.removesuffix("-") + "."
@@ -150,7 +155,7 @@ class Wire:
 
 
 def parse(kind: str, response: HTTPResponse, data: bytes) -> Entry:
-    if response.status == 200 and kind in ("pages", "behind", "export"):
+    if response.status == 200 and kind in ("pages", "behind", "export", "family_export"):
         return {"lsn": int(response.headers["Fencepost-Lsn"]), "pages": page_digests(data)}
     if response.status == 200 and kind == "turn":
         turn, size = response.headers["Fencepost-Turn"], response.headers["Fencepost-Page-Count"]

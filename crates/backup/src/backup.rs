@@ -10,6 +10,7 @@ use fencepost_log::{Depth, ShardState, read_shards};
 use futures::future::{join_all, try_join};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::forks::{Entries, too_far_ahead};
 use crate::generation::{Entry, Generation};
 use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Versions, another_cluster};
 use crate::shard::{Ends, Heads, of_backup};
@@ -253,7 +254,9 @@ impl Backup {
         if !settings.0.contains_key(IDENTITY) {
             return Err(Error::damaged(IDENTITY, "it was lost during the backup"));
         }
+        let earlier = draft.generation.shards.clone();
         faults.extend(self.copy_shards(draft, shards, depth, began).await);
+        faults.extend(self.wait_for_parents(draft, earlier).await);
         for (shard, _) in draft.generation.shards.iter().filter(|(_, entry)| entry.as_of != began) {
             settings.keep_expiry(*shard, &draft.generation.settings, &mut versions);
         }
@@ -292,6 +295,27 @@ impl Backup {
             draft.heads.insert(shard, heads);
         }
         faults
+    }
+
+    /// Takes shards back to their `earlier` entries until each fork has its parent's state.
+    async fn wait_for_parents(&self, draft: &mut Draft, earlier: Entries) -> Vec<Error> {
+        let (entries, heads, mut faults) = (&mut draft.generation.shards, &mut draft.heads, vec![]);
+        loop {
+            let ahead = match too_far_ahead(&self.ends.backup, (entries, &earlier), heads).await {
+                Ok(ahead) if ahead.is_empty() => return faults,
+                Ok(ahead) => ahead,
+                Err(fault) => {
+                    (*entries, *heads) = (earlier, BTreeMap::new());
+                    return vec![fault];
+                }
+            };
+            for (shard, fault) in ahead {
+                entries.remove(&shard);
+                entries.extend(earlier.get(&shard).map(|entry| (shard, entry.clone())));
+                heads.remove(&shard);
+                faults.push(fault);
+            }
+        }
     }
 
     fn sweep(&self, sweep: Option<Sweep>) -> impl Future<Output = ()> + use<> {

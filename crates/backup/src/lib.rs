@@ -17,6 +17,7 @@
 
 mod backup;
 mod copier;
+mod forks;
 mod generation;
 mod progress;
 mod recover;

@@ -240,8 +240,18 @@ impl Source {
         })?;
         let puts = Vec::from_iter(objects.into_iter().map(|(key, bytes)| add(store, key, bytes)));
         stream::iter(puts).buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
+        self.pin_forks(store).await?;
         mark_copied(store).await?;
         store.create(IDENTITY, identity).await.map(drop)
+    }
+
+    /// The source's pins were of another moment than its shards, so the forks themselves decide.
+    async fn pin_forks(&self, store: &Store) -> Result<()> {
+        let history = History::new(store.clone(), CACHE_BYTES, None);
+        let reads = self.chosen.shards.values().map(|entry| history.forks(&entry.history));
+        let forks = try_join_all(Vec::from_iter(reads)).await?;
+        let puts = Vec::from_iter(forks.iter().flatten().map(|(pin, _)| history.pin(pin)));
+        stream::iter(puts).buffer_unordered(4 * AT_ONCE).try_collect().await
     }
 
     fn recovery(&self) -> Recovery {

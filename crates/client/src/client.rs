@@ -122,6 +122,7 @@ fn futures_are_send(
         client.list(volume).await?;
         client.diff(volume, Lsn(1), Lsn(2)).await?;
         client.restore(volume, Lsn(1)).await?;
+        client.fork(volume, Lsn(1), volume).await?;
         client.delete(volume).await?;
         client.import(volume, 0, &[][..]).await?;
         client.consumers().await?;

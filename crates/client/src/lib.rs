@@ -14,6 +14,7 @@ mod draft;
 mod error;
 mod feed;
 mod feeds;
+mod fork;
 mod history;
 mod import;
 mod lease;

@@ -91,6 +91,12 @@ pub async fn expire(
     cell.update(conclude).await
 }
 
+/// The LSN below which a volume's history may be gone at any time. It only rises.
+pub async fn may_expire_before(store: &Store, volume: &VolumeName) -> Result<Lsn> {
+    let expiry = Expiry::read(store, volume.shard()).await?.into_value();
+    Ok(expiry.expired.get(volume).copied().unwrap_or_default())
+}
+
 /// What a node's saves have read of each shard's object.
 pub(crate) struct Defence([Watch; Shard::COUNT]);
 

@@ -21,7 +21,7 @@ mod workers;
 pub use backlog::Backlog;
 pub use census::Roll;
 pub use consumers::Consumers;
-pub use expiry::{Oldest, check_expiry, expire};
+pub use expiry::{Oldest, check_expiry, expire, may_expire_before};
 pub use handover::Peers;
 pub use lanes::LanePlan;
 pub use lineage::{CopyId, mark_copied};

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::rows::Origin;
 use crate::writes::ShortEntry;
 use crate::{
-    Attributes, Checksum, CommitId, Lsn, PageNo, PageSet, Patch, Result, Tenure, Timestamp,
+    Attributes, Checksum, CommitId, Fork, Lsn, PageNo, PageSet, Patch, Result, Tenure, Timestamp,
     VolumeName, Write, WriteRef, WriteRun, Writes,
 };
 
@@ -98,6 +98,8 @@ pub enum Changes {
     Inline(Writes),
     /// Kept in objects of their own.
     Bulk(Box<Bulk>),
+    /// Every page of another volume's state.
+    Fork(Box<Fork>),
 }
 
 /// [`Changes`] as they are stored and sent.
@@ -110,6 +112,7 @@ enum Encoded<'a> {
     Packed(Cow<'a, Writes>),
     /// Writes' table, and their data with an [attachment](crate::attachment). This is never stored.
     Attached(Vec<ShortEntry>, #[serde(serialize_with = "at_once")] &'a [u8]),
+    Fork(Cow<'a, Fork>),
 }
 
 /// Serde would take a slice byte by byte.
@@ -128,6 +131,7 @@ impl Serialize for Changes {
                 Encoded::Attached(table, rest).serialize(to)
             }
             Self::Bulk(bulk) => Encoded::Bulk(Cow::Borrowed(bulk)).serialize(to),
+            Self::Fork(fork) => Encoded::Fork(Cow::Borrowed(fork)).serialize(to),
         }
     }
 }
@@ -140,6 +144,7 @@ impl<'de> Deserialize<'de> for Changes {
                 Writes::from_shortened(&table, rest).map(Self::Inline).map_err(de::Error::custom)
             }
             Encoded::Bulk(bulk) => Ok(Self::Bulk(Box::new(bulk.into_owned()))),
+            Encoded::Fork(fork) => Ok(Self::Fork(Box::new(fork.into_owned()))),
             Encoded::Listed(writes) => {
                 let writes =
                     writes.iter().map(|&(page, offset, data)| WriteRef { page, offset, data });
@@ -168,7 +173,7 @@ impl Changes {
     pub fn inline(&self) -> WriteRun<'_> {
         match self {
             Self::Inline(writes) => writes.iter(),
-            Self::Bulk(_) => WriteRun::default(),
+            Self::Bulk(_) | Self::Fork(_) => WriteRun::default(),
         }
     }
 
@@ -176,7 +181,7 @@ impl Changes {
     pub fn inline_shared(&self) -> impl Iterator<Item = Write> + '_ {
         let writes = match self {
             Self::Inline(writes) => Some(writes),
-            Self::Bulk(_) => None,
+            Self::Bulk(_) | Self::Fork(_) => None,
         };
         writes.into_iter().flat_map(Writes::shared)
     }
@@ -186,15 +191,21 @@ impl Changes {
         match self {
             Self::Inline(_) => None,
             Self::Bulk(bulk) => Some(&bulk.pages),
+            Self::Fork(fork) => Some(&fork.pages),
         }
     }
 
     /// The upload, for those who look after its objects. `None` does not mean that it is inline.
     pub fn bulk(&self) -> Option<&Bulk> {
         match self {
-            Self::Inline(_) => None,
+            Self::Inline(_) | Self::Fork(_) => None,
             Self::Bulk(bulk) => Some(bulk),
         }
+    }
+
+    /// The state that it takes its pages from, if it is a fork.
+    pub fn fork(&self) -> Option<&Fork> {
+        if let Self::Fork(fork) = self { Some(fork) } else { None }
     }
 
     /// The pages written.
@@ -202,6 +213,7 @@ impl Changes {
         match self {
             Self::Inline(writes) => writes.iter().pages().collect(),
             Self::Bulk(bulk) => bulk.pages.clone(),
+            Self::Fork(fork) => fork.pages.clone(),
         }
     }
 
@@ -210,6 +222,7 @@ impl Changes {
         match self {
             Self::Inline(writes) => writes.iter().pages().next_back().map_or(0, |last| last + 1),
             Self::Bulk(bulk) => bulk.pages.end(),
+            Self::Fork(fork) => fork.pages.end(),
         }
     }
 
@@ -218,6 +231,7 @@ impl Changes {
         match self {
             Self::Inline(writes) => writes.iter().pages().any(|page| pages.contains(page)),
             Self::Bulk(bulk) => bulk.pages.overlaps(pages),
+            Self::Fork(fork) => fork.pages.overlaps(pages),
         }
     }
 
@@ -226,6 +240,7 @@ impl Changes {
         match self {
             Self::Inline(writes) => writes.content(),
             Self::Bulk(bulk) => bulk.content,
+            Self::Fork(fork) => fork.state.checksum,
         }
     }
 
@@ -236,6 +251,7 @@ impl Changes {
                 writes.iter().len() * size_of::<Write>() + writes.iter().data_bytes()
             }
             Self::Bulk(bulk) => bulk.layout.len() + size_of_val(bulk.pages.runs()),
+            Self::Fork(fork) => size_of::<Fork>() + fork.parent.as_str().len(),
         }
     }
 }
@@ -318,6 +334,7 @@ impl Commit {
                 (1..=writes.iter().len()).contains(&kept) && writes.iter().all(Patch::is_whole)
             }
             Changes::Bulk(bulk) => bulk.pages.len() >= kept.max(1),
+            Changes::Fork(_) => true,
         }
     }
 

@@ -91,6 +91,10 @@ impl Proposal {
         if page_count > PAGES_MAX {
             return Err(too_many_pages());
         }
+        // Its pin names its LSN.
+        if self.changes.fork().is_some() && (!self.is_strict() || self.base.tip.is_some()) {
+            return Err(Error::Invalid("a fork must follow its base directly".into()));
+        }
         if self.changes.end() > page_count {
             let page = self.changes.end() - 1;
             return Err(Error::Invalid(format!(

@@ -13,7 +13,8 @@ use fencepost_core::{
 };
 use fencepost_history::{FetchQueue, History};
 use fencepost_service::{
-    At, CommitsSince, Feed, Follow, Homes, LaneStatus, Network, Service, Status, Transaction,
+    At, CommitsSince, Feed, Follow, ForkRequest, Homes, LaneStatus, Network, Service, Status,
+    Transaction,
 };
 use futures::stream::BoxStream;
 use tokio::time::{Instant, timeout};
@@ -57,7 +58,9 @@ impl Engine {
             Arc::new(Readers::new(config.address.clone(), routes.clone(), detector.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
+        let parents = Arc::new(crate::pages::ParentPages::default());
         let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(readers))
+            .with_parents(parents.clone())
             .with_tuning(config.tuning.history)
             .with_queue(FetchQueue::new(
                 config.tuning.fetch_bytes_max.min(config.cache_bytes / FETCH_SHARE),
@@ -83,6 +86,7 @@ impl Engine {
         env.host.detach(planning::run(env.clone(), lanes.clone(), routes.clone()));
         let reads = Reads::new(env.clone(), routes.clone(), replicas.clone());
         let pages = Pages::start(env.clone(), routes.clone(), replicas.clone(), reads.clone());
+        parents.connect(&pages);
         let feeds = Feeds::new(env.clone(), routes.clone(), replicas.clone(), reads.clone());
         let transactions = Transactions::start(
             env.clone(),
@@ -218,6 +222,10 @@ impl Service for Engine {
 
     async fn commit(&self, proposal: Proposal) -> Result<Lsn> {
         self.transactions.commit(proposal, Instant::now() + REQUEST_TIME_MAX).await
+    }
+
+    async fn fork(&self, request: ForkRequest) -> Result<Lsn> {
+        crate::forks::fork((&self.env, &self.reads, &self.transactions), request).await
     }
 
     async fn upload(

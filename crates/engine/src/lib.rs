@@ -18,6 +18,7 @@ mod edge;
 mod engine;
 mod env;
 mod feeds;
+mod forks;
 mod homes;
 mod lanes;
 mod lateness;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fencepost_core::{Bulk, Commit, Error, Head, Result, Shard, Tenure};
+use fencepost_core::{Bulk, Commit, Error, Fork, Head, Result, Shard, Tenure};
 use fencepost_core::{VolumeCommit, VolumeName};
 use fencepost_wire::segments::{Index, Segment};
 use futures::future::try_join;
@@ -14,7 +14,7 @@ use crate::fetch::Requester;
 use crate::format::{Extent, Layout, Leaf, ObjectId, Role, Root, Row, RowBlock, frame};
 
 use crate::write::{build_segment, few_at_once};
-use crate::{History, ShardHistory};
+use crate::{History, Pin, ShardHistory};
 
 /// What a part of a segment is taken to hold if its index does not say: a compressed step of a merge.
 const PART_BYTES: usize = 32 << 20;
@@ -103,7 +103,7 @@ impl Part {
 pub struct Tail {
     /// The heads that the segments lead to.
     compacted: BTreeMap<VolumeName, Head>,
-    runs: BTreeMap<VolumeName, Vec<Arc<Commit>>>,
+    pub(crate) runs: BTreeMap<VolumeName, Vec<Arc<Commit>>>,
 }
 
 /// A [`Tail`] as one more segment, which is in no bucket yet.
@@ -123,6 +123,13 @@ impl Tail {
             Some((volume.clone(), run.last()?.head))
         };
         self.compacted.clone().into_iter().chain(self.runs.iter().filter_map(last)).collect()
+    }
+
+    /// The forks among its commits, with their pins.
+    pub fn forks(&self) -> Vec<(Pin, Fork)> {
+        let commits = self.runs.iter().flat_map(|(name, run)| run.iter().map(move |it| (name, it)));
+        let forks = commits.filter_map(|(name, it)| Some((name, it.lsn(), it.changes.fork()?)));
+        forks.map(|(child, lsn, fork)| (Pin::of(child, lsn, fork), fork.clone())).collect()
     }
 }
 

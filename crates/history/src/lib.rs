@@ -12,6 +12,7 @@
 //! | `fetch` | Brings blocks from the caches, another node or the bucket. |
 //! | `read` | Finds commits, heads and pages. |
 //! | `write` | Flushes, merges, retention, uploads, quarantine and sweeping. |
+//! | `pins` | Keeps the states that forks rest on. |
 //! | `copy` | Whole objects and the log's tail, for a backup. |
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -19,6 +20,7 @@
 mod copy;
 mod fetch;
 mod format;
+mod pins;
 mod read;
 mod tuning;
 mod unlisted;
@@ -36,7 +38,8 @@ pub use fetch::{FetchQueue, Need, Priority, ShardReader, Turn};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
 pub use format::zstandard;
-pub use read::{Wanted, upload_stretches};
+pub use pins::Pin;
+pub use read::{Parents, Wanted, upload_stretches};
 pub use tuning::Tuning;
 pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};
 pub use verify::Verified;
@@ -51,6 +54,7 @@ pub struct History {
     loader: Arc<fetch::Loader>,
     scans: Arc<read::Scans>,
     queue: Arc<FetchQueue>,
+    parents: Option<Arc<dyn Parents>>,
     tuning: Tuning,
 }
 
@@ -65,6 +69,7 @@ impl History {
             loader: Arc::new(fetch::Loader::new(store, cache_bytes, shard_reader)),
             scans: Arc::new(read::Scans::default()),
             queue: FetchQueue::new(cache_bytes),
+            parents: None,
             tuning: Tuning::default(),
         }
     }
@@ -72,6 +77,11 @@ impl History {
     /// Writes with other sizes. Any tuning reads what any other wrote.
     pub fn with_tuning(self, tuning: Tuning) -> Self {
         Self { tuning, ..self }
+    }
+
+    /// Lets it read the pages of forks.
+    pub fn with_parents(self, parents: Arc<dyn Parents>) -> Self {
+        Self { parents: Some(parents), ..self }
     }
 
     /// Has its merges wait behind the fetches in `queue`.

@@ -180,6 +180,13 @@ impl History {
                 let reason = format!("the pages of {volume} differ from its commits");
                 return Err(segment.id().damaged(reason));
             }
+            let has_cut = |(child, lsn): &(VolumeName, Lsn)| {
+                let cut = Cut { lsn: *lsn, page_count: 0 };
+                audit.accounts.get(child).is_some_and(|account| account.cuts.0.contains(&cut))
+            };
+            if !ledger.forks.keys().all(has_cut) {
+                return Err(segment.id().damaged("its forks are not those of its commits"));
+            }
             if stored != heads.0 {
                 return Err(segment.id().damaged("its heads are not those of its commits"));
             }
@@ -279,6 +286,10 @@ impl Audit<'_> {
             Section::Cuts => {
                 let Cuts(cuts) = frame::open(at, bytes)?;
                 let account = self.accounts.entry(volume.clone()).or_default();
+                // Those that have expired come first, and the log knows nothing of them.
+                let expired = cuts.iter().take_while(|it| it.lsn <= self.ledger.oldest(volume).lsn);
+                let seen = account.cuts_seen.min(account.cuts.0.len());
+                account.cuts.0.splice(seen..seen, expired.copied());
                 let expected =
                     account.cuts.0.get(account.cuts_seen..account.cuts_seen + cuts.len());
                 account.cuts_seen += cuts.len();
@@ -317,7 +328,7 @@ impl Audit<'_> {
                         && commit.page_count_before == before.page_count
                 }
             };
-            if !follows {
+            if !follows || commit.changes.fork() != self.ledger.forks.get(&(volume.clone(), lsn)) {
                 return Ok(false);
             }
             let uploaded = match commit.changes.bulk() {

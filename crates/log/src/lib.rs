@@ -9,6 +9,7 @@
 mod audit;
 mod batch;
 mod collect;
+mod forks;
 mod giving;
 mod manifest;
 mod passing;
@@ -26,6 +27,6 @@ pub use giving::give_notice;
 pub use manifest::{Claim, Manifest, Save};
 pub use passing::check_passers_by;
 pub use slot::{Content, Fence, FenceKind, Slot};
-pub use survey::{Depth, ShardState, read_shards};
+pub use survey::{Depth, ShardState, read_histories, read_shards};
 pub use takeover::{Taken, Takeover};
 pub use verify::{Report, verify};

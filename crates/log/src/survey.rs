@@ -58,6 +58,12 @@ pub async fn read_shards(
     Ok(Shard::all().map(|shard| (shard, state(shard))).collect())
 }
 
+/// The segments of each shard that the manifests list.
+pub async fn read_histories(store: &Store) -> Result<BTreeMap<Shard, Arc<ShardHistory>>> {
+    let view = View::load(store).await?;
+    Ok(Shard::all().filter_map(|it| Some((it, view.claim(it).ok()?.1.clone()))).collect())
+}
+
 /// What the lanes' logs hold.
 #[derive(Default)]
 pub(crate) struct Logs {

@@ -39,24 +39,34 @@ pub async fn verify(store: &Store) -> Result<Report> {
     };
     let checks = stream::iter(Vec::from_iter(Shard::all().map(check)));
     let mut shards = checks.buffer_unordered(SHARDS_AT_ONCE);
-    while let Some(heads) = shards.try_next().await? {
+    let mut may_have_forks = false;
+    while let Some((heads, has_forks)) = shards.try_next().await? {
         report.heads.extend(heads);
+        may_have_forks |= has_forks;
+    }
+    if may_have_forks {
+        crate::forks::verify_forks(store, history).await?;
     }
     Ok(report)
 }
 
-/// `logged` was read before `view`.
+/// Gives the heads, and whether there may be forks. `logged` was read before `view`.
 async fn verify_shard(
     history: History,
     mut view: View,
     shard: Shard,
     logged: Vec<(String, VolumeCommit)>,
-) -> Result<BTreeMap<VolumeName, Head>> {
+) -> Result<(BTreeMap<VolumeName, Head>, bool)> {
+    let has_new_forks = logged.iter().any(|(_, (_, commit))| commit.changes.fork().is_some());
     let mut done = Verified::default();
     loop {
         let heads = async {
-            let compacted = history.verify_rest(view.claim(shard)?.1, &mut done).await?;
-            verify_log(&history, compacted.into_iter().collect(), &logged).await
+            let segments = view.claim(shard)?.1;
+            let compacted = history.verify_rest(segments, &mut done).await?;
+            let has_forks =
+                !(segments.quarantine.is_empty() && history.forks(segments).await?.is_empty());
+            let heads = verify_log(&history, compacted.into_iter().collect(), &logged).await?;
+            Ok((heads, has_forks || has_new_forks))
         };
         match heads.await {
             Err(failure) => view.renew(failure).await?,

@@ -163,6 +163,7 @@ fn scanned_bytes(commit: &Commit) -> usize {
             writes.iter().map(|write| WRITE_BYTES + write.span().len()).sum()
         }
         Changes::Bulk(bulk) => bulk.layout.len(),
+        Changes::Fork(_) => 0,
     };
     COMMIT_BYTES + commit.attributes.as_bytes().len() + changes_bytes
 }

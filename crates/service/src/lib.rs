@@ -15,8 +15,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_core::{
-    Attributes, Base, Bulk, Changes, Commit, Cursor, Have, Head, Lsn, Page, PageNo, PageSet,
-    Proposal, Result, Tenure, Timestamp, VolumeName, Write,
+    Attributes, Author, Base, Bulk, Changes, Checksum, Commit, CommitId, Cursor, Have, Head, Lsn,
+    Page, PageNo, PageSet, Proposal, Result, Tenure, Timestamp, VolumeName, Write,
 };
 use futures::stream::BoxStream;
 
@@ -35,6 +35,25 @@ pub enum At {
     Lsn(Lsn),
     /// The last commit at or before this time.
     Time(Timestamp),
+}
+
+/// A request to make a volume from a state of another.
+#[derive(Clone, Debug)]
+pub struct ForkRequest {
+    /// The new volume.
+    pub volume: VolumeName,
+    /// Its head: 0, or the LSN of its deletion.
+    pub base: Lsn,
+    /// Makes sending it again safe.
+    pub id: CommitId,
+    /// The volume to start from.
+    pub parent: VolumeName,
+    /// Its state.
+    pub at: At,
+    /// That state's checksum, if the client knows it.
+    pub checksum: Option<Checksum>,
+    /// The subject of the client's token.
+    pub author: Option<Author>,
 }
 
 /// Volumes, their commits and their feeds. Any node answers for any volume.
@@ -104,6 +123,9 @@ pub trait Service: Send + Sync {
     /// Commits, or finds that an earlier attempt did. Checks the proposal, and uploads inline
     /// writes that are too large for a slot.
     async fn commit(&self, proposal: Proposal) -> Result<Lsn>;
+
+    /// Makes a volume from a state of another by one commit, or finds that an earlier attempt did.
+    async fn fork(&self, request: ForkRequest) -> Result<Lsn>;
 
     /// Takes writes of any total size, ascending by page and offset, for one commit to come.
     /// They are deleted if that commit conflicts.

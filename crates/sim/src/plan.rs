@@ -20,6 +20,8 @@ pub enum Role {
     /// Commits through one node, and at once asks every node for the head.
     Witness,
     Consumer,
+    /// Deletes a volume, and makes it again from a state of any.
+    Forker,
 }
 
 #[derive(Clone, Debug)]
@@ -149,6 +151,18 @@ impl Plan {
             fault_gap_ms_max: dice::pick(&[1000, 3000, 6000]),
             long_pause: dice::chance(0.02).then(|| dice::time(60_000..300_000)),
         }
+    }
+
+    /// The same with forks, and most often with a retention that they must outlive.
+    pub fn with_forks(mut self) -> Self {
+        let name = |number| format!("b-fork-{number}").parse().expect("it is a valid name");
+        self.volumes.extend((0..dice::within(1..4)).map(name));
+        self.roles.push(Role::Forker);
+        if self.retention.is_none() && dice::chance(0.7) {
+            self.retention = Some(dice::time(100..3000));
+            self.roles.push(Role::Consumer);
+        }
+        self
     }
 
     /// Whether nothing goes wrong in this run.

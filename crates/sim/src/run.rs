@@ -20,14 +20,20 @@ const RUN_TIME_MAX: Duration = Duration::from_secs(3600);
 const RECOVERY: Duration = Duration::from_secs(10);
 /// How long a healthy cluster has to bring a subscriber up to date.
 const CATCH_UP: Duration = Duration::from_secs(15);
+/// About how long retention takes to drop all that it may.
+const EXPIRY: Duration = Duration::from_secs(25);
 
 /// What a node logs when it drops a replica as being of another history.
 pub const STARTED_AFRESH: &str = "the sequencer's history is not the cached one; starting afresh";
 
+/// The runs from this seed on have forks.
+pub const FIRST_SEED_WITH_FORKS: u64 = 1_000_000_000;
+
 /// Runs one seed.
 pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
-    simulate(seed, tells_story, async {
+    simulate(seed, tells_story, async move {
         let plan = Plan::draw();
+        let plan = if seed >= FIRST_SEED_WITH_FORKS { plan.with_forks() } else { plan };
         trace::tell(format_args!("{plan:#?}"));
         let clients = Clients::new(Cluster::new(plan.setup()));
         Run::new(plan, clients).all_phases().await;
@@ -189,8 +195,16 @@ impl Run {
     /// Reads everything back, often from the bucket alone, and checks the record and the bucket.
     async fn inspect(&self) {
         let cluster = &self.clients.cluster;
+        let has_forks = self.plan.roles.contains(&Role::Forker);
+        if has_forks && self.plan.retention.is_some() {
+            self.clients.consume(Some(&cluster.any_node().await), &self.plan.volumes).await;
+            sleep(EXPIRY).await;
+        }
         if dice::chance(0.7) {
             cluster.restart_cold().await;
+        }
+        if has_forks {
+            self.clients.read_forks(&self.plan.volumes).await;
         }
         let read =
             async |_| self.clients.read_any(&cluster.any_node().await, &self.plan.volumes).await;
@@ -219,7 +233,8 @@ impl Run {
         let mut node = self.any_node().await;
         loop {
             let rest = ms(dice::within(0..plan.rest_ms_max)) * self.slow_down.get();
-            let rest = if role == Role::Consumer { rest + ms(500) } else { rest };
+            let rest =
+                if matches!(role, Role::Consumer | Role::Forker) { rest + ms(500) } else { rest };
             if self.heal.run_until_cancelled(sleep(rest.min(ms(10_000)))).await.is_none() {
                 return;
             }
@@ -238,6 +253,9 @@ impl Run {
                 }
                 Role::Witness => _ = clients.sell_and_look(&node, volume).await,
                 Role::Reader => _ = clients.read_any(&node, &plan.volumes).await,
+                Role::Forker => {
+                    _ = clients.fork_anew(&node, &dice::pick(&plan.volumes), volume).await
+                }
                 Role::Consumer => _ = clients.consume(Some(&node), &plan.volumes).await,
             }
         }

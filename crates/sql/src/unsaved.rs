@@ -33,7 +33,7 @@ impl Reads {
             Changes::Inline(writes) => {
                 commit.head.page_count < commit.page_count_before || writes.iter().any(was_read)
             }
-            Changes::Bulk(_) => true,
+            Changes::Bulk(_) | Changes::Fork(_) => true,
         })
     }
 }

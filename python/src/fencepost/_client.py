@@ -185,6 +185,28 @@ class Client:
         )
         return outgoing.send(self._nodes)
 
+    def fork(self, parent: str, volume: str, at: int | datetime | None = None) -> int:
+        """Makes `volume` from a state of `parent` without copying its pages, and gives its LSN.
+
+        The name must be new or deleted.
+        """
+        state = self.snapshot(parent, at).state.cursor
+        base, exists = self._last(volume)
+        if exists:
+            raise Invalid(f"{volume} exists; a fork needs a new or deleted name")
+        request = pb.ForkRequest(
+            volume=volume,
+            parent=parent,
+            lsn=state,
+            checksum=(isinstance(at, int) and checksum_of(at)) or checksum_of(state),
+            id=_commit.new_id(),
+            base=base,
+        )
+        outgoing = _commit.Outgoing(
+            volume, request.id, lambda node: node.call("Fork", request, pb.CommitReply)
+        )
+        return outgoing.send(self._nodes)
+
     def delete(self, volume: str) -> int:
         """Deletes a volume, by a commit: its history stays. A commit meanwhile is a `Conflict`."""
         base = self.head(volume).cursor

@@ -5,7 +5,7 @@ mod commits;
 
 use std::collections::BTreeMap;
 
-use fencepost_core::{ContentHasher, Head, Lsn, Writes, check_patches};
+use fencepost_core::{Checksum, ContentHasher, Head, Lsn, Writes, check_patches};
 
 use crate::attempt::{Condition, writes_hash};
 use crate::feed::bind;
@@ -102,14 +102,22 @@ impl Audit {
 
     /// Takes the history's next commit, from LSN 1 on, with [`Detail::Changes`].
     pub fn replay(&mut self, event: Event<'_>) {
+        let mut hasher = ContentHasher::default();
+        event.writes.iter().for_each(|write| hasher.add(write));
+        self.replay_hashed(event, hasher.finish());
+    }
+
+    /// The same for a fork, whose checksum follows from its `parent`'s and not from its pages.
+    pub fn replay_fork(&mut self, event: Event<'_>, parent: Checksum) {
+        self.replay_hashed(event, parent);
+    }
+
+    fn replay_hashed(&mut self, event: Event<'_>, content: Checksum) {
         if self.abandoned || !self.follows_on(&event) {
             self.abandoned = true;
             return;
         }
         let (before, head) = (self.model.head(), event.head);
-        let mut hasher = ContentHasher::default();
-        event.writes.iter().for_each(|write| hasher.add(write));
-        let content = hasher.finish();
         let after = |content| before.next(content, head.page_count, head.deleted, head.time);
         // A node's SQL stores shifts, which a feed gives as plain writes.
         let shifted = || Writes::shifted(event.writes, |page| self.model.page(page));

@@ -1,11 +1,12 @@
 //! What retention lets merges drop, looked up once for all of the node's lanes.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use fencepost_bucket::Pacer;
 use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure, Timestamp};
-use fencepost_history::{Edit, Horizon, Periods, ShardHistory};
+use fencepost_history::{Edit, Horizon, Periods, Pin, ShardHistory};
+use fencepost_log::read_histories;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -37,7 +38,10 @@ impl Retention {
         history: &ShardHistory,
         pacer: &Pacer,
     ) -> Result<Option<Edit>> {
-        let horizon = self.horizon(history).await?;
+        let mut horizon = self.horizon(history).await?;
+        if self.env.history.would_trim(history, &horizon) {
+            Arc::make_mut(&mut horizon).pins = self.pins(shard).await?;
+        }
         let merged =
             self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
         let Some(edit) = merged else { return Ok(None) };
@@ -50,7 +54,7 @@ impl Retention {
         }
     }
 
-    /// Whether an edit may be applied, however much later. From then on, a cursor that it would
+    /// Whether an edit may be applied, however much later. From then on, a cursor or a fork that it would
     /// pass is refused.
     async fn permits(
         &self,
@@ -60,7 +64,22 @@ impl Retention {
         periods: &Periods,
     ) -> Result<bool> {
         let oldest = self.env.history.expiring(history, edit).await?;
-        Ok(oldest.is_empty() || expire(&self.consumers, shard, oldest, periods).await?)
+        Ok((oldest.is_empty() || expire(&self.consumers, shard, oldest, periods).await?)
+            && self.env.history.spares_pins(shard, history, edit).await?)
+    }
+
+    /// The pins on a shard's volumes, once those that no fork needs have been deleted.
+    async fn pins(&self, shard: Shard) -> Result<BTreeSet<Pin>> {
+        let Env { history, store, .. } = &*self.env;
+        let mut pins = history.pins(Some(shard)).await?;
+        if !pins.is_empty() {
+            let released =
+                async { history.release(&mut pins, &read_histories(store).await?).await };
+            if let Err(error) = released.await {
+                tracing::warn!("the states of former forks stay for now: {error}");
+            }
+        }
+        Ok(pins)
     }
 
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor

@@ -14,6 +14,7 @@ mod disk;
 mod eviction;
 mod loads;
 mod misses;
+mod parents;
 mod recovery;
 mod siblings;
 mod warming;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Semaphore;
 
+pub use self::parents::ParentPages;
 use crate::replicas::{Replica, Replicas};
 use crate::{env::Env, links::Routes, reads::Reads};
 

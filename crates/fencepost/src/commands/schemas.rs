@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::{io::Write, sync::Arc};
 
 use fencepost_bucket::Store;
-use fencepost_core::{Commit, Head, Page, PageNo, Result, Shard, VolumeName};
+use fencepost_core::{Commit, Error, Fork, Head, Page, PageNo, Result, Shard, VolumeName};
 use fencepost_dbfile::records::{self, Outline};
 use fencepost_dbfile::{Catalog, Schema, header};
-use fencepost_history::{History, Priority, ShardHistory};
+use fencepost_history::{History, Parents, Priority, ShardHistory};
 use fencepost_log::{Depth, ShardState, read_shards};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::client::foreign;
 
@@ -29,11 +29,13 @@ pub type Findings = BTreeMap<VolumeName, Vec<String>>;
 
 /// Looks at the latest state of every volume.
 pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings> {
-    let history = &History::new(store.clone(), CACHE_BYTES, None);
+    let history = History::new(store.clone(), CACHE_BYTES, None);
     let (mut left, mut findings) = (Vec::from_iter(Shard::all()), Findings::new());
     for pass in 1..=PASSES_MAX {
-        let states = &read_shards(store, history, Depth::Thorough).await?;
-        let look = async |shard| (shard, in_shard(history, &states[&shard], reads_records).await);
+        let states = read_shards(store, &history, Depth::Thorough).await?.into_iter();
+        let shards = Arc::new(Shards(states.map(|(n, it)| (n, (it, OnceCell::new()))).collect()));
+        let history = &history.clone().with_parents(shards.clone());
+        let look = async |shard| (shard, shards.findings(history, shard, reads_records).await);
         let mut looks = stream::iter(std::mem::take(&mut left)).map(look).buffer_unordered(AT_ONCE);
         while let Some((shard, found)) = looks.next().await {
             match found {
@@ -49,32 +51,71 @@ pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings
     Ok(findings)
 }
 
-async fn in_shard(
-    history: &History,
-    state: &Result<ShardState>,
-    reads_records: bool,
-) -> anyhow::Result<Findings> {
-    let ShardState { history: segments, logged, .. } = state.as_ref().map_err(Clone::clone)?;
-    let catalog = history.catalog(segments).await?.into_iter();
-    let mut volumes = BTreeMap::from_iter(catalog.map(|(name, head)| (name, (head, Vec::new()))));
-    for (_, (name, commit)) in logged {
-        let (compacted, later) = volumes.entry(name.clone()).or_default();
-        later.extend((commit.lsn() > compacted.lsn).then(|| commit.clone()));
+/// Each volume's last state in the segments, and its commits since.
+type Volumes = BTreeMap<VolumeName, (Head, Vec<Arc<Commit>>)>;
+
+/// All shards, as one pass has found them.
+struct Shards(BTreeMap<Shard, (Result<ShardState>, OnceCell<Volumes>)>);
+
+impl Shards {
+    async fn open(&self, history: &History, shard: Shard) -> Result<(&ShardHistory, &Volumes)> {
+        let (state, volumes) = &self.0[&shard];
+        let ShardState { history: segments, logged, .. } = state.as_ref().map_err(Clone::clone)?;
+        let list = async || {
+            let catalog = history.catalog(segments).await?.into_iter();
+            let mut volumes =
+                Volumes::from_iter(catalog.map(|(it, head)| (it, (head, Vec::new()))));
+            for (_, (name, commit)) in logged {
+                let (compacted, later) = volumes.entry(name.clone()).or_default();
+                later.extend((commit.lsn() > compacted.lsn).then(|| commit.clone()));
+            }
+            Ok::<_, Error>(volumes)
+        };
+        Ok((segments, volumes.get_or_try_init(list).await?))
     }
-    let look = async |(name, (compacted, later))| {
-        let volume = Volume { history, segments, name, compacted, later };
-        volume.findings(reads_records).await.map(|found| (volume.name, found))
-    };
-    stream::iter(volumes).map(look).buffer_unordered(AT_ONCE).try_collect().await
+
+    async fn findings(
+        &self,
+        history: &History,
+        shard: Shard,
+        reads_records: bool,
+    ) -> anyhow::Result<Findings> {
+        let (segments, volumes) = self.open(history, shard).await?;
+        let look = async |(name, (compacted, later)): (&VolumeName, &(Head, Vec<_>))| {
+            let volume = Volume { history, segments, name, compacted: *compacted, later };
+            volume.findings(reads_records).await.map(|found| (name.clone(), found))
+        };
+        stream::iter(volumes).map(look).buffer_unordered(AT_ONCE).try_collect().await
+    }
+}
+
+impl Parents for Shards {
+    fn pages<'a>(
+        &'a self,
+        history: &'a History,
+        Fork { parent: name, state, .. }: &'a Fork,
+        pages: Vec<PageNo>,
+        _: Priority,
+    ) -> BoxFuture<'a, Result<Vec<Page>>> {
+        Box::pin(async move {
+            let (segments, volumes) = self.open(history, name.shard()).await?;
+            let too_new = || Error::Unavailable(format!("{name} was forked after it was read"));
+            let (compacted, later) = volumes.get(name).ok_or_else(too_new)?;
+            let count = state.lsn.0.saturating_sub(compacted.lsn.0) as usize;
+            let later = later.get(..count).ok_or_else(too_new)?;
+            let compacted = if later.is_empty() { *state } else { *compacted };
+            Volume { history, segments, name, compacted, later }.read(&pages).await
+        })
+    }
 }
 
 /// One state of a volume, read from the bucket alone.
 struct Volume<'a> {
     history: &'a History,
     segments: &'a ShardHistory,
-    name: VolumeName,
+    name: &'a VolumeName,
     compacted: Head,
-    later: Vec<Arc<Commit>>,
+    later: &'a [Arc<Commit>],
 }
 
 impl Volume<'_> {

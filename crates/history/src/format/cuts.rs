@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Block, Extent, Point};
 
-/// From `lsn` on, pages from `page_count` up are zeros until they are written again.
+/// From `lsn` on, pages from `page_count` up are zeros until they are written again. A fork cuts
+/// all pages, and has its parent's in the place of zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     pub lsn: Lsn,
@@ -17,6 +18,9 @@ pub struct Cut {
 
 impl Cut {
     pub fn of(commit: &Commit) -> Option<Self> {
+        if commit.changes.fork().is_some() {
+            return Some(Self { lsn: commit.lsn(), page_count: 0 });
+        }
         let cut = Self { lsn: commit.lsn(), page_count: commit.head.page_count };
         (!commit.cut().is_empty()).then_some(cut)
     }
@@ -65,6 +69,10 @@ impl Block for Cuts {
 pub struct Stairs(Vec<Cut>);
 
 impl Stairs {
+    pub fn has(&self, cut: &Cut) -> bool {
+        self.last_cut(cut.page_count) == Some(cut.lsn)
+    }
+
     /// When `page` was last cut off.
     pub fn last_cut(&self, page: PageNo) -> Option<Lsn> {
         self.0.get(self.0.partition_point(|cut| cut.page_count > page)).map(|cut| cut.lsn)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use fencepost_core::{Head, Lsn, VolumeName};
+use fencepost_core::{Fork, Head, Lsn, VolumeName};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Block, Extent, Key, ObjectId, Point, Section, Shortcuts};
@@ -140,19 +140,50 @@ impl Block for Heads {
 }
 
 /// What collection and retention need to know of a segment.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Ledger {
     /// The uploaded parts that it refers to, and the parts of its inputs whose log it left in place.
     /// No other segment refers to them.
     pub uploads: BTreeSet<ObjectId>,
     /// The oldest state that is kept of each volume that retention has trimmed.
     pub oldest: Heads,
+    /// The fork commits that any of its states rests on, also if they have expired.
+    pub forks: Forks,
+    /// The states before the oldest whose pages are kept for forks, ascending.
+    pub pinned: BTreeMap<VolumeName, Vec<Head>>,
 }
+
+/// Fork commits, by their volumes and LSNs.
+pub type Forks = BTreeMap<(VolumeName, Lsn), Fork>;
 
 impl Ledger {
     /// The oldest state of a volume that can be read.
     pub fn oldest(&self, volume: &VolumeName) -> Head {
         self.oldest.0.get(volume).copied().unwrap_or_default()
+    }
+
+    pub fn pinned(&self, volume: &VolumeName) -> &[Head] {
+        self.pinned.get(volume).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the pages of a state can be read.
+    pub fn keeps(&self, volume: &VolumeName, at: Lsn) -> bool {
+        at >= self.oldest(volume).lsn || self.pinned(volume).iter().any(|state| state.lsn == at)
+    }
+
+    /// The states at which a volume's expired rows are folded: those pinned, and then the oldest.
+    pub fn folds(&self, volume: &VolumeName) -> Vec<Lsn> {
+        self.pinned(volume).iter().chain([&self.oldest(volume)]).map(|state| state.lsn).collect()
+    }
+
+    /// Whether a volume's expired cuts may still hide something: a pinned state's rows, or a parent.
+    pub fn needs_cuts(&self, volume: &VolumeName) -> bool {
+        let mut forks = self.forks.range((volume.clone(), Lsn::EMPTY)..);
+        self.pinned.contains_key(volume) || forks.next().is_some_and(|((of, _), _)| of == volume)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.uploads.is_empty() && self.oldest.0.is_empty() && self.forks.is_empty()
     }
 }
 
@@ -160,10 +191,15 @@ impl Block for Ledger {
     const KIND: u8 = b'U';
 
     fn decode(plain: &Bytes, _: Extent) -> Option<Self> {
-        postcard::from_bytes(plain).ok()
+        let ((uploads, oldest), rest) = postcard::take_from_bytes(plain).ok()?;
+        let (forks, pinned) = take_if_any(rest)?.0;
+        Some(Self { uploads, oldest, forks, pinned })
     }
 
     fn weight_bytes(&self) -> usize {
-        self.uploads.len() * size_of::<ObjectId>() + self.oldest.weight_bytes()
+        let states = self.forks.len() + self.pinned.values().map(Vec::len).sum::<usize>();
+        self.uploads.len() * size_of::<ObjectId>()
+            + self.oldest.weight_bytes()
+            + states * (size_of::<Fork>() + NAME_BYTES)
     }
 }

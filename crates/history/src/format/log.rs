@@ -8,8 +8,8 @@ use std::{borrow::Cow, sync::Arc};
 use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
-    Attributes, Bulk, Changes, Checksum, Commit, Head, Lsn, PAGE_BYTES, PageNo, PageSet, Patch,
-    Timestamp, Write, Writes,
+    Attributes, Bulk, Changes, Checksum, Commit, Fork, Head, Lsn, PAGE_BYTES, PageNo, PageSet,
+    Patch, Timestamp, Write, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,7 @@ enum Body<'a> {
     Bulk(Cow<'a, Bulk>),
     /// As `Inline`, and for each write the number of bytes that it pushes along.
     Shifted(Vec<(PageNo, u16, u16)>, Vec<u16>),
+    Fork(Cow<'a, Fork>),
 }
 
 impl LogBlock {
@@ -110,6 +111,7 @@ impl LogBlock {
             body: match (paged, &commit.changes) {
                 (Some(paged), _) => Body::Paged(Cow::Borrowed(paged)),
                 (None, Changes::Bulk(bulk)) => Body::Bulk(Cow::Borrowed(bulk)),
+                (None, Changes::Fork(fork)) => Body::Fork(Cow::Borrowed(fork)),
                 (None, Changes::Inline(writes)) => {
                     let shapes = writes.iter().map(|w| (w.page, w.offset, w.bytes.len() as u16));
                     match writes.iter().has_shifts() {
@@ -182,7 +184,7 @@ impl Body<'_> {
         let (shapes, pushed) = match self {
             Self::Inline(shapes) => (shapes, &[][..]),
             Self::Shifted(shapes, pushed) => (shapes, &pushed[..]),
-            Self::Paged(_) | Self::Bulk(_) => return None,
+            Self::Paged(_) | Self::Bulk(_) | Self::Fork(_) => return None,
         };
         Some(shapes.iter().copied().zip(pushed.iter().copied().chain(std::iter::repeat(0))))
     }
@@ -200,6 +202,7 @@ impl Body<'_> {
             }
             Self::Paged(paged) => (Changes::default(), Some(Box::new(paged.into_owned()))),
             Self::Bulk(bulk) => (Changes::Bulk(bulk.into_owned().into()), None),
+            Self::Fork(fork) => (Changes::Fork(fork.into_owned().into()), None),
         };
         let end = paged.as_ref().map_or(changes.end(), |paged| paged.pages.end());
         (end <= PAGES_MAX).then_some((changes, paged))

@@ -11,10 +11,10 @@ mod shortcut;
 pub mod zstandard;
 
 pub use chain::{fold, needed};
-pub use cuts::{Cut, Cuts};
+pub use cuts::{Cut, Cuts, Stairs};
 pub use fencepost_wire::segments::{Extent, Key, Layout, ObjectId, Piece, Point, Role, Section};
 pub use frame::Block;
-pub use index::{About, Elsewhere, Entry, Heads, Leaf, Ledger, Root, Run};
+pub use index::{About, Elsewhere, Entry, Forks, Heads, Leaf, Ledger, Root, Run};
 pub use log::{LogBlock, Logged};
 pub use quarantine::QuarantineBlock;
 pub use rows::{Content, Row, RowBlock};

@@ -7,13 +7,13 @@
 
 use std::{cmp::Reverse, ops::Range, sync::Arc};
 
-use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName};
+use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName, Write};
 use fencepost_wire::segments::Segment;
 use futures::future::{try_join, try_join_all, try_join3};
 
 use super::{Reader, Visit, canvas::Canvas, uploaded::uploads_of};
 use crate::fetch::Packed;
-use crate::format::{Cuts, Entry, Extent, RowBlock};
+use crate::format::{Cuts, Entry, Extent, Row, RowBlock};
 use crate::{History, Priority, ShardHistory};
 
 /// Segments are read together, newest first, until their packed blocks have this much for each page.
@@ -67,11 +67,15 @@ impl History {
         let Some(first) = wanted.first() else { return Ok(Vec::new()) };
         let drafts = wanted.iter().map(|Wanted { volume, at, pages }| {
             let reader = reader(volume);
-            reader.unless_expired(shard, *at, reader.draft(&shard.segments, *at, pages))
+            reader.unless_dropped(shard, *at, reader.draft(&shard.segments, *at, pages))
         });
         let drafts = reader(&first.volume).paint(try_join_all(drafts).await?).await?;
         let finished = wanted.iter().zip(drafts);
-        try_join_all(finished.map(|(it, draft)| reader(&it.volume).solitary().finish(draft))).await
+        try_join_all(
+            finished
+                .map(|(it, draft)| reader(&it.volume).solitary().finish(&shard.segments, draft)),
+        )
+        .await
     }
 }
 
@@ -82,7 +86,7 @@ impl Reader<'_> {
         sorted.sort_unstable();
         sorted.dedup();
         let draft = self.draft(segments, at, &sorted).await?;
-        let images = self.finish(self.paint(vec![draft]).await?.remove(0)).await?;
+        let images = self.finish(segments, self.paint(vec![draft]).await?.remove(0)).await?;
         Ok(pages.iter().map(|page| images[sorted.partition_point(|p| p < page)].clone()).collect())
     }
 
@@ -162,7 +166,11 @@ impl Reader<'_> {
         Ok(waves.into_iter().map(|wave| wave.into_iter().map(&mut layer).collect()).collect())
     }
 
-    async fn finish(self, Draft { mut canvases, .. }: Draft) -> Result<Vec<Page>> {
+    async fn finish(
+        self,
+        segments: &[Segment],
+        Draft { at, mut canvases, .. }: Draft,
+    ) -> Result<Vec<Page>> {
         let mut waiting = Vec::new();
         for (position, canvas) in canvases.iter_mut().enumerate() {
             waiting.extend(canvas.waiting.drain(..).map(|row| (position, row)));
@@ -171,7 +179,14 @@ impl Reader<'_> {
         waiting.sort_by_key(|(_, row)| Reverse(row.lsn));
         let paint: Visit<Vec<Canvas>> =
             |canvases, position, rows| rows.iter().for_each(|row| canvases[position].paint(row));
-        let canvases = self.visit_in_passing(waiting, canvases, paint).await?;
+        let open = canvases.iter().zip(0..).filter(|(canvas, _)| !canvas.has_image);
+        let inherited = self.inherited(segments, at, open.map(|(it, n)| (it.page, n)).collect());
+        let (mut canvases, inherited) =
+            try_join(self.visit_in_passing(waiting, canvases, paint), inherited).await?;
+        for (position, image) in inherited {
+            let canvas = &mut canvases[position];
+            canvas.paint(&Row::new(Lsn::EMPTY, Write::whole(canvas.page, image)));
+        }
         Ok(canvases.into_iter().map(Canvas::finish).collect())
     }
 }

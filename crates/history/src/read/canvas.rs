@@ -20,6 +20,8 @@ pub struct Canvas {
     moved: Vec<Row>,
     /// Whether older rows no longer matter.
     pub is_complete: bool,
+    /// Whether a row had the whole page, so that it does not matter what the page started from.
+    pub has_image: bool,
 }
 
 impl Canvas {
@@ -31,6 +33,7 @@ impl Canvas {
             waiting: Vec::new(),
             moved: Vec::new(),
             is_complete: false,
+            has_image: false,
         }
     }
 
@@ -42,7 +45,7 @@ impl Canvas {
                 false => self.waiting.push(row.clone()),
             }
             if row.is_whole() {
-                self.is_complete = true;
+                (self.is_complete, self.has_image) = (true, true);
                 return;
             }
         }

@@ -5,12 +5,14 @@ mod canvas;
 mod chains;
 mod changes;
 mod commits;
+mod forks;
 mod index;
 mod pages;
 mod scans;
 mod uploaded;
 
 pub use batch::Wanted;
+pub use forks::Parents;
 pub use scans::Scans;
 pub use uploaded::{Visit, upload_stretches};
 
@@ -19,7 +21,7 @@ use std::sync::Arc;
 use fencepost_core::{Error, Head, Lsn, Result, VolumeName};
 
 use crate::fetch::{Form, Requester};
-use crate::format::Extent;
+use crate::format::{Extent, Ledger};
 use crate::{History, Priority, ShardHistory};
 
 /// Reads one volume on one account.
@@ -41,6 +43,14 @@ impl History {
             discards: false,
         }
     }
+
+    /// What the last pass of retention has left.
+    pub(crate) async fn trimmed(&self, shard: &ShardHistory) -> Result<Arc<Ledger>> {
+        match shard.segments.first().filter(|segment| segment.trim.is_some()) {
+            Some(trimmed) => self.ledger(trimmed).await,
+            None => Ok(Arc::default()),
+        }
+    }
 }
 
 impl Reader<'_> {
@@ -60,10 +70,7 @@ impl Reader<'_> {
 
     /// The oldest state that retention has left.
     pub async fn oldest(self, shard: &ShardHistory) -> Result<Head> {
-        match shard.segments.first().filter(|segment| segment.trim.is_some()) {
-            Some(trimmed) => Ok(self.history.ledger(trimmed).await?.oldest(self.volume)),
-            None => Ok(Head::default()),
-        }
+        Ok(self.history.trimmed(shard).await?.oldest(self.volume))
     }
 
     /// Runs `read`, and refuses its answer if retention has passed `at`.
@@ -76,5 +83,19 @@ impl Reader<'_> {
         let (oldest, answer) = futures::future::join(self.oldest(shard), read).await;
         let oldest = oldest?.lsn;
         if at < oldest { Err(Error::Expired { oldest }) } else { answer }
+    }
+
+    /// The same for a read of pages, which a pinned state still has.
+    async fn unless_dropped<T>(
+        self,
+        shard: &ShardHistory,
+        at: Lsn,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (trimmed, answer) = futures::future::join(self.history.trimmed(shard), read).await;
+        match trimmed? {
+            trimmed if trimmed.keeps(self.volume, at) => answer,
+            trimmed => Err(Error::Expired { oldest: trimmed.oldest(self.volume).lsn }),
+        }
     }
 }

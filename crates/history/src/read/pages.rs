@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Reader, Visit};
 use crate::format::{Layout, Row, Section, needed};
-use crate::{History, Priority, ShardHistory};
+use crate::{History, Pin, Priority, ShardHistory};
 
 /// The pages of a large read that are looked up together.
 const BATCH_PAGES: usize = 2048;
@@ -64,7 +64,10 @@ impl History {
         };
         let mut rolled = images.to_vec();
         let mut chains = vec![Vec::new(); pages.len()];
+        // The last fork, and how many of its pages no later commit has cut off.
+        let (mut forked, mut uncut) = (None, 0);
         for commit in commits {
+            uncut = commit.head.page_count.min(uncut);
             for (_, position) in among(commit.cut()) {
                 rolled[position] = zero_page();
                 chains[position].clear();
@@ -84,6 +87,17 @@ impl History {
                         chains[position].push(Row::uploaded(&layout, page, commit.lsn()));
                     }
                 }
+                Changes::Fork(fork) => {
+                    chains.iter_mut().for_each(Vec::clear);
+                    forked = Some((Pin::of(volume, commit.lsn(), fork), &**fork));
+                    uncut = commit.head.page_count;
+                }
+            }
+        }
+        if let Some(fork) = forked {
+            let open = open_pages(pages, &chains).filter(|(page, _)| *page < uncut).collect();
+            for (position, image) in self.parents_pages(fork, open, priority).await? {
+                rolled[position] = image;
             }
         }
         let mut reader = self.page_reader(volume, priority, pages);
@@ -139,9 +153,13 @@ impl Reader<'_> {
             }
             let chains = self.chains(&shard.segments, at, pages).await?;
             let mut images = vec![zero_page(); pages.len()];
+            let open = open_pages(pages, &chains).collect();
+            for (position, image) in self.inherited(&shard.segments, at, open).await? {
+                images[position] = image;
+            }
             self.apply(&chains, &mut images).await.map(|()| images)
         };
-        self.unless_expired(shard, at, read).await
+        self.unless_dropped(shard, at, read).await
     }
 
     /// Applies each chain to its image. An image that changes gets a buffer of its own.
@@ -171,4 +189,13 @@ impl Reader<'_> {
         }
         Ok(())
     }
+}
+
+/// The pages whose chains have no whole page, each with its position.
+fn open_pages(pages: &[PageNo], chains: &[Vec<Row>]) -> impl Iterator<Item = (PageNo, usize)> {
+    pages
+        .iter()
+        .copied()
+        .zip(0..)
+        .filter(|&(_, at): &(_, usize)| !chains[at].iter().any(Row::is_whole))
 }

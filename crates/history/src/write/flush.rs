@@ -176,6 +176,7 @@ fn rows(volume: &VolumeName, commits: &[Arc<Commit>]) -> Result<impl Iterator<It
                 let layout = Layout::of(volume, bulk)?;
                 uploads.push(bulk.pages.iter().map(move |page| Row::uploaded(&layout, page, lsn)));
             }
+            Changes::Fork(_) => {}
         }
     }
     inline.sort_by_key(|row| row.page);

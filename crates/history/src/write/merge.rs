@@ -126,9 +126,11 @@ impl History {
         if job.level == Segment::TRIMMED {
             let (trim, oldest) = self.plan_trim(history, job.inputs.end, horizon).await?;
             (draft.trim, draft.ledger.oldest) = (Some(trim), oldest);
+            self.plan_forks(history, ledgers, &horizon.pins, &mut draft.ledger).await?;
         } else {
-            // Blocks of the log may be copied unread, and with them their uploads.
+            // Blocks of the log may be copied unread, and with them their uploads and forks.
             draft.ledger.uploads = ledgers.iter().flat_map(|l| &l.uploads).copied().collect();
+            draft.ledger.forks = ledgers.iter().flat_map(|l| l.forks.clone()).collect();
         }
         Ok(draft)
     }

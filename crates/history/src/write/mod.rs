@@ -5,6 +5,7 @@ mod merge;
 mod part;
 mod patches;
 mod periods;
+mod pinned;
 mod plan;
 mod quarantine;
 mod retention;

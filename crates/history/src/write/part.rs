@@ -9,8 +9,8 @@ use fencepost_wire::segments::{Index, Segment, Trim};
 
 use crate::Tuning;
 use crate::format::{
-    About, Cut, Cuts, Elsewhere, Entry, Extent, Heads, Key, Layout, Leaf, Ledger, LogBlock, Logged,
-    ObjectId, Root, Row, RowBlock, Run, Section, Shortcuts, fold, frame,
+    About, Cut, Cuts, Elsewhere, Entry, Extent, Forks, Heads, Key, Layout, Leaf, Ledger, LogBlock,
+    Logged, ObjectId, Root, Row, RowBlock, Run, Section, Shortcuts, fold, frame,
 };
 
 /// Takes content in the order of its keys.
@@ -19,6 +19,7 @@ pub struct PartWriter {
     runs: Vec<Run<(About, Body)>>,
     shortcuts: Shortcuts,
     uploads: BTreeSet<ObjectId>,
+    forks: Forks,
 }
 
 enum Body {
@@ -58,6 +59,7 @@ impl PartWriter {
             runs: Default::default(),
             shortcuts: Default::default(),
             uploads: Default::default(),
+            forks: Default::default(),
         }
     }
 
@@ -95,6 +97,9 @@ impl PartWriter {
         }
         let (mut start, mut weight_bytes) = (0, 0);
         for (end, logged) in (1..).zip(commits) {
+            if let Some(fork) = logged.commit.changes.fork() {
+                self.forks.insert((volume.clone(), logged.commit.lsn()), fork.clone());
+            }
             weight_bytes += logged.weight_bytes();
             if weight_bytes >= self.tuning.long_block_bytes() || end == commits.len() {
                 self.block(Section::Log, volume, LogBlock::seal(&commits[start..end]));
@@ -130,7 +135,7 @@ impl PartWriter {
 
     /// Shares its blocks out among parts that have at most `bytes_max` of them, or only one.
     pub fn split(self, bytes_max: usize) -> Vec<Self> {
-        let first = Self { uploads: self.uploads, ..Self::new(self.tuning) };
+        let first = Self { uploads: self.uploads, forks: self.forks, ..Self::new(self.tuning) };
         let (mut parts, mut part, mut bytes) = (Vec::new(), first, 0);
         for Run { section, volume, blocks } in self.runs {
             for block in blocks {
@@ -180,13 +185,13 @@ impl PartWriter {
             root.bounds.push(Key { section, volume: volume.clone(), point: blocks[0].0.first });
         }
         ledger.uploads.extend(&self.uploads);
+        ledger.forks.extend(self.forks.clone());
         let index = match root.leaves[..] {
             [only] => Index::Leaf(only),
             _ => Index::Root(append(&frame::seal::<Root>(root, []))),
         };
         let heads = append(&frame::seal::<Heads>(heads, []));
-        let ledger = (!ledger.uploads.is_empty() || !ledger.oldest.0.is_empty())
-            .then(|| append(&frame::seal::<Ledger>(ledger, [])));
+        let ledger = (!ledger.is_empty()).then(|| append(&frame::seal::<Ledger>(ledger, [])));
         (bytes.into(), Segment { level, time, weight_bytes, index, has_cuts, heads, ledger, trim })
     }
 

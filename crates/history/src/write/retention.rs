@@ -4,13 +4,14 @@
 //! A pass goes by the
 //! shortest period of any volume in its shard. A longer one holds its volume back, as a cursor does.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_wire::segments::{Change, Segment, Trim};
 
 use crate::format::{Heads, Ledger};
-use crate::{Edit, History, Periods, ShardHistory, Tuning};
+use crate::{Edit, History, Periods, Pin, ShardHistory, Tuning};
 
 /// A pass rewrites every live page, so it waits for this share of that, or of the retention.
 const WORTHWHILE_SHARE: u64 = 4;
@@ -24,6 +25,8 @@ pub struct Horizon {
     pub keep: Duration,
     /// Cursors. The state at each, and all later commits, stay whatever their age.
     pub keep_after: BTreeMap<VolumeName, Lsn>,
+    /// The pins on the shard's volumes. The pages of their states stay.
+    pub pins: BTreeSet<Pin>,
     /// The settings, by which some volumes may be kept for longer than `keep`.
     pub periods: Periods,
     /// The time from which those longer periods count back.
@@ -73,6 +76,7 @@ impl Horizon {
         self.before.is_some_and(|before| pass.time < before)
             && !self.keep_after.iter().any(passes)
             && !planned.oldest.0.iter().any(is_early)
+            && super::pinned::spares(&self.pins, planned, kept)
     }
 }
 
@@ -164,7 +168,7 @@ impl History {
             })
         };
         let states: Vec<_> = oldest.0.iter().filter_map(earlier_state).collect();
-        let held = has_cursors || !states.is_empty();
+        let held = has_cursors || !states.is_empty() || !horizon.pins.is_empty();
         oldest.0.extend(super::few_at_once(states).await?);
         let trim = Trim { before: horizon.before.unwrap_or_default(), held };
         Ok((trim, oldest))

@@ -7,7 +7,9 @@ use fencepost_core::{Lsn, Result, VolumeName};
 
 use super::{part::PartWriter, patches::Patches};
 use crate::Tuning;
-use crate::format::{Block, Cuts, Entry, Extent, LogBlock, Point, Row, RowBlock, Section, frame};
+use crate::format::{
+    Block, Cuts, Entry, Extent, LogBlock, Point, Row, RowBlock, Section, Stairs, frame,
+};
 
 type Frames = BTreeMap<Extent, Bytes>;
 
@@ -29,6 +31,8 @@ pub struct RunWork {
     pub until: Option<Point>,
     /// Under retention, the oldest LSN to keep readable.
     pub oldest: Option<Lsn>,
+    /// Under retention, the states that stay of those up to there, ascending.
+    pub folds: Vec<Lsn>,
     pub context: Context,
 }
 
@@ -82,25 +86,26 @@ impl RunWork {
         for entry in &self.entries {
             cuts.extend(open::<Cuts>(frames, entry)?.0);
         }
-        cuts.retain(|cut| Some(cut.lsn) > self.oldest);
+        let stairs = self.stairs();
+        cuts.retain(|cut| Some(cut.lsn) > self.oldest || stairs.iter().any(|it| it.has(cut)));
         writer.cuts(&self.volume, &cuts);
         Ok(())
     }
 
     fn pages(self, frames: &Frames, writer: &mut PartWriter) -> Result<()> {
+        let stairs = self.stairs();
         let Context { cuts, earlier, mut patches } = self.context;
         let rows = rows_within(frames, &self.entries, (self.from, self.until))?;
         patches.oldest = self.oldest;
         let mut blocks = writer.rows(&self.volume, earlier, &cuts);
-        // Retention leaves of the rows up to `oldest` only what shows there.
-        let stairs = cuts.between(Lsn::EMPTY, self.oldest.unwrap_or_default());
         let mut copied = Vec::new();
         for chain in rows.chunk_by(|a, b| a.page == b.page) {
-            let (expired, kept) =
-                chain.split_at(chain.partition_point(|row| Some(row.lsn) <= self.oldest));
-            let folded = patches.fold(expired, stairs.last_cut(chain[0].page))?;
-            folded.into_iter().for_each(|row| blocks.push(row));
-            for row in kept {
+            // Retention leaves of the expired rows only what shows in the states that stay.
+            for (expired, stairs) in by_fold(chain, &self.folds).zip(&stairs) {
+                let folded = patches.fold(expired, stairs.last_cut(chain[0].page))?;
+                folded.into_iter().for_each(|row| blocks.push(row));
+            }
+            for row in &chain[chain.partition_point(|row| Some(row.lsn) <= self.oldest)..] {
                 patches.copy_in(row.clone(), &mut copied)?;
                 copied.drain(..).for_each(|row| blocks.push(row));
             }
@@ -108,6 +113,19 @@ impl RunWork {
         blocks.finish();
         Ok(())
     }
+
+    fn stairs(&self) -> Vec<Stairs> {
+        self.folds.iter().map(|at| self.context.cuts.between(Lsn::EMPTY, *at)).collect()
+    }
+}
+
+/// For each of `folds`, the rows of a chain that lead to it from the one before.
+pub fn by_fold<'a>(mut chain: &'a [Row], folds: &[Lsn]) -> impl Iterator<Item = &'a [Row]> {
+    folds.iter().map(move |at| {
+        let rows;
+        (rows, chain) = chain.split_at(chain.partition_point(|row| row.lsn <= *at));
+        rows
+    })
 }
 
 /// The rows of one volume's blocks that belong to a step, by page and LSN.

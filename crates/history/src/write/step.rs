@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use fencepost_core::{Lsn, PAGE_BYTES, PageNo, Result, VolumeName};
+use fencepost_core::{PAGE_BYTES, PageNo, Result, VolumeName};
 use fencepost_wire::segments::{Merge, Segment};
 use futures::future::{try_join, try_join_all};
 
-use super::rewrite::{Context, RunWork, Work, is_passed_on, is_within, rows_within};
+use super::rewrite::{Context, RunWork, Work, by_fold, is_passed_on, is_within, rows_within};
 use super::{
     few_at_once,
     patches::{Patches, is_copied_in},
 };
 use crate::fetch::Requester;
 use crate::format::{
-    Cuts, Entry, Extent, Key, Leaf, Ledger, ObjectId, Point, Role, Row, RowBlock, Section,
+    Entry, Extent, Key, Leaf, Ledger, ObjectId, Point, Role, Row, RowBlock, Section,
 };
 use crate::{History, Priority, Tuning};
 
@@ -50,8 +50,14 @@ impl History {
         let (candidates, unseen): (Vec<_>, Vec<_>) =
             try_join_all(upcoming).await?.into_iter().unzip();
         let oldest = |volume: &VolumeName| trim.map(|ledger| ledger.oldest(volume).lsn);
+        let needs_cuts = |volume: &VolumeName| trim.is_some_and(|ledger| ledger.needs_cuts(volume));
         let expired = |Candidate { first, entry, .. }: &Candidate| {
-            first.section != Section::Pages && Some(entry.about.last.lsn) <= oldest(&first.volume)
+            let is_needed = match first.section {
+                Section::Log => false,
+                Section::Cuts => needs_cuts(&first.volume),
+                Section::Pages => true,
+            };
+            !is_needed && Some(entry.about.last.lsn) <= oldest(&first.volume)
         };
         let candidates = candidates.into_iter().flatten().filter(|c| !expired(c)).collect();
         let unseen = unseen.into_iter().flatten().min();
@@ -76,15 +82,20 @@ impl History {
             let (from, until, oldest) = (within(resume), within(stop.as_ref()), oldest(&volume));
             let entries: Vec<_> = blocks.iter().map(|block| block.entry).collect();
             let copied = copies.get(&volume).cloned().unwrap_or_default();
+            let folds = trim.map(|ledger| ledger.folds(&volume)).unwrap_or_default();
             async move {
                 let context = match section {
                     Section::Pages => {
                         self.context((inputs, begun), &volume, &entries, (from, until), copied)
                             .await?
                     }
+                    Section::Cuts if needs_cuts(&volume) => {
+                        let cuts = self.reader(&volume, Priority::Live).cuts(inputs).await?;
+                        Context { cuts, ..Context::default() }
+                    }
                     Section::Log | Section::Cuts => Context::default(),
                 };
-                Ok(RunWork { section, volume, entries, from, until, oldest, context })
+                Ok(RunWork { section, volume, entries, from, until, oldest, folds, context })
             }
         };
         let runs = few_at_once(chosen.chunk_by(same_run).map(run).collect());
@@ -139,8 +150,7 @@ impl History {
         mut copied: BTreeSet<Extent>,
     ) -> Result<Context> {
         let reader = self.reader(volume, Priority::Live);
-        let cuts = inputs.iter().map(|input| reader.cut_entries(input, Lsn(u64::MAX)));
-        let cuts = Cuts::join(&reader.blocks(&try_join_all(cuts).await?.concat()).await?);
+        let cuts = reader.cuts(inputs).await?;
         let mut earlier = Vec::new();
         if let Some((Point { place, lsn }, Merge { output, .. })) = from.zip(begun) {
             let (at, page) = (lsn.previous(), [place as PageNo]);
@@ -191,14 +201,15 @@ fn plan_copies(
         let step = (point_in(from.as_ref(), run), point_in(stop.as_ref(), run));
         let mut rows = rows_within(frames, entries, step)?;
         rows.retain(|row| row.lsn <= oldest);
+        let folds = ledger.folds(&run.volume);
         for chain in rows.chunk_by(|a, b| a.page == b.page) {
             if weight_bytes >= step_bytes {
                 *stop = Some(Key { point: chain[0].point(), ..run.clone() });
                 return Ok(copies);
             }
-            let image = chain.iter().rfind(|row| row.is_whole());
-            if let Some(block) =
-                image.filter(|row| is_copied_in(row, Some(oldest))).and_then(Row::upload)
+            let images =
+                by_fold(chain, &folds).flat_map(|it| it.iter().rfind(|row| row.is_whole()));
+            for block in images.filter(|row| is_copied_in(row, Some(oldest))).flat_map(Row::upload)
             {
                 let is_new = copies.entry(run.volume.clone()).or_default().insert(block);
                 weight_bytes += PAGE_BYTES + if is_new { block.len as usize } else { 0 };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use fencepost_core::{Error, Lsn, PageNo, PageSet, Resize, Timestamp, Write};
-use fencepost_history::{History, Priority, Tuning};
+use fencepost_history::{History, Pin, Priority, Tuning};
 use rand::{RngExt, seq::SliceRandom};
 
 use crate::world::{World, on_virtual_time, sendable};
@@ -28,6 +28,12 @@ fn retention_keeps_what_it_must_and_refuses_the_rest() {
 }
 
 #[test]
+fn forks_and_pinned_states_outlive_retention() {
+    let expired: u64 = seeds().map(|seed| on_virtual_time(run_with(seed, true, true)).1).sum();
+    assert!(expired > 0, "retention never dropped anything");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(on_virtual_time(run(7, true)), on_virtual_time(run(7, true)));
 }
@@ -48,6 +54,10 @@ async fn thousands_of_shifts_of_one_page_read_back_alone_and_among_many_pages() 
 
 /// Returns a trace of the run, and how many LSNs expired.
 async fn run(seed: u64, retention: bool) -> (String, u64) {
+    run_with(seed, retention, false).await
+}
+
+async fn run_with(seed: u64, retention: bool, forks: bool) -> (String, u64) {
     println!("seed {seed}");
     let mut world = World::new(seed, VOLUMES, Tuning::tiny());
     *world.bucket.latency_ms.lock() = 20..80;
@@ -59,6 +69,9 @@ async fn run(seed: u64, retention: bool) -> (String, u64) {
     for _ in 0..40 {
         for _ in 0..world.random.random_range(0..12) {
             commit(&mut world).await;
+            if forks {
+                fork_or_pin(&mut world, &oldest);
+            }
         }
         if retention && world.random.random_bool(0.3) {
             move_horizon(&mut world);
@@ -66,6 +79,11 @@ async fn run(seed: u64, retention: bool) -> (String, u64) {
         compact_a_little(&mut world, &mut oldest).await;
         let volume = world.random.random_range(0..VOLUMES);
         spot_check(&mut world, volume, oldest[volume]).await;
+        for Pin { parent, at, .. } in world.horizon.pins.clone() {
+            let volume = world.names.iter().position(|name| *name == parent).unwrap();
+            let pages = Vec::from_iter(0..world.random.random_range(1..PAGES));
+            world.assert_pages(&world.history, volume, at, &pages).await;
+        }
     }
     world.flush().await;
     world.assert_verifies().await;
@@ -88,6 +106,20 @@ async fn run(seed: u64, retention: bool) -> (String, u64) {
     world.sweep().await;
     assert_eq!(world.keys().await, keys, "merges left garbage");
     (format!("{:?} {} {keys:?}", world.state, world.reads()), oldest.iter().map(|lsn| lsn.0).sum())
+}
+
+fn fork_or_pin(world: &mut World, oldest: &[Lsn]) {
+    let volume = world.random.random_range(0..VOLUMES);
+    let at = Lsn(world.random.random_range(oldest[volume].0..=world.flushed(volume).0));
+    match world.random.random_range(0..100) {
+        0..3 => world.commit_fork(volume, at.0 as PageNo % PAGES),
+        3..11 if at > Lsn::EMPTY => {
+            let (parent, child) = (world.names[volume].clone(), "child".parse().unwrap());
+            world.horizon.pins.insert(Pin { parent, at, child, lsn: Lsn(1) });
+        }
+        11..13 => world.horizon.pins.retain(|_| world.random.random_bool(0.6)),
+        _ => {}
+    }
 }
 
 async fn commit(world: &mut World) {
@@ -239,6 +271,10 @@ async fn check_first_change(world: &World, node: &History, volume: usize, at: Ls
         let pages: PageSet = pages.collect();
         let expected = model.commits[at.0 as usize..model.flushed].iter().find(|commit| {
             let is_cut = !commit.cut().is_empty() && commit.head.page_count < cuts_below;
+            // The index has a fork as a cut. Its volume was deleted before, which rules all else out.
+            if commit.changes.fork().is_some() {
+                return cuts_below > 0;
+            }
             is_cut || commit.changes.overlaps(&pages)
         });
         let found = node.first_change(state, name, model.head(at), &pages, cuts_below);

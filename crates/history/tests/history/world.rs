@@ -6,11 +6,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use fencepost_bucket::{Store, VirtualHost};
 use fencepost_core::{
-    Changes, Lsn, PAGE_BYTES, PageNo, Patch, Proposal, Resize, Shard, Tenure, VolumeName, Write,
-    Writes,
+    Changes, Fork, Lsn, PAGE_BYTES, Page, PageNo, Patch, Proposal, Resize, Result, Shard, Tenure,
+    VolumeName, Write, Writes,
 };
-use fencepost_history::{Edit, History, Horizon, Priority, ShardHistory, Tuning};
-use futures::{StreamExt, stream};
+use fencepost_history::{Edit, History, Horizon, Parents, Priority, ShardHistory, Tuning};
+use futures::{StreamExt, future::BoxFuture, stream};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{bucket::SlowBucket, model::Volume};
@@ -59,7 +59,9 @@ impl World {
 
     /// A node with an empty cache.
     pub fn cold(&self) -> History {
-        History::new(self.store.clone(), CACHE_BYTES, None).with_tuning(self.tuning)
+        History::new(self.store.clone(), CACHE_BYTES, None)
+            .with_tuning(self.tuning)
+            .with_parents(Arc::new(MadeUp))
     }
 
     /// Another node takes the shard over, knowing only what a manifest holds.
@@ -114,6 +116,19 @@ impl World {
             self.history.upload(&self.names[volume], self.tenure, stream::iter(batches).boxed());
         let bulk = sendable(upload).await.unwrap();
         self.accept(volume, Changes::Bulk(bulk.into()), &writes, Resize::Fit);
+    }
+
+    /// Deletes a volume, and makes it again from a made-up parent.
+    pub fn commit_fork(&mut self, volume: usize, page_count: u32) {
+        self.commit(volume, Vec::new(), Resize::Delete);
+        let state = fencepost_core::Head {
+            lsn: Lsn(self.random.random()),
+            page_count,
+            ..Default::default()
+        };
+        let fork = Fork::from(("parent".parse().unwrap(), state));
+        let writes = Vec::from_iter((0..page_count).map(|it| Write::whole(it, made_up(&fork, it))));
+        self.accept(volume, Changes::Fork(fork.into()), &writes, Resize::To(page_count));
     }
 
     fn accept(&mut self, volume: usize, changes: Changes, writes: &[Write], resize: Resize) {
@@ -229,6 +244,24 @@ impl World {
             flushed.map(|(name, v)| (name.clone(), v.head(Lsn(v.flushed as u64)))).collect();
         assert_eq!(sendable(self.cold().catalog(&self.state)).await.unwrap(), heads);
         assert_eq!(sendable(self.cold().verify(&self.state)).await.unwrap(), heads);
+    }
+}
+
+struct MadeUp;
+
+fn made_up(fork: &Fork, page: PageNo) -> Page {
+    (fork.state.lsn.0 ^ u64::from(page)).to_le_bytes().repeat(PAGE_BYTES / 8).into()
+}
+
+impl Parents for MadeUp {
+    fn pages<'a>(
+        &'a self,
+        _: &'a History,
+        fork: &'a Fork,
+        pages: Vec<PageNo>,
+        _: Priority,
+    ) -> BoxFuture<'a, Result<Vec<Page>>> {
+        Box::pin(async move { Ok(pages.into_iter().map(|page| made_up(fork, page)).collect()) })
     }
 }
 

@@ -21,7 +21,7 @@ use fencepost_core::{
     Base, Changes, Commit, CommitId, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Proposal,
     Resize, Result, VolumeName, Write,
 };
-use fencepost_service::{At, Service};
+use fencepost_service::{At, ForkRequest, Service};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -270,6 +270,13 @@ impl Caller {
         let _tickets = self.admit_proposal(&proposal)?;
         let commit = settle(proposal.id.clone(), self.service().commit(proposal));
         self.observer().time(Operation::Commit, commit).await
+    }
+
+    pub async fn fork(&self, mut request: ForkRequest) -> Result<Lsn> {
+        self.grant().may_read(&request.parent).and(self.grant().may_replace(&request.volume))?;
+        request.author = self.grant().subject().cloned();
+        let _ticket = self.admit(0)?;
+        settle(request.id.clone(), self.service().fork(request)).await
     }
 
     /// Deletes a volume if its head is `base`. Without one, the base is a fresh head.

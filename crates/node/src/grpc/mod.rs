@@ -232,6 +232,22 @@ impl Fencepost for Face {
         .await
     }
 
+    async fn fork(&self, request: Request<proto::ForkRequest>) -> Reply<proto::CommitReply> {
+        serve(request, async |caller, request| {
+            let fork = fencepost_service::ForkRequest {
+                volume: request.volume.parse()?,
+                base: Lsn(request.base),
+                id: if request.id.is_empty() { new_id() } else { request.id.parse()? },
+                parent: request.parent.parse()?,
+                at: crate::api::at(request.lsn, request.time_us.map(fencepost_core::Timestamp))?,
+                checksum: proto::checksum(&request.checksum)?,
+                author: None,
+            };
+            Ok(proto::CommitReply { lsn: caller.fork(fork).await?.0 })
+        })
+        .await
+    }
+
     async fn save_cursors(
         &self,
         request: Request<proto::SaveCursorsRequest>,

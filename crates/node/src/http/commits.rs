@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{Base, Checksum, CommitId, Cursor, Error, Lsn, VolumeName};
 use fencepost_proto as proto;
+use fencepost_service::ForkRequest;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::Instant;
 
@@ -58,6 +59,17 @@ struct RestoreBody {
     lsn: Lsn,
     checksum: Option<String>,
     undo_later: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ForkBody {
+    to: VolumeName,
+    id: Option<CommitId>,
+    base: Option<Lsn>,
+    lsn: Option<u64>,
+    time: Option<String>,
+    checksum: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -146,6 +158,27 @@ pub async fn restore(
         tip: None,
     };
     Ok(Json(Saved { lsn: caller.restore(restore).await? }))
+}
+
+pub async fn fork(
+    Extension(caller): Extension<Caller>,
+    params: Params,
+    body: Body,
+) -> Answer<Json<Saved>> {
+    let parent = params.volume()?;
+    params.finish().and(caller.grant().may_read(&parent))?;
+    let (body, _) = request::json::<ForkBody>(&caller, body, VALUES_MAX).await?;
+    let time = body.time.map(|text| request::parse("time", &text)).transpose()?;
+    let fork = ForkRequest {
+        volume: body.to,
+        base: body.base.unwrap_or_default(),
+        id: body.id.unwrap_or_else(new_id),
+        parent,
+        at: crate::api::at(body.lsn, time)?,
+        checksum: checksum("checksum", body.checksum)?,
+        author: None,
+    };
+    Ok(Json(Saved { lsn: caller.fork(fork).await? }))
 }
 
 fn checksum(field: &str, text: Option<String>) -> fencepost_core::Result<Option<Checksum>> {

@@ -53,6 +53,7 @@ pub fn router(sql: Arc<Sql>, starts: Arc<Starts>) -> Router {
         .route("/v1/volumes/{volume}/diff", get(reads::diff))
         .route("/v1/volumes/{volume}/commits", get(reads::log).post(commits::commit))
         .route("/v1/volumes/{volume}/restore", post(commits::restore))
+        .route("/v1/volumes/{volume}/fork", post(commits::fork))
         .route("/v1/volumes/{volume}/feed", get(feed::one))
         .route("/v1/volumes/{volume}/turns", post(turns::take).route_layer(start))
         .with_state(turns::Turns::default())

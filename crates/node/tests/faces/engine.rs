@@ -147,6 +147,10 @@ impl Service for Scripted {
         Ok(Vec::new())
     }
 
+    async fn fork(&self, request: fencepost_service::ForkRequest) -> Result<Lsn> {
+        behave(&request.volume).await.map(|()| Lsn(1))
+    }
+
     async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {
         Ok(volumes.into_iter().map(|volume| (volume, commit(1, Vec::new()).head)).collect())
     }

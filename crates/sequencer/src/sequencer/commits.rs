@@ -22,7 +22,7 @@ impl Sequencer {
     pub(super) fn propose(&mut self, submission: Submission) {
         let Submission { asker, ref proposal, .. } = submission;
         let checked = proposal.check().and(match &proposal.changes {
-            Changes::Inline(_) => Ok(()),
+            Changes::Inline(_) | Changes::Fork(_) => Ok(()),
             Changes::Bulk(bulk) => check_upload(&proposal.volume, bulk),
         });
         if let Err(flaw) = checked {
@@ -47,7 +47,7 @@ impl Sequencer {
         let invalid = |message| Deferred::Fixed(Err(Error::Invalid(message)));
         let conflict = |identical| Deferred::Conflict { volume: name.clone(), identical };
         let uploaded_for = match &proposal.changes {
-            Changes::Inline(_) => tenure,
+            Changes::Inline(_) | Changes::Fork(_) => tenure,
             Changes::Bulk(bulk) => bulk.tenure,
         };
         let blocked = yields && volume.turns.blocks(&proposal);

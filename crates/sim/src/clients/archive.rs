@@ -6,7 +6,7 @@ use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Service;
 use futures::future::join_all;
 
-use super::{Clients, Volume, Whole};
+use super::{Clients, Volume};
 use crate::Node;
 use crate::world::{dice, trace};
 
@@ -71,7 +71,14 @@ impl Clients {
                     return trace::violation(format_args!("the history of {name} cannot be read"));
                 }
                 self.with(name, |Volume { record, archive, .. }| {
-                    verdict.absorb(name, record.check(archive.iter().map(Whole::event)));
+                    let mut audit = record.audit();
+                    for whole in archive.iter() {
+                        match whole.commit.changes.fork() {
+                            Some(fork) => audit.replay_fork(whole.event(), fork.state.checksum),
+                            None => audit.replay(whole.event()),
+                        }
+                    }
+                    verdict.absorb(name, audit.finish());
                 });
             }
         }

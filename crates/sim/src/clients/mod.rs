@@ -3,6 +3,7 @@
 mod archive;
 mod cache;
 mod feeds;
+mod forks;
 mod paths;
 mod reads;
 mod session;
@@ -163,6 +164,9 @@ impl Clients {
         commit: std::sync::Arc<Commit>,
     ) -> Option<Result<Whole>> {
         let writes = match commit.changes.bulk() {
+            None if let Some(fork) = commit.changes.fork() => {
+                self.forked_pages(node, (volume, commit.lsn()), fork).await?
+            }
             None => Ok(fencepost_check::listed_writes(&commit.changes)),
             Some(bulk) => {
                 let request = node.engine.bulk_writes(volume, commit.lsn(), bulk, &bulk.pages);

@@ -10,6 +10,7 @@ mod crowds;
 mod damage;
 mod disk;
 mod feeds;
+mod forks;
 mod frozen;
 mod inbox;
 mod lanes;

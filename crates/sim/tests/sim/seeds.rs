@@ -1,6 +1,6 @@
 //! Runs drawn from seeds.
 
-use fencepost_sim::{run_seed, sweep};
+use fencepost_sim::{FIRST_SEED_WITH_FORKS, run_seed, sweep};
 
 const SEEDS: u64 = 1500;
 
@@ -37,13 +37,24 @@ const DEPTHS: &[&str] = &[
 
 #[test]
 fn fifteen_hundred_seeds_break_no_promise() {
+    assert_sound(0, SEEDS, DEPTHS);
+}
+
+#[test]
+fn two_hundred_seeds_with_forks_break_no_promise() {
+    let depths =
+        ["fork: ok", "fork: conflict", "fork: dropped", "a fork outlived its parent's state"];
+    assert_sound(FIRST_SEED_WITH_FORKS, 200, &depths);
+}
+
+fn assert_sound(first: u64, count: u64, depths: &[&str]) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
-    let sweep = sweep(0..SEEDS, threads, 10);
+    let sweep = sweep(first..first + count, threads, 10);
     let replay = "cargo run -p fencepost-sim -- replay SEED";
     assert!(sweep.failures.is_empty(), "{:#?}\nsee each with: {replay}", sweep.failures);
-    for what in DEPTHS {
+    for what in depths {
         let seeds = sweep.seeds_with.get(*what).copied().unwrap_or(0);
-        assert!(seeds >= SEEDS / 100, "only {seeds} seeds got to {what:?}");
+        assert!(seeds >= count / 100, "only {seeds} seeds got to {what:?}");
     }
 }
 

@@ -642,6 +642,24 @@ class RestoreRequest(_message.Message):
     undo_later: bool
     def __init__(self, volume: _Optional[str] = ..., lsn: _Optional[int] = ..., id: _Optional[str] = ..., base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., base_checksum: _Optional[bytes] = ..., checksum: _Optional[bytes] = ..., undo_later: bool = ...) -> None: ...
 
+class ForkRequest(_message.Message):
+    __slots__ = ("volume", "parent", "lsn", "time_us", "checksum", "id", "base")
+    VOLUME_FIELD_NUMBER: _ClassVar[int]
+    PARENT_FIELD_NUMBER: _ClassVar[int]
+    LSN_FIELD_NUMBER: _ClassVar[int]
+    TIME_US_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    BASE_FIELD_NUMBER: _ClassVar[int]
+    volume: str
+    parent: str
+    lsn: int
+    time_us: int
+    checksum: bytes
+    id: str
+    base: int
+    def __init__(self, volume: _Optional[str] = ..., parent: _Optional[str] = ..., lsn: _Optional[int] = ..., time_us: _Optional[int] = ..., checksum: _Optional[bytes] = ..., id: _Optional[str] = ..., base: _Optional[int] = ...) -> None: ...
+
 class SaveCursorsRequest(_message.Message):
     __slots__ = ("consumer", "cursors")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]

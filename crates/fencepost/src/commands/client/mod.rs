@@ -6,6 +6,7 @@ mod events;
 mod export;
 mod follow;
 pub mod foreign;
+mod fork;
 mod import;
 mod inspect;
 mod replica;
@@ -43,6 +44,8 @@ pub enum Command {
     Sink(Connected<sink::Args>),
     /// Makes a past state the head again, by a new commit.
     Restore(Connected<change::Restore>),
+    /// Makes new volumes from a state of another, without copying its pages.
+    Fork(Connected<fork::Args>),
     /// Deletes a volume, by a commit. Its earlier LSNs stay readable.
     Delete(Connected<change::Delete>),
     /// Lists named consumers with their lag, or removes one.
@@ -66,6 +69,7 @@ impl Command {
             Self::Replica(command) => command.run(),
             Self::Sink(command) => command.run(),
             Self::Restore(command) => command.run(),
+            Self::Fork(command) => command.run(),
             Self::Delete(command) => command.run(),
             Self::Consumers(command) => command.run(),
             Self::Skip(command) => command.run(),

@@ -225,9 +225,9 @@ impl Relay<'_> {
                 }
                 Ok(None) => self.left = 0,
                 Err(error) => {
-error.trouble().inspect(|it| self.recipient.note_trouble(&it.volume));
-bear(error)?;
-}
+                    error.trouble().inspect(|it| self.recipient.note_trouble(&it.volume));
+                    bear(error)?;
+                }
             }
             if self.left <= left_at_end || self.recipient.is_full(began) {
                 return Ok(());
@@ -246,16 +246,16 @@ bear(error)?;
 
 /// Fails unless the feed can go on after this error.
 pub fn bear(error: fencepost::Error) -> Result<()> {
-        match error.trouble() {
-            Some(trouble) => {
-                let cause = printable(&trouble.to_string());
-                remark(format_args!("Warning: {cause}; the other volumes go on"));
-            }
-            None if error.is_partial() => warn_of_damage(&error),
-            None if error.kind().is_transient() => warn(&error),
-            None => return Err(error.into()),
+    match error.trouble() {
+        Some(trouble) => {
+            let cause = printable(&trouble.to_string());
+            remark(format_args!("Warning: {cause}; the other volumes go on"));
         }
-        Ok(())
+        None if error.is_partial() => warn_of_damage(&error),
+        None if error.kind().is_transient() => warn(&error),
+        None => return Err(error.into()),
+    }
+    Ok(())
 }
 
 pub fn warn_of_damage(error: &fencepost::Error) {

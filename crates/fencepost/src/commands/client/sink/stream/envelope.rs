@@ -75,13 +75,13 @@ impl Envelopes {
     }
 
     pub fn of(&mut self, event: Event) -> Vec<Message> {
-        let Event { volume, head, author, more, .. } = &event;
+        let (volume, head, author, more) = (&event.volume, event.head, &event.author, event.more);
         let (lsn, origin, mut rows) = (head.lsn, event.rows.origin, event.rows.rows);
         let earlier = self.0.remove(volume).filter(|it| it.lsn == lsn).unwrap_or_default();
         rows.splice(..0, earlier.held);
-        let held = if *more { rows.pop() } else { None };
+        let held = if more { rows.pop() } else { None };
         let rows_sent = earlier.rows_sent + rows.len() as u64;
-        if *more {
+        if more {
             self.0.insert(volume.clone(), Unfinished { lsn, rows_sent, held });
         }
         let (id, ts_ms) = (format!("{volume}:{lsn}"), jiff::Timestamp::now().as_millisecond());

@@ -44,7 +44,9 @@ impl Kafka {
         ensure!(has_tls || options.target_ca_file.is_none(), "for TLS, write kafka+tls://");
         let is_legal = |letter: char| letter.is_ascii_alphanumeric() || "._-".contains(letter);
         let (brokers, topic) = (place.trim_end_matches('/').split_once('/'))
-            .filter(|(all, topic)| !all.split(',').any(str::is_empty) && topic.chars().all(is_legal))
+            .filter(|(all, topic)| {
+                !all.split(',').any(str::is_empty) && topic.chars().all(is_legal)
+            })
             .context("write a topic as kafka://HOST:PORT,HOST:PORT/TOPIC")?;
         let with_port = |broker: &str| match broker.rsplit_once(':') {
             Some((_, port)) if !port.ends_with(']') => {

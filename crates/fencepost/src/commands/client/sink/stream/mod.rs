@@ -8,10 +8,10 @@ mod envelope;
 mod hook;
 mod kafka;
 
-use std::{path::PathBuf, pin::pin, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use fencepost::{Client, Event, Follow};
+use fencepost::{Client, Cursor, Event, Follow, VolumeName};
 use tokio::time::{sleep, timeout};
 
 use self::envelope::{Envelopes, Message};
@@ -87,13 +87,13 @@ impl Target {
         }))
     }
 
-    /// Returns once the target has confirmed every message. Unless it `waits`, an outage is an error.
-    async fn deliver(&mut self, mut messages: Vec<Message>, waits: bool) -> Result<()> {
+    /// Removes the messages as the target confirms them. Unless it `waits`, an outage is an error.
+    async fn deliver(&mut self, messages: &mut Vec<Message>, waits: bool) -> Result<()> {
         let mut pause = RETRY_AFTER_MIN;
         loop {
             let sent = match self {
-                Self::Kafka(kafka) => kafka.send(&mut messages).await,
-                Self::Hook(hook) => hook.send(&mut messages).await,
+                Self::Kafka(kafka) => kafka.send(messages).await,
+                Self::Hook(hook) => hook.send(messages).await,
             };
             match sent {
                 Ok(()) => return Ok(()),
@@ -149,7 +149,7 @@ pub async fn run(args: &Args, mut target: Target, client: &Client) -> Result<()>
     let mut interrupted = pin!(interruption()?);
     let opening = async {
         // A misspelt topic must not leave a consumer behind, which would hold retention back.
-        target.deliver(Vec::new(), !args.once).await?;
+        target.deliver(&mut Vec::new(), !args.once).await?;
         loop {
             match open(args, consumer.as_str(), client).await {
                 Err(error) if error.kind().is_transient() && !args.once => warn(&error),
@@ -212,8 +212,17 @@ struct Relay {
 struct Batch {
     messages: Vec<Message>,
     bytes: usize,
-    /// How far its whole commits reach.
-    reached: Cursors,
+    /// Its whole commits, in order.
+    commits: Vec<(VolumeName, Cursor)>,
+}
+
+impl Batch {
+    /// For each volume, the last commit before any message that is left.
+    fn confirmed(self) -> Cursors {
+        let left = BTreeMap::from_iter(self.messages.iter().rev().map(|it| (&it.volume, it.lsn)));
+        let commits = self.commits.into_iter();
+        commits.filter(|(volume, at)| left.get(volume).is_none_or(|lsn| at.lsn < *lsn)).collect()
+    }
 }
 
 impl Relay {
@@ -222,9 +231,9 @@ impl Relay {
         while !self.has_ended() {
             let mut batch = Batch::default();
             let gathered = self.gather(&mut batch).await;
-            target.deliver(batch.messages, waits).await?;
-            self.source.ack(batch.reached);
-            gathered?;
+            let delivered = target.deliver(&mut batch.messages, waits).await;
+            self.source.ack(batch.confirmed());
+            delivered.and(gathered)?;
         }
         Ok(())
     }
@@ -255,7 +264,7 @@ impl Relay {
 
     fn add(&mut self, event: Event, batch: &mut Batch) {
         if !event.more {
-            batch.reached.insert(event.volume.clone(), event.head.into());
+            batch.commits.push((event.volume.clone(), event.head.into()));
             if let Some(ends) = &mut self.ends
                 && ends.get(&event.volume).is_some_and(|end| end.lsn <= event.head.lsn)
             {

@@ -1,0 +1,54 @@
+//! Keeps a generation from having a fork without its parent's state.
+//!
+//! Shards are read one after another, and a damaged one stays behind. So a fork can be ahead of its
+//! parent, or its parent can have dropped a state that the fork has only since given up. The shard
+//! that is ahead then goes back to its earlier entry, as the earlier entries all fit each other.
+
+use std::collections::BTreeMap;
+
+use fencepost_core::{Error, Result, Shard};
+use fencepost_history::{History, Pin};
+use futures::future::try_join_all;
+
+use crate::{generation::Entry, shard::Heads};
+
+pub type Entries = BTreeMap<Shard, Entry>;
+
+/// The shards that must go back, each with the reason. Others may have to after them.
+pub async fn too_far_ahead(
+    backup: &History,
+    (entries, earlier): (&Entries, &Entries),
+    heads: &mut BTreeMap<Shard, Heads>,
+) -> Result<BTreeMap<Shard, Error>> {
+    let forks = async |entry: &Entry| unless_damaged(backup.forks(&entry.history).await);
+    let forks = try_join_all(Vec::from_iter(entries.values().map(forks))).await?;
+    let has_moved = |shard: &Shard| {
+        entries.get(shard).map(|it| &it.history) != earlier.get(shard).map(|it| &it.history)
+    };
+    let mut ahead = BTreeMap::new();
+    for (Pin { parent, at, child, .. }, _) in Vec::from_iter(forks.into_iter().flatten().flatten())
+    {
+        let mut suspects = vec![child.shard()];
+        if let Some(Entry { history, .. }) = entries.get(&parent.shard()) {
+            if !heads.contains_key(&parent.shard()) {
+                let Some(all) = unless_damaged(backup.catalog(history).await)? else { continue };
+                heads.extend([(parent.shard(), Heads::from_iter(all))]);
+            }
+            if heads[&parent.shard()].get(&parent).is_some_and(|head| head.lsn >= at) {
+                if unless_damaged(backup.keeps(history, &parent, at).await)? != Some(false) {
+                    continue;
+                }
+                suspects.push(parent.shard());
+            }
+        }
+        let why =
+            format!("the fork {child} waits for LSN {at} of {parent}, which the backup lacks");
+        ahead.extend(suspects.into_iter().rfind(has_moved).zip(Some(Error::Unavailable(why))));
+    }
+    Ok(ahead)
+}
+
+/// An entry that cannot be recovered must not stand in the way of those that can.
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    if let Err(Error::Damaged { .. }) = read { Ok(None) } else { read.map(Some) }
+}

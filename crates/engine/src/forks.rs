@@ -1,0 +1,83 @@
+//! Makes a volume from a state of another: pins that state, and commits a reference to it.
+
+use std::sync::Arc;
+
+use fencepost_consumers::may_expire_before;
+use fencepost_core::limits::REQUEST_TIME_MAX;
+use fencepost_core::rows::Origin;
+use fencepost_core::{Attributes, Changes, Error, Fork, Head, Lsn, Proposal, Resize, Result};
+use fencepost_history::Pin;
+use fencepost_service::{At, ForkRequest};
+use tokio::time::Instant;
+
+use crate::{deadline::in_time, edge::Transactions, env::Env, reads::Reads};
+
+enum Prepared {
+    /// By an earlier sending.
+    Saved(Lsn),
+    Pinned(Box<Proposal>),
+}
+
+pub async fn fork(
+    (env, reads, transactions): (&Env, &Arc<Reads>, &Arc<Transactions>),
+    request: ForkRequest,
+) -> Result<Lsn> {
+    let deadline = Instant::now() + REQUEST_TIME_MAX;
+    match in_time(prepare(env, reads, request)).await? {
+        Prepared::Saved(lsn) => Ok(lsn),
+        Prepared::Pinned(proposal) => transactions.commit(*proposal, deadline).await,
+    }
+}
+
+async fn prepare(env: &Env, reads: &Arc<Reads>, request: ForkRequest) -> Result<Prepared> {
+    let head = reads.fresh_head(&request.volume).await?;
+    if head.lsn > request.base {
+        return earlier_sending(reads, &request, head).await.map(Prepared::Saved);
+    }
+    let ForkRequest { volume, base, id, parent, at, checksum, author } = request;
+    if head.lsn < base {
+        return Err(Error::NoSuchLsn { lsn: base, head: head.lsn });
+    }
+    if head.exists() {
+        return Err(Error::Invalid(format!("{volume} exists; a fork needs a new or deleted name")));
+    }
+    let state = reads.head(&parent, at).await?;
+    if checksum.is_some_and(|checksum| checksum != state.checksum) {
+        return Err(Error::Diverged { volume: parent, lsn: state.lsn });
+    }
+    if !state.exists() {
+        return Err(Error::Invalid(format!("{parent} did not exist then, so it has no pages")));
+    }
+    let note = format!("fork of {parent} at LSN {}", state.lsn);
+    let fork = Fork::from((parent, state));
+    env.history.pin(&Pin::of(&volume, base.next(), &fork)).await?;
+    let oldest = may_expire_before(&env.store, &fork.parent).await?;
+    if state.lsn < oldest {
+        // The pin stays, as another sending may have been in time.
+        return Err(Error::Expired { oldest });
+    }
+    let mut attributes = Attributes::with_note(note).and_origin(Some(Origin::Import));
+    attributes.set_author(author.as_ref());
+    let (changes, resize) = (Changes::Fork(fork.into()), Resize::To(state.page_count));
+    let (base, reads) = (head.into(), None);
+    Ok(Prepared::Pinned(Proposal { volume, id, base, reads, changes, resize, attributes }.into()))
+}
+
+/// A fork can only follow its base directly, so the commit there settles it.
+async fn earlier_sending(reads: &Arc<Reads>, request: &ForkRequest, head: Head) -> Result<Lsn> {
+    let next = match reads.commits(&request.volume, request.base, 1).await {
+        // A request without an id has had no earlier sending.
+        Err(Error::Expired { .. }) if request.id.is_stand_in() => Vec::new(),
+        next => next?,
+    };
+    let Some(next) = next.first().filter(|next| next.id == request.id) else {
+        return Err(Error::Conflict { head: head.lsn });
+    };
+    let is_same = |fork: &Fork| {
+        fork.parent == request.parent && !matches!(request.at, At::Lsn(at) if at != fork.state.lsn)
+    };
+    match next.changes.fork().is_some_and(is_same) {
+        true => Ok(next.lsn()),
+        false => Err(Error::Invalid("that id names another commit".into())),
+    }
+}
