@@ -77,7 +77,8 @@ def test_a_fork_over_http_applies_once_and_its_feed_has_whole_pages(cluster, vol
         assert fork(to=f"{volume}-b", lsn=0) == fork(to="a/b") == "invalid"
         assert fork(to=f"{volume}-b", checksum="0" * 32) == "diverged"
         for depth in range(12):
-            assert client.fork(child, child := f"{volume}-{depth}") == 1
+            assert client.fork(child, f"{volume}-{depth}") == 1
+            child = f"{volume}-{depth}"
         assert client.snapshot(child).read(1) == page
     for detail in ("changes", "pages"):
         line = cluster.run("follow", child, "--after=0", "--limit=1", "--json", "--detail", detail)

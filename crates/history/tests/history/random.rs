@@ -116,6 +116,7 @@ fn fork_or_pin(world: &mut World, oldest: &[Lsn]) {
         3..11 if at > Lsn::EMPTY => {
             let (parent, child) = (world.names[volume].clone(), "child".parse().unwrap());
             world.horizon.pins.insert(Pin { parent, at, child, lsn: Lsn(1) });
+            world.ever_pinned.push((volume, at));
         }
         11..13 => world.horizon.pins.retain(|_| world.random.random_bool(0.6)),
         _ => {}
@@ -245,7 +246,12 @@ async fn spot_check(world: &mut World, volume: usize, oldest: Lsn) {
     }
     if oldest > Lsn(1) {
         let (gone, expired) = (oldest.previous(), Some(Error::Expired { oldest }));
-        assert_eq!(node.pages(state, name, gone, &[0], Priority::Live).await.err(), expired);
+        match node.pages(state, name, gone, &[0], Priority::Live).await {
+            Ok(read) if world.ever_pinned.contains(&(volume, gone)) => {
+                assert!(read == model.pages(gone, &[0]))
+            }
+            read => assert_eq!(read.err(), expired),
+        }
         assert_eq!(node.commits(state, name, gone, 9, Priority::Live).await.err(), expired);
         assert_eq!(node.head(state, name, gone).await.err(), expired);
     }

@@ -28,6 +28,7 @@ pub struct World {
     pub shard: Shard,
     pub tenure: Tenure,
     pub horizon: Horizon,
+    pub ever_pinned: Vec<(usize, Lsn)>,
     /// All in the one shard.
     pub names: Vec<VolumeName>,
     pub volumes: BTreeMap<VolumeName, Volume>,
@@ -48,6 +49,7 @@ impl World {
             state: ShardHistory::default(),
             tenure: Tenure::default(),
             horizon: Horizon::default(),
+            ever_pinned: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             bucket,
             store,
