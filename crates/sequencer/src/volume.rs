@@ -1,12 +1,14 @@
 //! What a sequencer remembers of one volume. It holds commits, never pages.
 
-use fencepost_core::{Head, Lsn, Stretch};
+use std::sync::Arc;
+
+use fencepost_core::{Commit, Head, Lsn, Stretch};
 use fencepost_outcome::Recalls;
 
 use crate::{LinkId, homes::Homes, loans::Loans, relays::Followers, turns::Turns};
 
-/// Enough to name one when another has failed and a third asks.
-const WRITERS_KEPT: usize = 3;
+/// Enough that the nodes which get a lost zone's clients need not copy from the same one.
+const WRITERS_KEPT: usize = 24;
 /// A follower that is further behind starts afresh at the head.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// Compacted commits kept for a turn. That covers a turn on the whole volume, which has only its own.
@@ -66,11 +68,22 @@ impl Volume {
         self.recent.state_at(self.durable).expect("only compacted commits are forgotten")
     }
 
-    /// Whether the durable commits after `have` are in memory, and few enough to send at once.
+    /// Whether the durable commits after `have` are in memory, and few enough to be worth sending.
     pub fn is_in_reach(&self, have: Lsn) -> bool {
         let backlog = || self.recent.between(have, self.durable).map(|c| c.carried_bytes());
         (self.recent.start()..=self.durable).contains(&have)
             && backlog().sum::<usize>() <= BACKLOG_BYTES_MAX
+    }
+
+    /// The commits after `after`, up to `upto` or to the one with which they pass `bytes`.
+    pub fn first_commits(&self, after: Lsn, upto: Lsn, bytes: usize) -> Vec<Arc<Commit>> {
+        let mut sum = 0;
+        let fits = |commit: &&Arc<Commit>| {
+            let before = sum;
+            sum += commit.carried_bytes();
+            before <= bytes
+        };
+        self.recent.between(after, upto).take_while(fits).cloned().collect()
     }
 
     /// How often each commit is sent: to each direct follower, and to the store.

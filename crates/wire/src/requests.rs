@@ -243,11 +243,11 @@ pub enum Answer {
     Located(Located),
     /// For [`Question::Turn`] and [`Question::Peek`].
     Turn(Grant),
-    /// For [`Question::Queued`], unless that tip is lost or forgotten: then it is `Stale`.
+    /// For [`Question::Queued`]: the first of them. If that tip is lost or forgotten, it is `Stale`.
     Queued(Vec<Arc<Commit>>),
     /// For [`Question::Tenure`].
     Tenure(Tenure),
-    /// For [`Question::Writers`]: their addresses, of the earliest first.
+    /// For [`Question::Writers`]: their addresses, in the order in which to ask them.
     Writers(Vec<String>),
     /// For [`Question::Homes`]: their addresses in order, and a head that need not be fresh.
     Homes(Vec<String>, Tenure, Head),
@@ -267,8 +267,9 @@ pub enum Answer {
 pub enum Reply {
     /// The answer to the question with this number.
     Answer(u64, Result<Answer>),
-    /// Following starts from this state, with these commits after it.
-    Following(VolumeName, Head, Vec<Arc<Commit>>),
+    /// Following starts from this state. The volume has reached this LSN, and the commits between
+    /// come as the link has credit for them.
+    Following(VolumeName, Head, Lsn),
     /// The next durable commit of a volume that the node follows.
     Commit(VolumeName, Arc<Commit>),
     /// In place of [`Reply::Commit`], for the oldest commit of the volume that a grant has brought.
@@ -276,12 +277,10 @@ pub enum Reply {
     /// From now on the volume's commits are to be had from the node at this address.
     Relay(VolumeName, String),
     /// Every commit acknowledged before the node's [`Request::Prove`] has been sent, but for the
-    /// volumes that it follows through relays. Theirs reach up to these LSNs.
+    /// volumes that are relayed or wait for credit. Theirs reach up to these LSNs.
     Fresh(Vec<(VolumeName, Lsn)>),
     /// On what terms transactions may start, and how long ago those were set. On a new link all may.
     Terms(Arc<Terms>, Duration),
-    /// The node is far behind on a volume for which it has had starts.
-    Behind(VolumeName),
     /// The answer to a ping. It has a receipt like any reply, so an idle link is measured too.
     Pong,
     /// In place of [`Reply::Following`]: the node has an LSN that the volume has not reached, and no
@@ -310,8 +309,8 @@ impl Reply {
     pub fn size_bytes(&self) -> usize {
         let commits = match self {
             Self::Commit(_, commit) => std::slice::from_ref(commit),
-            Self::Following(.., commits)
-            | Self::Answer(_, Ok(Answer::Queued(commits)))
+            Self::Fresh(heads) => return Self::BYTES_MIN * (1 + heads.len()),
+            Self::Answer(_, Ok(Answer::Queued(commits)))
             | Self::Answer(_, Ok(Answer::Turn(Grant { queued: commits, .. })))
             | Self::Answer(_, Ok(Answer::Located(Located { commits, .. }))) => commits,
             _ => &[],

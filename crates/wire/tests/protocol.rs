@@ -247,13 +247,12 @@ fn replies() -> Vec<Reply> {
     let heavy = vec![(shop(), Gate { wait: TIME, speed: 0.5, share: 0.25 })];
     vec![
         Reply::Answer(1, Ok(Answer::Stale)),
-        Reply::Following(shop(), head(4), vec![commit()]),
+        Reply::Following(shop(), head(4), Lsn(5)),
         Reply::Commit(shop(), commit()),
         Reply::Durable(shop()),
         Reply::Relay(shop(), "a".into()),
         Reply::Fresh(vec![(shop(), Lsn(4))]),
         Reply::Terms(Terms { heavy, light: Gate::OPEN }.into(), TIME),
-        Reply::Behind(shop()),
         Reply::Pong,
         Reply::Diverged(shop()),
         Reply::Condemned(shop()),

@@ -116,10 +116,7 @@ pub async fn start(
     let Taken { manifest, commits, fences, leases_began_before } = taken;
     let (lane, epoch, recovered) = (manifest.lane, manifest.epoch, commits.len());
     let mut sequencer = Sequencer::default();
-    sequencer.shrink_windows(env.config.tuning.link_window_bytes);
-    if leases_began_before.is_some() && !env.detector.hesitation(lane).is_zero() {
-        sequencer.start_slowly();
-    }
+    sequencer.set_least_window(env.config.tuning.link_window_bytes);
     sequencer.set_put_budget(env.config.lane_puts);
     sequencer.set_fan_out(env.config.tuning.fan_out);
     let (mut damaged, mut inherited) = (DamagedShards::new(), BTreeMap::new());

@@ -9,7 +9,6 @@ use std::{sync::Arc, time::Duration};
 use fencepost_bucket::Host;
 use fencepost_core::{Error, Result, VolumeName};
 use fencepost_sequencer::flow::{Gate, TICK, Terms, WAIT_MAX};
-use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use super::{Link, Routes};
@@ -19,7 +18,7 @@ use super::{Link, Routes};
 const BACKLOG_GAP: Duration = Duration::from_micros(1250);
 const BACKLOG_PLACES: u32 = 640;
 
-/// For how long the sequencer's word holds that its lane rations, or that this node is behind.
+/// For how long the sequencer's word holds that its lane rations.
 const HEARD_FOR: Duration = Duration::from_secs(2);
 
 /// What a link has said about starts.
@@ -27,18 +26,11 @@ const HEARD_FOR: Duration = Duration::from_secs(2);
 pub(super) struct Heard {
     /// With how old they were, and when that was.
     terms: Option<(Arc<Terms>, Duration, Instant)>,
-    behind_until: FxHashMap<VolumeName, Instant>,
 }
 
 impl Heard {
     pub fn set(&mut self, terms: Arc<Terms>, age: Duration) {
         self.terms = Some((terms, age.min(TICK), Instant::now()));
-    }
-
-    pub fn fall_behind(&mut self, volume: VolumeName) {
-        let now = Instant::now();
-        self.behind_until.retain(|_, until| now < *until);
-        self.behind_until.insert(volume, now + HEARD_FOR);
     }
 }
 
@@ -56,9 +48,6 @@ impl Link {
     /// A volume's gate as it is by now.
     fn gate(&self, volume: &VolumeName) -> Gate {
         let heard = &self.state.lock().terms;
-        if self.is_slow() && heard.behind_until.get(volume).is_some_and(|at| Instant::now() < *at) {
-            return Gate { wait: Duration::MAX, speed: 0.0, share: 0.0 };
-        }
         heard.terms.as_ref().map_or(Gate::OPEN, |(terms, age, heard_at)| {
             let gate = terms.gate(volume);
             Gate { wait: gate.wait_after(*age + heard_at.elapsed()), ..gate }

@@ -35,8 +35,8 @@ pub trait Followers: Send + Sync {
     /// Asks a shard's new link for all that has been missed.
     fn follow_again(&self, shard: Shard, link: &Link);
 
-    /// Following starts from this state, with these commits after it.
-    fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>);
+    /// Following starts from this state, and the commits up to `head` are on their way.
+    fn resume(&self, volume: &VolumeName, from: Head, head: Lsn);
 
     /// What this node has of the volume is not of the bucket's history.
     fn start_afresh(&self, volume: &VolumeName);

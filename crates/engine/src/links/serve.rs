@@ -44,7 +44,6 @@ impl Linker {
             Path::Inbox => self.env.detector.of_detour(INBOX_SILENCE_MIN),
         };
         health.heard();
-        self.env.detector.note_epoch(lane, report.epoch);
         let serial = self.links_made.fetch_add(1, Relaxed);
         let state = State::new(path, outbox, report.clone(), Pings::new(health));
         let link = Arc::new(Link::new(serial, lane, path, state));
@@ -153,8 +152,8 @@ impl Linker {
                     | Reply::Diverged(volume)
                     | Reply::Condemned(volume),
                 ) if !self.routes.serves(link, volume.shard()) => {}
-                FromLane::Reply(Reply::Following(volume, from, commits)) => {
-                    self.followers.resume(&volume, from, commits);
+                FromLane::Reply(Reply::Following(volume, from, head)) => {
+                    self.followers.resume(&volume, from, head);
                 }
                 FromLane::Reply(Reply::Diverged(volume)) => self.followers.start_afresh(&volume),
                 FromLane::Reply(Reply::Condemned(volume)) => self.followers.doubt(&volume),
@@ -171,9 +170,6 @@ impl Linker {
                 }
                 FromLane::Reply(Reply::Terms(terms, age)) => {
                     link.state.lock().terms.set(terms, age)
-                }
-                FromLane::Reply(Reply::Behind(volume)) => {
-                    link.state.lock().terms.fall_behind(volume)
                 }
                 FromLane::Reply(Reply::RowsWanted(volume)) => {
                     self.followers.note_rows_wanted(&volume)

@@ -237,15 +237,14 @@ impl Followers for Replicas {
         }
     }
 
-    fn resume(&self, volume: &VolumeName, from: Head, commits: Vec<Arc<Commit>>) {
+    fn resume(&self, volume: &VolumeName, from: Head, head: Lsn) {
         if let Some(replica) = self.get(volume) {
             replica.source.lock().leave_relay(&replica.volume);
-            match replica.resume(from) {
-                Ok(()) => commits.into_iter().for_each(|commit| self.push_to(&replica, commit)),
-                Err(Diverged) => self.follow_anew(&replica),
+            if let Err(Diverged) = replica.resume(from) {
+                self.follow_anew(&replica);
             }
             // Any sooner, a feed on another thread could take the replica for current.
-            *replica.source.lock() = Source::default();
+            *replica.source.lock() = Source::sequencer(head);
         }
     }
 

@@ -75,6 +75,10 @@ pub struct Source {
 }
 
 impl Source {
+    pub fn sequencer(expected: Lsn) -> Self {
+        Self { expected, ..Self::default() }
+    }
+
     pub fn is_relayed(&self) -> bool {
         self.relayed.is_some()
     }

@@ -249,7 +249,7 @@ mod tests {
             ToLane::Presence(Presence::default()),
         ];
         let down = [
-            FromLane::Reply(Reply::Following(volume, Head::default(), vec![commit.into()])),
+            FromLane::Reply(Reply::Commit(volume, commit.into())),
             FromLane::Reply(Reply::Answer(1, Err(Error::damaged("key", "it is missing")))),
             FromLane::Goodbye(Some("n2".into())),
         ];

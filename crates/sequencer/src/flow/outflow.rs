@@ -1,15 +1,12 @@
-//! One link's send window, at both of its ends.
+//! One link's credit, at both of its ends.
 //!
 //! Both ends add up [`Reply::size_bytes`] over the replies that pass, and the node reports its sum
-//! in a [`Receipt`]. The difference is what is on its way, in whichever queue or socket.
+//! in a [`Receipt`]. The difference is what is on its way, in whichever queue or socket. A link has
+//! credit while that is within its window.
 
-use std::collections::{VecDeque, hash_map::Entry};
-use std::{mem, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
-use fencepost_core::{Lsn, VolumeName};
-use rustc_hash::FxHashMap;
-
-use super::TICK;
+use super::{TICK, backlogs::Backlogs};
 use crate::{Receipt, Reply};
 
 /// The window of a link that has been idle. It grows with what the link delivers.
@@ -28,6 +25,8 @@ pub(crate) struct Outflow {
     received_bytes: u64,
     /// `sent_bytes` as each packet left, for those that have no receipt yet.
     sent_at: VecDeque<(u64, Duration)>,
+    /// When the last receipt came.
+    heard_at: Duration,
     /// Bytes that got their receipts in this tick, and a running mean over earlier ticks.
     delivered_now: u64,
     delivered_usually: u64,
@@ -46,12 +45,7 @@ pub(crate) struct Outflow {
     due_at: Option<Duration>,
     /// When the last packet left.
     flushed_at: Duration,
-    /// For each volume whose commits are held back, the last LSN that was sent.
-    cursors: FxHashMap<VolumeName, Lsn>,
-    /// The order in which those volumes are served. It may name some that have caught up.
-    rotation: VecDeque<VolumeName>,
-    /// How many [`Reply::Fresh`] are held back. Each vouches that no commit is.
-    proofs_held: usize,
+    pub backlogs: Backlogs,
 }
 
 impl Outflow {
@@ -67,34 +61,9 @@ impl Outflow {
     }
 
     /// About what the link delivers in a round trip and a tick or two.
-    fn window(&self, bytes_min: usize) -> u64 {
+    pub fn window(&self, bytes_min: usize) -> u64 {
         let ticks = 1.0 + self.quickest.unwrap_or_default().div_duration_f64(TICK);
         (self.delivered_now + (self.delivered_usually as f64 * ticks) as u64).max(bytes_min as u64)
-    }
-
-    /// Whether a reply must not be sent now. If so, what it says is noted to be sent later.
-    pub fn holds_back(&mut self, reply: &Reply, window_bytes_min: usize) -> bool {
-        match reply {
-            Reply::Commit(volume, _) if self.has_room(window_bytes_min) => {
-                self.cursor(volume).is_some()
-            }
-            Reply::Commit(volume, commit) => {
-                if let Entry::Vacant(cursor) = self.cursors.entry(volume.clone()) {
-                    cursor.insert(commit.lsn().previous());
-                    self.rotation.push_back(volume.clone());
-                }
-                true
-            }
-            Reply::Fresh(_) if self.is_behind() => {
-                self.proofs_held += 1;
-                true
-            }
-            Reply::Following(volume, ..) | Reply::Relay(volume, _) => {
-                self.forget(volume);
-                false
-            }
-            _ => false,
-        }
     }
 
     /// Adds a reply to the next packet. If that brings the packet forward, gives when it was due.
@@ -111,11 +80,6 @@ impl Outflow {
     /// Lets the next packet wait until `due_at`.
     pub fn put_off(&mut self, due_at: Duration) {
         self.due_at = Some(due_at);
-    }
-
-    /// The bytes that have got their receipts in this tick.
-    pub fn delivered_now(&self) -> u64 {
-        self.delivered_now
     }
 
     /// The size of the replies that wait.
@@ -147,6 +111,7 @@ impl Outflow {
 
     /// If the receipt ends a round trip, says how much longer that took than the quickest.
     pub fn receive(&mut self, Receipt { bytes, held }: Receipt, now: Duration) -> Option<Duration> {
+        self.heard_at = now;
         let bytes = bytes.clamp(self.received_bytes, self.sent_bytes);
         self.delivered_now += bytes - mem::replace(&mut self.received_bytes, bytes);
         let arrived = self.sent_at.partition_point(|(sent_bytes, _)| *sent_bytes <= bytes);
@@ -165,52 +130,17 @@ impl Outflow {
         if let Some((round_trip, quickest)) = round_trip.zip(self.quickest) {
             self.delay = Some((round_trip.saturating_sub(quickest), now));
         }
-        self.delay(now)
-    }
-
-    fn delay(&self, now: Duration) -> Option<Duration> {
         self.delay.filter(|(_, at)| now < *at + DELAY_LASTS).map(|(delay, _)| delay)
     }
 
-    /// How long a message has lately waited on the link.
-    pub fn queue(&self, now: Duration) -> Duration {
-        self.delay(now).max(self.quickest_now).max(self.overdue).unwrap_or_default()
+    /// Whether its node has missed a ping, and so may have failed.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        now > self.heard_at + 2 * DELAY_LASTS
     }
 
     /// Takes the round trips from now on for the link's own, as after a change of route.
     pub fn forget_quickest(&mut self) {
         (self.quickest, self.quickest_now, self.delay) = (None, None, None);
-    }
-
-    /// Whether anything is held back.
-    pub fn is_behind(&self) -> bool {
-        !self.rotation.is_empty() || self.proofs_held > 0
-    }
-
-    /// The last LSN that was sent, if later ones are held back.
-    pub fn cursor(&self, volume: &VolumeName) -> Option<Lsn> {
-        self.cursors.get(volume).copied()
-    }
-
-    /// Takes out the cursor whose turn it is.
-    pub fn next_cursor(&mut self) -> Option<(VolumeName, Lsn)> {
-        std::iter::from_fn(|| self.rotation.pop_front()).find_map(|v| self.cursors.remove_entry(&v))
-    }
-
-    /// Puts a cursor back, behind all others.
-    pub fn put_back(&mut self, volume: VolumeName, cursor: Lsn) {
-        self.cursors.insert(volume.clone(), cursor);
-        self.rotation.push_back(volume);
-    }
-
-    /// The node has caught up with a volume, or no longer follows it.
-    pub fn forget(&mut self, volume: &VolumeName) {
-        self.cursors.remove(volume);
-    }
-
-    /// How many proofs may be sent now.
-    pub fn release_proofs(&mut self) -> usize {
-        if self.cursors.is_empty() { mem::take(&mut self.proofs_held) } else { 0 }
     }
 }
 

@@ -24,7 +24,7 @@ impl Sequencer {
         let volume = shard.volume(name);
         let lot = volume.head().checksum.0.iter().fold(0, |lot, byte| lot << 8 | u64::from(*byte));
         let rank = |link: LinkId| {
-            let is_behind = self.outflows.get(&link)?.is_behind();
+            let is_behind = !self.outflows.get(&link)?.backlogs.is_empty();
             let has_lanes = self.relaying.get(&link).is_some_and(|node| node.has_lanes);
             let rank = (is_behind, has_lanes, (link.0 ^ lot).wrapping_mul(SCRAMBLE));
             self.addresses.contains_key(&link).then_some(rank)

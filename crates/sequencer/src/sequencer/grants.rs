@@ -1,31 +1,28 @@
 //! Grants turns, each with what its node needs to run on the tip at once.
 //!
-//! A direct follower gets the commits that it lacks, whole, and keeps them for when they are durable.
-//! A relayed one would be sent most of a busy volume's commits that way, so it gets an *excerpt*: only
-//! the changes to the pages of its turn, from the state that it had when it asked.
+//! A node whose link brings the volume's commits gets those that it lacks, whole, and keeps them for
+//! when they are durable. One that is relayed or behind would be sent most of a busy volume's commits
+//! that way, so it gets an [excerpt](crate::excerpts) from the state that it had when it asked.
 
-use std::sync::Arc;
-
-use fencepost_core::{Attributes, Changes, Commit, Error, Head, Lsn, PageSet, VolumeName, Writes};
+use fencepost_core::{Error, Head, Lsn, PageSet, VolumeName};
 
 use super::{Asker, Sequencer, Submission};
-use crate::{Answer, Excerpt, Grant, TurnTerms, turns::Waiter, volume::Volume};
+use crate::{Answer, Excerpt, Grant, LinkId, TurnTerms, excerpts, turns::Waiter, volume::Volume};
 
 impl Sequencer {
     pub(super) fn enqueue(&mut self, name: &VolumeName, pages: PageSet, waiter: Waiter) {
-        if let Waiter::Node(asker, _) = waiter
-            && self.cannot_catch_up(asker.link, name)
-        {
-            let why = "this node's link is too slow for so busy a volume; nothing was committed";
-            return self.answer(asker, Err(Error::Overloaded(why.into())));
-        }
         let now = self.now;
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(name);
         if let Waiter::Node(asker, TurnTerms { excerpt: None, .. }) = &waiter {
             volume.followers.keep_direct(asker.link, now);
         }
-        volume.turns.enqueue(pages, waiter);
+        if let Waiter::Node(asker, terms) = &waiter
+            && !self.can_be_shown_tip(asker.link, name, terms.excerpt.as_ref())
+        {
+            return self.answer(*asker, Ok(Answer::Stale));
+        }
+        self.volume_mut(name).expect("it was just opened").turns.enqueue(pages, waiter);
         self.contended.insert(name.clone());
         self.serve_queue(name);
     }
@@ -69,7 +66,7 @@ impl Sequencer {
     pub(super) fn peek(&mut self, asker: Asker, name: &VolumeName, wanted: Excerpt) {
         let is_free =
             self.volume_mut(name).is_some_and(|it| !it.turns.are_contended(&wanted.pages));
-        if is_free && !self.cannot_catch_up(asker.link, name) {
+        if is_free && self.can_be_shown_tip(asker.link, name, Some(&wanted)) {
             self.grant(asker, name, Some(wanted));
         } else {
             self.answer(asker, Ok(Answer::Stale));
@@ -86,20 +83,38 @@ impl Sequencer {
         }
     }
 
+    /// Whether a grant would cost the link little. If not, its node asks again.
+    fn can_be_shown_tip(
+        &mut self,
+        link: LinkId,
+        name: &VolumeName,
+        wanted: Option<&Excerpt>,
+    ) -> bool {
+        self.bring_up_to_date(link, name) || self.has_start_of(name, wanted)
+    }
+
+    fn has_start_of(&mut self, name: &VolumeName, wanted: Option<&Excerpt>) -> bool {
+        wanted
+            .zip(self.volume_mut(name))
+            .is_some_and(|(it, volume)| has_recent_state(volume, it.after))
+    }
+
     fn grant(&mut self, asker: Asker, name: &VolumeName, wanted: Option<Excerpt>) {
-        // Without its head the node would read from the bucket, while all other writers wait.
-        if let Some(cursor) = self.outflows.get(&asker.link).and_then(|link| link.cursor(name)) {
-            self.follow(asker.link, name.clone(), Some(cursor));
+        let stays_behind =
+            !self.bring_up_to_date(asker.link, name) && self.has_start_of(name, wanted.as_ref());
+        if !stays_behind {
+            // Without its head the node would read from the bucket, while all other writers wait.
+            self.send_backlog(asker.link, name);
         }
         let shard = self.shards.get_mut(&name.shard()).expect("the volume was just found in it");
         let (tenure, volume) = (shard.tenure, shard.volume(name));
         let (head, tip) = (volume.head(), volume.tip());
-        let (queued, excerpt) = match wanted.filter(|_| volume.followers.is_relayed(asker.link)) {
+        let wanted = wanted.filter(|_| stays_behind || volume.followers.is_relayed(asker.link));
+        let (queued, excerpt) = match wanted {
             Some(Excerpt { pages, after }) => {
                 let after = if has_recent_state(volume, after) { after } else { head };
                 let commits = volume.recent.between(after.lsn, tip.lsn);
-                let cut = commits.filter(|c| c.alters(&pages)).map(|c| cut_down(c, &pages));
-                (cut.collect(), Some(Excerpt { pages, after }))
+                (excerpts::cut(commits, &pages), Some(Excerpt { pages, after }))
             }
             None => {
                 let held = volume.loans.lend(asker.link, head.lsn, tip.lsn);
@@ -111,14 +126,18 @@ impl Sequencer {
     }
 
     /// Answers [`Question::Queued`](crate::Question::Queued).
-    pub(super) fn queued(&mut self, name: &VolumeName, after: Lsn, tip: Head) -> Answer {
+    pub(super) fn queued(
+        &mut self,
+        name: &VolumeName,
+        after: Lsn,
+        tip: Head,
+        bytes: usize,
+    ) -> Answer {
         let has_them = |volume: &&mut Volume| {
             volume.recent.start() <= after && volume.recent.state_at(tip.lsn) == Some(tip)
         };
         match self.volume_mut(name).filter(has_them) {
-            Some(volume) => {
-                Answer::Queued(volume.recent.between(after, tip.lsn).cloned().collect())
-            }
+            Some(volume) => Answer::Queued(volume.first_commits(after, tip.lsn, bytes)),
             None => Answer::Stale,
         }
     }
@@ -126,16 +145,4 @@ impl Sequencer {
 
 fn has_recent_state(volume: &Volume, state: Head) -> bool {
     volume.is_in_reach(state.lsn) && volume.recent.state_at(state.lsn) == Some(state)
-}
-
-/// The commit with only its writes to `pages`. Its checksum no longer fits them.
-fn cut_down(commit: &Arc<Commit>, pages: &PageSet) -> Arc<Commit> {
-    let Changes::Inline(writes) = &commit.changes else { return commit.clone() };
-    let writes = writes.iter().filter(|write| pages.contains(write.page));
-    Arc::new(Commit {
-        id: commit.id.clone(),
-        attributes: Attributes::default(),
-        changes: Changes::Inline(Writes::pack(writes).expect("some of sound writes are sound")),
-        ..**commit
-    })
 }

@@ -66,7 +66,7 @@ impl Sequencer {
     }
 
     fn located(&self, asker: Asker, locate: &Locate) -> Reply {
-        Reply::Answer(asker.number, Ok(self.locate(locate)))
+        Reply::Answer(asker.number, Ok(self.locate(asker.link, locate)))
     }
 
     fn send_located(&mut self, asker: Asker, reply: Reply) {

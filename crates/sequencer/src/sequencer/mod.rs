@@ -2,6 +2,7 @@
 //! the `poll_` methods return.
 
 mod commits;
+mod credit;
 mod deferred;
 mod fan_out;
 mod flow;
@@ -104,8 +105,8 @@ pub struct Sequencer {
     /// The links whose next packet is to bring the terms.
     untold: BTreeSet<LinkId>,
     outflows: BTreeMap<LinkId, Outflow>,
-    /// Links that are behind, and have sent a receipt since the replies were last polled.
-    links_with_room: Vec<LinkId>,
+    /// Links that are owed something, and may have credit for it.
+    links_with_room: BTreeSet<LinkId>,
     /// When each link that has replies waiting is to be sent them.
     packets_due: BTreeSet<(Duration, LinkId)>,
     window_bytes_min: Option<usize>,
@@ -128,6 +129,7 @@ impl Sequencer {
 
     /// Takes one request from a node.
     pub fn handle(&mut self, link: LinkId, request: Request) {
+        self.route_replies();
         self.handle_counted(request, |this, request| this.dispatch(link, request));
     }
 
@@ -135,13 +137,17 @@ impl Sequencer {
         let now = self.now;
         let asker = |number| Asker { link, number, asked_at: now };
         match request {
-            Request::Ask(number, question) => self.handle_question(asker(number), question),
+            Request::Ask(number, question) => {
+                if let Some(question) = self.unless_parked(asker(number), question) {
+                    self.handle_question(asker(number), question);
+                }
+            }
             Request::Follow(name, have) => self.handle_follow(asker(0), name, have),
             Request::Unfollow(name) => {
                 if let Some(volume) = self.volume_mut(&name) {
                     volume.unfollow(link);
                 }
-                self.outflows.entry(link).and_modify(|outflow| outflow.forget(&name));
+                self.outflows.entry(link).and_modify(|it| it.backlogs.set_cursor(&name, None));
             }
             Request::Complain(name) => {
                 if let Some(volume) = self.volume_mut(&name) {
@@ -167,7 +173,7 @@ impl Sequencer {
             Request::Prove => self.defer(asker(0), 0, Deferred::Proof),
             Request::Received(receipt) => self.receive(link, receipt),
             Request::Offered(starts) => {
-                starts.into_iter().for_each(|(name, count)| self.offer(link, name, count));
+                starts.into_iter().for_each(|(name, count)| self.offer(name, count));
             }
             Request::WantRows(name) => self.want_rows(&name),
         }
@@ -293,11 +299,14 @@ impl Sequencer {
             }
             Question::Peek(name, wanted) => self.peek(asker, &name, wanted),
             Question::Queued(name, after, tip) => {
-                let queued = self.queued(&name, after, tip);
+                let queued = self.queued(&name, after, tip, self.answer_bytes(asker.link));
                 self.answer(asker, Ok(queued));
             }
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),
-            Question::Writers(name) => self.answer(asker, Ok(self.writers(&name, asker.link))),
+            Question::Writers(name) => {
+                let writers = self.writers(&name, asker.link);
+                self.answer(asker, Ok(writers));
+            }
             Question::Homes { volume, seats, only_in } => {
                 let seats = if only_in.is_none_or(|only| only == tenure) { seats } else { 0 };
                 let homes = self.homes(&volume, asker.link, seats);
@@ -309,7 +318,7 @@ impl Sequencer {
             }
             Question::Locate(locate) if !locate.fresh => self.handle_locate(asker, locate),
             Question::Locate(locate) => self.defer(asker, 0, Deferred::Locate(locate)),
-            Question::Pull(locate) => self.answer(asker, Ok(self.locate(&locate))),
+            Question::Pull(locate) => self.answer(asker, Ok(self.locate(asker.link, &locate))),
             Question::Head(name) => self.defer(asker, 0, Deferred::Head(name)),
             Question::HeadPast(name, time) => {
                 let volume = self.shards[&name.shard()].volumes.awake.get(&name);

@@ -8,8 +8,8 @@ use fencepost_wire::segments::ShardHistory;
 use super::{Asker, Sequencer, deferred::Deferred};
 use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
 
-/// The commits in one answer to [`Locate`], which shares a link with commits.
-const LOCATED_BYTES_MAX: usize = 512 << 10;
+/// Enough to name one that has the pages when another has failed and a third is cold.
+const WRITERS_NAMED: usize = 3;
 
 impl Sequencer {
     /// The volume's head, if the lane still has its shard.
@@ -38,19 +38,25 @@ impl Sequencer {
         listed.into_iter().map(|(name, head)| (name.clone(), head)).collect()
     }
 
-    pub(super) fn locate(&self, locate: &Locate) -> Answer {
+    pub(super) fn locate(&self, link: LinkId, locate: &Locate) -> Answer {
         let Some(shard) = self.shards.get(&locate.volume.shard()) else {
             return Answer::NotHere;
         };
-        let located = |volume: &Volume| located(volume, &shard.history, locate);
+        let bytes = self.answer_bytes(link);
+        let located = |volume: &Volume| located(volume, &shard.history, locate, bytes);
         shard.volumes.peek(&locate.volume, located).unwrap_or(Answer::NotHere)
     }
 
-    pub(super) fn writers(&self, name: &VolumeName, except: LinkId) -> Answer {
-        let volume = self.shards[&name.shard()].volumes.awake.get(name);
-        let links = volume.into_iter().flat_map(|volume| &volume.writers);
-        let others = links.filter(|link| **link != except);
-        Answer::Writers(others.filter_map(|link| self.addresses.get(link).cloned()).collect())
+    /// Each asker gets other ones first, so that no one node's link carries all copies.
+    pub(super) fn writers(&mut self, name: &VolumeName, asker: LinkId) -> Answer {
+        let Some(volume) = self.volume_mut(name) else { return Answer::Writers(Vec::new()) };
+        let writers = volume.writers.clone();
+        volume.writers.rotate_left(usize::from(writers.len() > WRITERS_NAMED));
+        let is_heard =
+            |link: &LinkId| self.outflows.get(link).is_some_and(|it| !it.is_silent(self.now));
+        let others = writers.into_iter().filter(|link| *link != asker && is_heard(link));
+        let addresses = others.filter_map(|link| self.addresses.get(&link).cloned());
+        Answer::Writers(addresses.take(WRITERS_NAMED).collect())
     }
 
     pub(super) fn homes(&mut self, name: &VolumeName, asker: LinkId, seats: usize) -> Answer {
@@ -103,16 +109,15 @@ impl Sequencer {
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(&name);
         volume.followers.add(link);
-        let backlog = |have| volume.recent.between(have, volume.durable);
         let have = have.filter(|have| volume.is_in_reach(*have));
         let from = have.and_then(|have| volume.recent.state_at(have));
         let from = from.unwrap_or_else(|| volume.head());
-        let reply = Reply::Following(name, from, backlog(from.lsn).cloned().collect());
+        let reply = Reply::Following(name, from, volume.durable);
         self.replies.push((link, reply));
     }
 }
 
-fn located(volume: &Volume, history: &Arc<ShardHistory>, locate: &Locate) -> Answer {
+fn located(volume: &Volume, history: &Arc<ShardHistory>, locate: &Locate, bytes: usize) -> Answer {
     // If the asker knows of an LSN that we do not, we have been deposed.
     if locate.upto > volume.durable {
         return Answer::NotHere;
@@ -120,7 +125,7 @@ fn located(volume: &Volume, history: &Arc<ShardHistory>, locate: &Locate) -> Ans
     let mut through = locate.after.max(volume.compacted).min(locate.upto);
     let (mut commits, mut weight_bytes) = (Vec::new(), 0);
     for commit in volume.recent.between(through, locate.upto) {
-        if weight_bytes > LOCATED_BYTES_MAX {
+        if weight_bytes > bytes {
             break;
         }
         through = commit.lsn();

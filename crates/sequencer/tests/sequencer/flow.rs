@@ -1,9 +1,9 @@
-//! Send windows, cursors and terms.
+//! Links' credit, backlogs and terms.
 
 use std::time::Duration;
 
-use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Write};
-use fencepost_sequencer::{Answer, Question, Reply, Request};
+use fencepost_core::{Changes, Head, Lsn, PAGE_BYTES, Proposal, VolumeName, Write};
+use fencepost_sequencer::{Answer, Excerpt, Locate, Question, Reply, Request};
 
 use crate::rig::{Rig, TENURE, sale, shop};
 
@@ -21,9 +21,9 @@ fn news(rig: &mut Rig) -> String {
         Reply::Commit(_, commit) => Some(commit.lsn().to_string()),
         Reply::Following(_, from, _) => Some(format!("from-{}", from.lsn)),
         Reply::Diverged(_) => Some("diverged".into()),
-        Reply::Behind(_) => Some("behind".into()),
         Reply::Terms(..) => Some("terms".into()),
-        Reply::Fresh(_) => Some("fresh".into()),
+        Reply::Fresh(heads) if heads.is_empty() => Some("fresh".into()),
+        Reply::Fresh(heads) => Some(format!("fresh-at-{}", heads[0].1)),
         _ => None,
     };
     rig.sequencer.poll_replies().filter_map(word).collect::<Vec<_>>().join(" ")
@@ -57,13 +57,18 @@ fn rationing() -> Rig {
 fn a_slow_follower_is_sent_every_commit_in_order_as_its_receipts_make_room() {
     let mut rig = stalled_follower();
     rig.request(Request::Prove);
-    assert_eq!(news(&mut rig), "", "a proof would vouch for commits that were not sent");
+    rig.pass(Duration::from_millis(1));
+    assert_eq!(
+        news(&mut rig),
+        "fresh-at-9",
+        "a bare proof would vouch for commits that were not sent"
+    );
     let mut rounds = Vec::new();
     while rounds.last() != Some(&String::new()) {
         rig.receive_all();
         rounds.push(news(&mut rig));
     }
-    assert_eq!(rounds, ["4 5 6", "7 8 9 fresh", ""]);
+    assert_eq!(rounds, ["4 5 6", "7 8 9", ""]);
     save_ten_pages(&mut rig, 9);
     assert_eq!(news(&mut rig), "10");
 }
@@ -79,35 +84,64 @@ fn a_follower_whose_commits_have_left_memory_starts_afresh() {
 }
 
 #[test]
-fn a_node_that_is_far_behind_on_a_volume_is_told_so_when_it_has_starts_for_it() {
+fn the_backlog_of_a_node_that_follows_again_waits_for_credit_too() {
     let mut rig = stalled_follower();
-    rig.request(Request::Offered(vec![(shop(), 1)]));
-    assert_eq!(news(&mut rig), "behind");
+    rig.request(Request::Follow(shop(), Some(Lsn(3))));
+    assert_eq!(news(&mut rig), "from-3");
+    rig.receive_all();
+    assert_eq!(news(&mut rig), "4 5 6");
 }
 
 #[test]
-fn a_turn_for_a_node_that_is_far_behind_comes_with_its_head() {
+fn a_quiet_volumes_read_passes_those_of_a_busy_one_which_are_refused_in_the_end() {
     let mut rig = stalled_follower();
-    rig.turn(1, &[0]);
+    let mut names = (0..).map(|number| format!("quiet-{number}").parse::<VolumeName>().unwrap());
+    let quiet = names.find(|name| name.shard() == shop().shard()).unwrap();
+    rig.commit(Proposal { volume: quiet.clone(), ..sale("first", Lsn::EMPTY, 0) });
+    rig.store();
+    let asked = [(shop(), 9), (shop(), 9), (shop(), 9), (quiet, 1)].map(|(volume, upto)| {
+        let (after, upto) = (Lsn::EMPTY, Lsn(upto));
+        rig.ask(Question::Pull(Locate { volume, after, upto, pages: None, fresh: false }))
+    });
+    let words = |rig: &mut Rig| rig.answers(asked).map(|answer| answer[..5].to_owned()).join(" ");
+    assert_eq!(words(&mut rig), "waits waits waits waits");
+    rig.receive_all();
+    assert_eq!(words(&mut rig), "Locat waits waits waits");
+    rig.receive_all();
+    assert_eq!(words(&mut rig), "Locat Locat waits Locat");
+    rig.wait(Duration::from_secs(9));
+    assert_eq!(words(&mut rig), "Locat Locat overl Locat");
+}
+
+#[test]
+fn a_node_that_is_far_behind_gets_an_excerpt_at_once_and_whole_commits_once_it_has_caught_up() {
+    let mut rig = stalled_follower();
+    let wanted = Excerpt { pages: [0].into_iter().collect(), after: Head::default() };
+    rig.ask(Question::Peek(shop(), wanted));
     let replies = Vec::from_iter(rig.sequencer.poll_replies().map(|(_, reply)| reply));
-    let [Reply::Following(_, from, missed), Reply::Answer(_, Ok(Answer::Turn(grant)))] =
-        &replies[..]
-    else {
-        panic!("the commits do not come before the grant");
-    };
-    assert_eq!((from.lsn, missed.len(), missed[5].head), (Lsn(3), 6, grant.head));
+    assert!(matches!(replies[..], [Reply::Answer(_, Ok(Answer::Turn(_)))]));
+    assert!(replies[0].size_bytes() < 2 * PAGE_BYTES);
+
+    let turn = rig.turn(1, &[0]);
+    assert_eq!(rig.answers([turn]), ["Stale"]);
+    rig.receive_all();
+    assert_eq!(news(&mut rig), "4 5 6");
+    rig.receive_all();
+    let turn = rig.turn(2, &[0]);
+    assert_eq!(rig.answers([turn]), ["turn"]);
 }
 
 #[test]
-fn a_node_that_is_far_behind_on_a_full_link_gets_no_turn() {
-    let mut rig = stalled_follower();
-    rig.receive_all();
-    rig.wait(Duration::ZERO);
-    assert_eq!(news(&mut rig), "4 5");
-    rig.pass(Duration::from_millis(600));
-    rig.receive_all();
-    let turn = rig.turn(1, &[0]);
-    assert_eq!(rig.answers([turn]), ["overloaded"]);
+fn a_node_that_falls_behind_while_it_waits_for_a_turn_gets_its_head_with_the_grant() {
+    let mut rig = Rig::new();
+    rig.request(Request::Follow(shop(), Some(Lsn(1))));
+    let turns = [rig.turn(1, &[20]), rig.turn(2, &[20])];
+    for base in 1..6 {
+        save_ten_pages(&mut rig, base);
+        assert_eq!(rig.answers(turns), ["turn", "waits"]);
+    }
+    rig.request(Request::Release(shop(), 1));
+    assert_eq!(news(&mut rig), "4 5 6");
 }
 
 #[test]

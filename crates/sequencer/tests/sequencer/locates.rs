@@ -9,9 +9,10 @@ use crate::rig::*;
 
 const LARGE: Lsn = Lsn(2);
 
-/// The commit at [`LARGE`] has a quarter of a MiB.
+/// The commit at [`LARGE`] has a quarter of a MiB. The one link has the credit of a crowd's links.
 fn rig() -> Rig {
     let mut rig = Rig::new();
+    rig.sequencer.set_least_window(Some(1 << 30));
     let changes =
         Changes::of((0..64).map(|page| Write::whole(page, zero_page())).collect()).unwrap();
     rig.commit(Proposal { changes, ..sale("large", Lsn(1), 0) });

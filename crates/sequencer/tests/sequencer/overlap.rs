@@ -200,6 +200,7 @@ fn puts_follow_each_other_closely_only_while_a_hot_volume_fills_the_lane() {
         sell(&mut rig, 0);
         rig.sequencer.poll_put().unwrap();
         sell(&mut rig, 1);
+        rig.answers([]);
         rig.sequencer.due_at().unwrap().subsec_millis()
     };
     // The rig's one commit so far counts as 100 a second, and as 500.

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use fencepost_core::{Changes, Commit, Head, Lsn, PageNo, Proposal, Write};
-use fencepost_sequencer::{Answer, Excerpt, Grant, LinkId, Question, Reply, Request, TurnTerms};
+use fencepost_sequencer::{
+    Answer, Excerpt, Grant, LinkId, Question, Receipt, Reply, Request, TurnTerms,
+};
 
 use crate::rig::{LAPSE, Rig, sale, shop};
 
@@ -148,10 +150,15 @@ fn a_node_that_complains_is_sent_what_it_missed_and_never_back_to_that_relay() {
     crowd.sell(&[2]);
     crowd.request(follower, Request::Complain(shop()));
     crowd.request(follower, Request::Follow(shop(), Some(had.lsn)));
-    let replies = crowd.replies();
-    let sent = replies.iter().find(|(node, _)| *node == follower);
-    let Some((_, Reply::Following(_, from, commits))) = sent else { panic!("it got {sent:?}") };
-    assert_eq!((*from, &*pages_after(had, commits)), (had, "+1 [1], +2 [2]"));
+    let mut sent = crowd.replies();
+    sent.retain(|(node, _)| *node == follower);
+    let [(_, Reply::Following(_, from, head)), (_, Reply::Commit(_, a)), (_, Reply::Commit(_, b))] =
+        &sent[..]
+    else {
+        panic!("it got {sent:?}")
+    };
+    assert_eq!((*from, *head), (had, b.lsn()));
+    assert_eq!(pages_after(had, &[a.clone(), b.clone()]), "+1 [1], +2 [2]");
 
     assert!(crowd.rush().is_empty());
     assert_eq!(crowd.direct(), [relay.min(follower), relay.max(follower)]);
@@ -170,6 +177,7 @@ fn a_proof_names_the_head_for_as_long_as_the_commits_take_another_way() {
     let acknowledged = Lsn(crowd.head);
     assert!(matches!(prove(&mut crowd, follower)[..], [(_, head)] if head >= acknowledged));
     crowd.request(follower, Request::Follow(shop(), Some(acknowledged)));
+    crowd.replies();
     assert_eq!(prove(&mut crowd, follower), []);
 }
 
@@ -183,7 +191,8 @@ fn an_excerpt_has_every_change_to_its_pages_since_the_nodes_state_and_no_other()
     crowd.queue(&[4]);
 
     let grant = crowd.turn(follower, 1, Some(had));
-    assert_eq!(pages_after(had, &grant.queued), "+1 [1], +3 [1]");
+    assert_eq!(pages_after(had, &grant.queued), "+3 [1]", "it writes over the first change");
+    assert_eq!(pages_after(had, &crowd.turn(follower, 2, Some(had)).queued), "+2 [2]");
     assert_eq!((grant.excerpt.unwrap().after, grant.tip.lsn.since(had.lsn)), (had, 4));
 
     let of_another_history = Head { checksum: grant.tip.checksum, ..had };
@@ -219,4 +228,24 @@ fn a_node_whose_turns_need_whole_commits_stays_direct_until_it_stops_taking_them
     assert!(crowd.rush().is_empty());
     crowd.rig.wait(Duration::from_secs(10));
     assert!(crowd.rush().contains_key(&follower));
+}
+
+#[test]
+fn cold_nodes_are_sent_to_different_writers_and_to_none_that_has_fallen_silent() {
+    let mut crowd = Crowd::of(2..=7);
+    for node in 2..=7 {
+        let proposal = sale(&format!("by-{node}"), Lsn(1), node as PageNo).into();
+        let commit = Question::Commit { proposal, only_copy: true, place: None, peek: None };
+        crowd.request(node, Request::Ask(1, commit));
+    }
+    crowd.rig.wait(Duration::from_secs(3));
+    crowd.replies();
+    for node in 2..=6 {
+        crowd.request(node, Request::Received(Receipt { bytes: 0, held: Duration::ZERO }));
+    }
+    let named = [(); 4].map(|()| match crowd.ask(1, Question::Writers(shop())) {
+        Answer::Writers(writers) => writers.join(" "),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(named, ["n2 n3 n4", "n3 n4 n5", "n4 n5 n6", "n5 n6 n2"]);
 }

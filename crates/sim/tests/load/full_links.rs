@@ -129,7 +129,16 @@ fn half_the_packets_by_delay_on_400_nodes() {
 
 #[test]
 fn an_edge_with_a_thin_link_slows_nobody_else_and_keeps_its_own_shops() {
-    SMALL.run(async |chain| {
+    thin_edge(SMALL);
+}
+
+#[test]
+fn so_does_a_thin_edge_that_follows_without_relays() {
+    thin_edge(Shape { has_relays: false, ..SMALL });
+}
+
+fn thin_edge(shape: Shape) {
+    shape.run(async |chain| {
         chain.pass(4).await;
         let usual = chain.pass(4).await;
         let shops = &chain.trade.shops;
