@@ -3,7 +3,7 @@
 //! When clients move to another node, thousands of volumes are cold there at once. A sibling's
 //! image costs one hop and a copy, where building it from segments would decode every patch.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
@@ -12,6 +12,7 @@ use fencepost_core::{
 use fencepost_history::Priority;
 use fencepost_sequencer::{Answer, Question};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::Pages;
@@ -65,6 +66,8 @@ pub struct Siblings {
     addresses: Vec<String>,
     listed_at: Option<Instant>,
     along: usize,
+    /// Held by the one copy that brings other pages along. Others would bring the same.
+    bringing: Arc<Mutex<()>>,
 }
 
 impl Pages {
@@ -80,6 +83,20 @@ impl Pages {
                 return Some(copied);
             }
             self.volume(replica).siblings.lock().addresses.retain(|known| *known != address);
+        }
+        None
+    }
+
+    /// Copies what a volume of few chunks lacks, for as long as siblings have it. One small copy is
+    /// under way at a time, so commits do not queue behind them.
+    pub(super) async fn copy_the_rest(&self, replica: &Replica) -> Option<()> {
+        let mut next = 0;
+        while self.has_room_in_memory() {
+            let head = replica.head().filter(|head| self.has_few_chunks(*head))?;
+            let page =
+                replica.with_cache(|cache, _| cache.missing(next..head.page_count).next())??;
+            self.copy_from_siblings(replica, head.lsn, &[page]).await?;
+            next = page + 1;
         }
         None
     }
@@ -111,10 +128,14 @@ impl Pages {
         let asked =
             link.hears_directly().then(|| link.ask(Question::Writers(replica.volume.clone())));
         let Answer::Writers(addresses) = asked?.answer().await?.ok()? else { return None };
-        let listed_at = Some(Instant::now());
-        *self.volume(replica).siblings.lock() =
-            Siblings { addresses: addresses.clone(), listed_at, along: ALONG_FIRST };
-        Some(addresses)
+        let volume = self.volume(replica);
+        let known = &mut *volume.siblings.lock();
+        (known.listed_at, known.along) = (Some(Instant::now()), ALONG_FIRST);
+        // Misses that asked together get different answers, and must not drop each other's siblings.
+        if known.addresses.is_empty() {
+            known.addresses = addresses;
+        }
+        Some(known.addresses.clone())
     }
 
     async fn copy_from(
@@ -129,7 +150,9 @@ impl Pages {
         if !self.volume(replica).siblings.lock().addresses.iter().any(|known| known == address) {
             return None;
         }
-        let asked = [pages, &self.pages_along(replica, pages)].concat();
+        let bringing = self.volume(replica).siblings.lock().bringing.clone().try_lock_owned();
+        let along = if bringing.is_ok() { self.pages_along(replica, pages) } else { Vec::new() };
+        let asked = [pages, &along].concat();
         let call = Call::Pages(replica.volume.clone(), at, asked.clone());
         let answer = ask_cache(&self.env.detector, address, &call).await?;
         let copies = decode::<Option<Copies>>(&answer)??;

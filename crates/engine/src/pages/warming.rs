@@ -138,6 +138,7 @@ impl Pages {
         if let Some(recovery) = self.recover(replica) {
             _ = recovery.await;
         }
+        self.copy_the_rest(replica).await;
         let Some(head) = replica.take_gaps() else { return true };
         let mut unvisited: BTreeSet<_> = (0..self.chunk_count(head)).collect();
         let (mut flights, mut is_done) = (FuturesUnordered::new(), true);

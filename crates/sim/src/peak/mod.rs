@@ -47,6 +47,9 @@ pub struct Options {
     /// Another share of the peak than the layout's
     #[arg(long, env = "FENCEPOST_SIM_SCALE", value_parser = positive)]
     pub scale: Option<f64>,
+    /// An ordinary volume's pages. The benchmark's 128 need 50 GB for the whole peak
+    #[arg(long, env = "FENCEPOST_SIM_PAGES", default_value_t = 32, value_parser = clap::value_parser!(u32).range(32..=1024))]
+    pub pages: u32,
     /// Another capacity for each hub's link, in MB/s each way
     #[arg(long, env = "FENCEPOST_SIM_HUB_MB_S", value_parser = positive)]
     pub hub_mb_s: Option<f64>,

@@ -71,7 +71,7 @@ pub async fn play(options: &Options, clients: &Rc<Clients>) -> Report {
     while cluster.lanes_known_to(0) < options.min_lanes.unwrap_or(1) {
         sleep(ms(1000)).await;
     }
-    let shops = Shops::make(clients, &machines, options.seed).await;
+    let shops = Shops::make(clients, &machines, options).await;
     let stage = Stage { cluster, machines, servers, meters: Meters::new(cluster.clone()) };
     let phases = match options.scenario {
         Scenario::Rush => stage.rush(options, &shops).await,

@@ -4,19 +4,17 @@ use std::cell::{Cell, RefCell};
 use std::{rc::Rc, time::Duration};
 
 use fencepost_bench::traffic::{Arrival, Arrivals, Census, Pace, Part, Placement, Plan, Sale};
-use fencepost_core::{Error, Lsn, PageNo, Proposal, Resize};
+use fencepost_core::{Error, Lsn, Proposal, Resize};
 use futures::future::{RemoteHandle, join_all};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use super::layout::Machines;
+use super::{Options, layout::Machines};
 use crate::world::{dice, ms, now, spawn, trace};
 use crate::{Clients, Follower, Receipt, clients::Till, sale};
 
 /// A client knows so many nodes besides its own.
 const SPARE_NODES: usize = 7;
-/// An ordinary volume's working set. The benchmark's 128 would need 50 GB for the whole peak.
-const PAGES: PageNo = 32;
 const MADE_TOGETHER: usize = 512;
 /// How long subscribers have to catch up once the last sale has ended.
 const CATCH_UP: Duration = Duration::from_secs(120);
@@ -35,10 +33,10 @@ pub struct Shops {
 
 impl Shops {
     /// Makes the volumes, which hold zeros, and starts their subscribers.
-    pub async fn make(clients: &Rc<Clients>, machines: &Machines, seed: u64) -> Rc<Self> {
+    pub async fn make(clients: &Rc<Clients>, machines: &Machines, options: &Options) -> Rc<Self> {
         let (cluster, nodes) = (&clients.cluster, machines.nodes());
-        let census = Census { pages: PAGES, ..Census::at(machines.scale) };
-        let plan = Plan::new(census, &Placement::anywhere(nodes), seed, Part::WHOLE);
+        let census = Census { pages: options.pages, ..Census::at(machines.scale) };
+        let plan = Plan::new(census, &Placement::anywhere(nodes), options.seed, Part::WHOLE);
         let made = stream::iter(&plan.volumes).for_each_concurrent(MADE_TOGETHER, async |volume| {
             let first = Proposal { resize: Resize::To(volume.pages), ..sale(&volume.name, Lsn(0)) };
             while !matches!(
