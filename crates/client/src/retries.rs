@@ -5,6 +5,7 @@
 //! | a shard's calls | what the client does |
 //! |---|---|
 //! | fail at one node | It moves the shard to the next node, and tries there at once. |
+//! | wait for a spare to connect | It passes that node over, as it may have been lost with the first. |
 //! | are refused | Each call pauses, twice as long each time. |
 //! | keep being refused, while commits are saved | It is *overloaded*: a refusal ends a transaction. |
 //! | fail at all nodes, or for long while nothing is saved | It is *down*: starts and retries wait, and send nothing. |
@@ -30,6 +31,8 @@ const LASTING: Duration = Duration::from_secs(2);
 /// A node that has saved a commit within this time is working. It is shorter than a node takes to give
 /// up on a request, so one that has lost the store is not vouched for by its last commit.
 const WORKING_FOR: Duration = Duration::from_millis(500);
+/// A spare has this long to connect before the next is dialled too.
+const CONNECT_LEAD: Duration = Duration::from_millis(250);
 /// The first node gets its volumes back one shard at a time, as it may have to fetch their pages.
 const RETURN_GAP: Duration = Duration::from_millis(200);
 
@@ -55,6 +58,8 @@ struct State {
 struct NodeState {
     /// Since the first node did.
     has_failed: bool,
+    /// Whether it has been passed over, and has not answered since.
+    is_late: bool,
     saved_at: Option<Instant>,
 }
 
@@ -88,6 +93,8 @@ pub struct Tries {
 pub enum Probe {
     /// Gives the first node its shards back.
     Return,
+    /// Takes a spare into use that was slow to connect, if it answers after all.
+    Late(usize),
     /// Ends the outage of this volume's shard.
     Outage(VolumeName),
 }
@@ -127,6 +134,30 @@ impl Retries {
     /// The node to ask.
     pub fn node_for(&self, volume: Option<&VolumeName>) -> usize {
         self.state.lock().node_for(shard_of(volume))
+    }
+
+    /// The same, unless that is a spare which is slow to `connect`, and others are left. A lost zone
+    /// takes several of a client's nodes, and a sale has no time to wait for each to fail.
+    pub async fn reachable_node<F: Future>(
+        &self,
+        tries: &Tries,
+        connect: impl Fn(usize) -> F,
+        start: impl Fn(Probe),
+    ) -> usize {
+        loop {
+            let (node, has_choice) = {
+                let state = self.state.lock();
+                let node = state.node_for(shard_of(tries.volume.as_ref()));
+                (node, node != 0 && state.nodes[1..].iter().filter(|it| it.is_likely()).count() > 1)
+            };
+            let lead = || Box::pin(timeout(CONNECT_LEAD, connect(node)));
+            if !has_choice || tries.deadline.is_over() || lead().await.is_ok() {
+                return node;
+            }
+            if !std::mem::replace(&mut self.state.lock().nodes[node].is_late, true) {
+                start(Probe::Late(node));
+            }
+        }
     }
 
     /// Notes that some node has answered.
@@ -208,11 +239,17 @@ impl Retries {
         let fails = async |node, volume| {
             Some(head(node, volume).await?.err().filter(ErrorKind::is_transient))
         };
+        let any_volume = || "probe".parse().expect("it is a name");
+        if let Probe::Late(node) = probe {
+            let has_failed = fails(node, any_volume()).await?.is_some();
+            self.state.lock().nodes[node].is_late &= has_failed;
+            return Some(());
+        }
         let Probe::Outage(volume) = probe else {
             let mut pause = PAUSE_MAX;
             while self.state.lock().goes_on_returning() {
                 sleep(std::mem::replace(&mut pause, PAUSE_MAX)).await;
-                if fails(0, "probe".parse().expect("it is a name")).await?.is_none() {
+                if fails(0, any_volume()).await?.is_none() {
                     self.state.lock().return_shard();
                     pause = RETURN_GAP;
                 }
@@ -259,11 +296,18 @@ fn is_within(time: Duration, at: Option<Instant>) -> bool {
     at.is_some_and(|at| at.elapsed() < time)
 }
 
+impl NodeState {
+    fn is_likely(&self) -> bool {
+        !self.has_failed && !self.is_late
+    }
+}
+
 impl State {
     fn node_for(&self, shard: usize) -> usize {
         let spares = if self.shards[shard].is_away { self.nodes.len() - 1 } else { 0 };
-        let mut order = (shard..shard + spares).map(|place| 1 + place % spares);
-        order.find(|node| !self.nodes[*node].has_failed).unwrap_or(0)
+        let order = (shard..shard + spares).map(|place| 1 + place % spares);
+        let left = order.filter(|node| !self.nodes[*node].has_failed);
+        left.min_by_key(|node| self.nodes[*node].is_late).unwrap_or(0)
     }
 
     fn is_away(&self) -> bool {
@@ -302,7 +346,7 @@ impl State {
 
     fn return_all(&mut self) {
         self.shards.iter_mut().for_each(|shard| shard.is_away = false);
-        self.nodes.iter_mut().for_each(|node| node.has_failed = false);
+        self.nodes.iter_mut().for_each(|node| (node.has_failed, node.is_late) = (false, false));
     }
 
     /// `None` if another try would not help.

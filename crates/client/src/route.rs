@@ -75,7 +75,7 @@ impl Nodes {
         F: Future<Output = Result<T, Fault>>,
     {
         loop {
-            let this = self.next(&tries);
+            let this = self.next_reachable(&tries).await;
             match call(this).await {
                 Ok(answer) => {
                     self.retries.answered();
@@ -87,7 +87,17 @@ impl Nodes {
     }
 
     pub fn next(&self, tries: &Tries) -> Try<'_> {
-        let index = self.retries.node_for(tries.volume.as_ref());
+        self.try_at(self.retries.node_for(tries.volume.as_ref()), tries)
+    }
+
+    /// The same, past spares that are slow to connect.
+    pub async fn next_reachable(self: &Arc<Self>, tries: &Tries) -> Try<'_> {
+        let connect = |index: usize| self.all[index].session(tries.deadline.answer_by());
+        let index = self.retries.reachable_node(tries, connect, |probe| self.start(probe)).await;
+        self.try_at(index, tries)
+    }
+
+    fn try_at(&self, index: usize, tries: &Tries) -> Try<'_> {
         Try { index, node: &self.all[index], by: tries.deadline.answer_by() }
     }
 

@@ -63,7 +63,7 @@ impl Client {
         let is_up = self.nodes.retries.wait_out_outage(&tries).await;
         is_up.map_err(|last_failure| Unsaved { last_failure, in_doubt })?;
         loop {
-            let this = self.nodes.next(&tries);
+            let this = self.nodes.next_reachable(&tries).await;
             let fault = match send(this).await {
                 Ok(lsn) => {
                     self.nodes.retries.answered();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
-use fencepost::{Commit, Error, Follow};
+use fencepost::{Commit, Error, Follow, Options, VolumeName};
 use fencepost_cluster::{Disk, Fault, FaultKind};
 use futures::future::join_all;
 
@@ -61,6 +61,19 @@ async fn a_commit_that_never_arrived_conflicts_before_the_closure_runs_again() {
     });
     let sale = patiently(sale).await.unwrap();
     assert_eq!((sale.value, sale.lsn, sale.attempts), (109, Lsn(3), 2));
+}
+
+#[tokio::test]
+async fn a_sale_is_saved_although_its_node_was_lost_with_most_of_its_spares() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let wires = join_all((0..6).map(|_| Wire::to(cluster.node(0)))).await;
+    let urls = Vec::from_iter(wires.iter().map(|wire| &*wire.url)).join(",");
+    let options = Options { timeout: Duration::from_secs(12), ..Options::default() };
+    let till = Client::with_options(&urls, options).unwrap();
+    bump(&till, "shop", 10).await;
+    let last_spare = 1 + ("shop".parse::<VolumeName>().unwrap().shard().index() + 4) % 5;
+    (0..6).filter(|node| *node != last_spare).for_each(|node| wires[node].set(State::Frozen));
+    assert_eq!(bump(&till, "shop", -1).await, Lsn(2));
 }
 
 #[tokio::test]

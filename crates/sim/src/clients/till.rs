@@ -97,7 +97,7 @@ impl Till {
         let mut tries = Tries::of_transaction(deadline, order.volume);
         self.retries.wait_out_outage(&tries).await?;
         loop {
-            let (place, by) = (self.place_for(order.volume), deadline.start_by());
+            let (place, by) = (self.place_for(&tries).await, deadline.start_by());
             let (session, pages) = (&self.route[place].1, order.sale.reads());
             let Ok(start) = timeout_at(by, session.queue(order.volume)).await else {
                 session.withdraw(order.volume);
@@ -191,7 +191,7 @@ impl Till {
         }
         loop {
             trace::count("till: resend");
-            let (place, began) = (self.place_for(&proposal.volume), self.clients.tick());
+            let (place, began) = (self.place_for(&tries).await, self.clients.tick());
             let commit = async |engine: &Engine| engine.commit(proposal.clone()).await;
             let send =
                 async { self.call(place, &self.node(place)?, deadline.answer_by(), commit).await };
@@ -207,8 +207,10 @@ impl Till {
         }
     }
 
-    fn place_for(&self, volume: &VolumeName) -> usize {
-        self.retries.node_for(Some(volume))
+    async fn place_for(self: &Rc<Self>, tries: &Tries) -> usize {
+        let connect = |place: usize| self.clients.paths.call(self.route[place].0, async {});
+        let start = |probe| spawn(self.clone().probe(probe)).forget();
+        self.retries.reachable_node(tries, connect, start).await
     }
 
     fn node(&self, place: usize) -> Option<Node> {
