@@ -12,8 +12,8 @@ use crate::transport::{FromLane, Hello, Members, Outbox, PATIENCE_MIN, Path, Pre
 const SILENCE_MAX: Duration = Duration::from_secs(6);
 /// A node must have sent it this recently to be relied on.
 const LIVELY: Duration = Duration::from_millis(1500);
-/// With the standby, six nodes watch a lane. An heir then needs three of five to agree.
-const DEPUTIES: usize = 2;
+/// With the standby, a lane has five heirs. A lost third of the hubs has them all one time in 243.
+const DEPUTIES: usize = 4;
 const WITNESSES: usize = 3;
 /// A watcher is dialled once the rush after a takeover is over, and again while it does not answer.
 const DIAL_DELAY: Duration = Duration::from_secs(1);

@@ -39,7 +39,7 @@ struct Stall {
 
 impl Stall {
     /// Counts one tick, and says whether the lane should go to another node.
-    fn tick(&mut self, proof: Option<Duration>, hesitation: Duration, store: &Store) -> bool {
+    fn tick(&mut self, proof: Option<Duration>, slack: Duration, store: &Store) -> bool {
         self.ticks = if mem::replace(&mut self.proof, proof) == proof { self.ticks + 1 } else { 0 };
         let counts = store.counts();
         if self.ticks <= SETTLING_TICKS {
@@ -51,7 +51,7 @@ impl Stall {
         // A quiet lane puts too seldom to learn that the store has become slow, but it keeps reading.
         let usual = store.usual_time(RequestKind::Put).max(store.usual_time(RequestKind::Get));
         let least = TICK * if is_excused { STALL_TICKS_EXCUSED } else { STALL_TICKS };
-        TICK * self.ticks >= least.max(usual * STALL_REQUESTS) + hesitation
+        TICK * self.ticks >= least.max(usual * STALL_REQUESTS) + slack
     }
 }
 
@@ -98,8 +98,8 @@ impl Running {
             if self.with(|core| core.roster.is_standby_silent(core.now)) {
                 stall.ticks = 0;
             }
-            let hesitation = self.env.detector.hesitation(self.lane);
-            if stall.tick(proof, hesitation, &self.env.store) && !self.is_congested() {
+            let slack = self.env.detector.slack_of(self.lane);
+            if stall.tick(proof, slack, &self.env.store) && !self.is_congested() {
                 return self.end(Departure::Stalled);
             }
             misplaced = if better_home.is_some() { misplaced + 1 } else { 0 };

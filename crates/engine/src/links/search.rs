@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::dial::{DIAL_PATIENCE, DialError, Opened};
 use super::{Hints, Linker, inquiry::Inquiry};
 use crate::env::Env;
-use crate::transport::{Call, call};
+use crate::transport::backoff::{crowd, pause};
+use crate::transport::{Call, PATIENCE_MIN, call};
 use crate::waiting::wait_for;
 
 /// A quick peer's answer is overdue after this long, and so is a dial after a link fell silent. Any
@@ -26,17 +27,11 @@ const DIALS_CROWD_MAX: f64 = 4.0;
 /// The least pause between two dials of a peer, and between two questions to it.
 pub(super) const DIAL_GAP: Duration = Duration::from_millis(20);
 const QUESTION_GAP: Duration = Duration::from_millis(40);
-/// The longer nobody has been found, the less it matters to be quick. So a pause is also this share
-/// of the time that the search has lasted, up to a limit.
-const BACKOFF_SHARE: u32 = 8;
-const BACKOFF_MAX: Duration = Duration::from_secs(1);
 /// The heirs have this long, and up to as long again, before other nodes step in.
 const HEIRS_LEAD: Duration = Duration::from_millis(900);
 /// In a crowd they step in over a longer time. For those who can take the lane, at most this many
 /// times as long.
 const TAKERS_CROWD_MAX: f64 = 3.0;
-/// So many nodes can search at full pace at once.
-const SEARCHERS: f64 = 32.0;
 /// A lost third of the cluster has most of so many nodes less than once in a hundred times.
 const SAMPLE_NODES: usize = 49;
 
@@ -49,15 +44,9 @@ pub(super) struct Search<'a> {
     pub changed: Notify,
     /// For how long this node leaves the lane to its heirs.
     pub lead: Duration,
-    /// How many times more slowly than a lone node this one searches, or all together would swamp
-    /// those whom they ask. It grows with the cluster, and is 1 for a watcher.
+    /// The [`crowd`] of all nodes, or 1 for a watcher.
     pub crowd: f64,
     is_watcher: bool,
-}
-
-/// [`Search::crowd`], for a node that is not a watcher.
-pub(super) fn crowd(nodes: usize) -> f64 {
-    (nodes as f64 / SEARCHERS).max(1.0)
 }
 
 impl Linker {
@@ -68,7 +57,7 @@ impl Linker {
         let crowd = if is_watcher { 1.0 } else { crowd(nodes) };
         let spread = if self.env.may_sequence() { crowd.min(TAKERS_CROWD_MAX) } else { crowd };
         let jitter = self.env.host.jitter(HEIRS_LEAD.mul_f64(spread));
-        let lot = self.env.host.random();
+        let (lot, began) = (self.env.host.random(), Instant::now());
         let search = Search {
             linker: self,
             env: &self.env,
@@ -94,6 +83,10 @@ impl Linker {
             opened = search.through_a_watcher() => Some(opened),
             opened = search.in_bucket() => opened,
         };
+        if let Some(opened) = &found {
+            let silence = began.elapsed() + PATIENCE_MIN * hints.silent.is_some().into();
+            self.env.detector.note_epoch(lane, opened.report.epoch, silence);
+        }
         let isolated = search.is_isolated(&search.inquiry.lock());
         *hints = Hints { isolated, ..search.inquiry.into_inner().hints };
         found
@@ -205,7 +198,7 @@ impl Search<'_> {
             }
         }
         let has_news = self.until(|known| its_epoch(known).is_some_and(|its| Some(its) != epoch));
-        drop(timeout(self.pause(DIAL_GAP.mul_f64(self.crowd)), has_news).await);
+        drop(timeout(self.pause(DIAL_GAP), has_news).await);
         None
     }
 
@@ -214,8 +207,8 @@ impl Search<'_> {
     async fn question(&self, watcher: String) -> Option<Opened> {
         let jury = Vec::from_iter(self.inquiry.lock().jury().cloned());
         let share = if !self.is_watcher && jury.contains(&watcher) { jury.len() } else { 1 };
-        let gap = QUESTION_GAP.mul_f64(self.crowd * share as f64);
-        let before = self.env.host.jitter(gap.saturating_sub(QUESTION_GAP));
+        let gap = QUESTION_GAP * share as u32;
+        let before = self.env.host.jitter(gap.mul_f64(self.crowd).saturating_sub(QUESTION_GAP));
         sleep(before).await;
         let slack = self.env.detector.health(&watcher).slack();
         let ask = timeout(
@@ -243,13 +236,12 @@ impl Search<'_> {
             {
                 return opened;
             }
-            sleep(self.pause(QUESTION_GAP.mul_f64(self.crowd))).await;
+            sleep(self.pause(QUESTION_GAP)).await;
         }
     }
 
-    fn pause(&self, least: Duration) -> Duration {
-        let lasted = Instant::now() - self.inquiry.lock().since;
-        (lasted / BACKOFF_SHARE).min(BACKOFF_MAX).max(least)
+    fn pause(&self, gap: Duration) -> Duration {
+        pause(gap, self.crowd, self.inquiry.lock().since.elapsed())
     }
 }
 

@@ -13,11 +13,10 @@ use super::{
     Link, Linker,
     dial::{DIAL_PATIENCE, Opened},
     pings::Pings,
-    search::crowd,
     state::State,
     upkeep::Upkeep,
 };
-use crate::transport::{FromLane, PATIENCE_MIN, Path, Pipe, Report};
+use crate::transport::{FromLane, PATIENCE_MIN, Path, Pipe, Report, backoff::crowd};
 
 const PING_GAP: Duration = Duration::from_millis(125);
 /// Each ping through the bucket is a put.
@@ -122,6 +121,8 @@ impl Linker {
         if let Some(Opened { path, report, .. }) = &found
             && report.epoch == link.report().epoch
             && *path != Path::Inbox
+            // A tunnel that has overtaken the link shows that neither end is merely late.
+            && (*path != Path::Tunnel || report.is_rationing)
         {
             // It lives, so the link has probably lost packets, and may yet send them again.
             let health = self.env.detector.health(&report.sequencer);

@@ -18,7 +18,9 @@ use super::search::{ANSWER_TIME, DIAL_GAP, Search};
 use super::{Linker, inquiry::Inquiry};
 use crate::lanes::identity_damage;
 use crate::transport::mailbox::{self, Rung};
-use crate::transport::{Call, Hello, Path, Pipe, Testimony, Versions, decode, encode};
+use crate::transport::{
+    Call, Hello, PATIENCE_MAX, Path, Pipe, Testimony, Versions, decode, encode,
+};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
 /// How long an heir waits for each one before it, which may only be late in answering.
@@ -210,39 +212,31 @@ impl Search<'_> {
             |known: &Inquiry| known.is_next() && (known.is_abandoned() || known.is_lost_to_most());
         loop {
             self.until(is_due).await;
-            let (since, rank, is_in_doubt, is_full, lacks_watcher) = {
-                let known = self.inquiry.lock();
+            let (due_at, may_be_full) = {
+                let (known, detector) = (self.inquiry.lock(), &self.env.detector);
                 // A connection that was closed leaves no doubt.
                 let is_in_doubt = known.hints.silent.is_some() && !known.is_abandoned();
-                let is_slow =
-                    known.sequencer().is_some_and(|at| self.env.detector.health(at).was_slow());
-                (
-                    known.since,
-                    known.rank().unwrap_or(0),
-                    is_in_doubt,
-                    is_slow || known.hints.was_full,
-                    known.jury().any(|node| known.is_absent(node)),
-                )
+                // Most sequencers fall silent together when all are full, and when their zone is lost.
+                // Only a lost zone takes idle watchers too, and then the log is quicker to tell.
+                let most_are_slow = detector.most_are_slow();
+                let slack = match most_are_slow && !known.jury().any(|node| known.is_absent(node)) {
+                    _ if !is_in_doubt => Duration::ZERO,
+                    true => detector.slack_of(self.lane).max(PATIENCE_MAX / 2),
+                    false => detector.slack_of(self.lane),
+                };
+                let is_slow = most_are_slow
+                    || known.sequencer().is_some_and(|at| detector.health(at).was_slow());
+                let due_at = known.since + RANK_LEAD * known.rank().unwrap_or(0) as u32 + slack;
+                (due_at, is_in_doubt && (is_slow || known.hints.was_full))
             };
-            // Most sequencers fall silent together when all are full, and when their zone is lost.
-            // Only a lost zone takes idle watchers too, and then the log is quicker to tell.
-            let detector = &self.env.detector;
-            let may_be_zone = lacks_watcher && detector.most_are_slow();
-            let hesitation = match (is_in_doubt, may_be_zone) {
-                (false, _) => Duration::ZERO,
-                (true, true) => detector.takeover_backoff(self.lane),
-                (true, false) => detector.hesitation(self.lane),
-            };
-            let due_at = since + RANK_LEAD * rank as u32 + hesitation;
-            if Instant::now() >= due_at {
-                // A full link can lose every watcher's packets at once, and still serve most nodes.
-                let must_look = is_in_doubt && (is_full || may_be_zone);
-                if !(must_look && self.lives(manifest, INBOX_PATIENCE).await.unwrap_or(false)) {
-                    return;
-                }
+            if Instant::now() < due_at {
+                sleep_until(due_at).await;
+                continue;
             }
-            // The hesitation may end sooner.
-            sleep_until(due_at.min(Instant::now() + ANSWER_TIME)).await;
+            // A full link can lose every watcher's packets at once, and still serve most nodes.
+            if !(may_be_full && self.lives(manifest, INBOX_PATIENCE).await.unwrap_or(false)) {
+                return;
+            }
         }
     }
 
@@ -276,8 +270,7 @@ impl Search<'_> {
             sleep(patience.max(INBOX_PATIENCE_MAX)).await;
             return Ok(Ringing::Busy);
         }
-        let (began, patience) =
-            (Instant::now(), patience + self.env.detector.hesitation(self.lane));
+        let (began, patience) = (Instant::now(), patience + self.env.detector.slack_of(self.lane));
         let (mut counter, mut verdict) = (manifest.counter, Ringing::Gone);
         while began.elapsed() < INBOX_PATIENCE_MAX {
             let excused = timeout(patience, self.is_excused(manifest));

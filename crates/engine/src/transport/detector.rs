@@ -2,10 +2,11 @@
 //!
 //! A peer that has lately been slow to answer is more likely full than dead, so it gets longer. All
 //! links and calls to one peer share what is known of it. While this node is late itself, all peers
-//! get longer. So does a lane's sequencer when replacing it is unlikely to help.
+//! get longer.
 //!
-//! A peer that has lost the store answers pings, and says so in them. A node that has the store
-//! passes it over like a silent one.
+//! The same rule judges two more parties. A lane that has changed hands was as good as slow, so its
+//! next sequencer gets longer. And [the store](super::reach) is a peer too: a node that has lost it
+//! says so when it is pinged, and one that has it passes that node over like a silent one.
 
 use std::{collections::BTreeMap, mem, pin::pin, sync::Arc, time::Duration};
 
@@ -23,7 +24,7 @@ use super::{Call, decode, encode, reach::Reach};
 /// A peer may be silent for this many times its longest recent delay, within these bounds.
 const PATIENCE_DELAYS: u32 = 4;
 pub const PATIENCE_MIN: Duration = Duration::from_millis(400);
-const PATIENCE_MAX: Duration = Duration::from_secs(4);
+pub const PATIENCE_MAX: Duration = Duration::from_secs(4);
 /// A late node wakes several times for one call, so its lateness counts as a delay this many times as long.
 const DELAY_LATENESSES: u32 = 3;
 /// A delay counts half as much after this time.
@@ -33,14 +34,8 @@ const SILENCE_FORGOTTEN: Duration = Duration::from_secs(5);
 /// A peer that owes the answer to a call is looked at this often, and pinged.
 const CALL_LOOK_GAP: Duration = Duration::from_millis(200);
 /// A ping that takes longer was lost, and its time says nothing about the peer.
-const PING_PATIENCE: Duration = Duration::from_secs(1);
-/// After a lane's takeover the next waits this long, and with each further one twice as much more.
-const HESITATION: Duration = Duration::from_millis(250);
-/// So many takeovers count at most, each for this long.
-const TAKEOVERS_MAX: usize = 4;
-const TAKEOVER_COUNTS_FOR: Duration = Duration::from_secs(30);
-/// A takeover waits this long while most peers are slow, of at least so many.
-const HESITATION_IF_MOST_ARE_SLOW: Duration = Duration::from_secs(3);
+pub(super) const PING_PATIENCE: Duration = Duration::from_secs(1);
+/// Of fewer peers than this, most may be slow by chance.
 const MOST_OF_AT_LEAST: usize = 4;
 /// Every link looks at the clock more often than this. A longer step was a pause of this node.
 const CLOCK_STEP_MAX: Duration = Duration::from_millis(250);
@@ -111,6 +106,10 @@ impl State {
 }
 
 impl Health {
+    fn of(own: Arc<Own>, patience_min: Duration) -> Arc<Self> {
+        Arc::new(Self { own, patience_min, state: Mutex::default() })
+    }
+
     /// The time for which this node has been running.
     pub fn now(&self) -> Duration {
         self.own.now()
@@ -168,21 +167,15 @@ pub struct Detector {
     own: Arc<Own>,
     reach: Arc<Reach>,
     peers: Mutex<BTreeMap<String, Arc<Health>>>,
-    /// The last epoch of each lane, and when this node learned of its recent takeovers.
-    lanes: Mutex<BTreeMap<Lane, (Epoch, Vec<Instant>)>>,
+    /// The last epoch of each lane, and the delay that its takeovers count as.
+    lanes: Mutex<BTreeMap<Lane, (Epoch, Delay)>>,
 }
 
 impl Detector {
     pub fn new(network: Arc<dyn Network>, store: Store) -> Self {
-        let (host, reach) = (store.host().clone(), Reach::new(store));
-        Self {
-            network,
-            host,
-            own: Own::new(),
-            reach,
-            peers: Mutex::default(),
-            lanes: Mutex::default(),
-        }
+        let (host, own, (peers, lanes)) = (store.host().clone(), Own::new(), Default::default());
+        let reach = Reach::new(store, Health::of(own.clone(), PING_PATIENCE));
+        Self { network, host, own, reach, peers, lanes }
     }
 
     pub fn health(&self, address: &str) -> Arc<Health> {
@@ -202,7 +195,7 @@ impl Detector {
 
     /// The health of a way through a third party, whose delays say nothing about the peer.
     pub fn of_detour(&self, patience_min: Duration) -> Arc<Health> {
-        Arc::new(Health { own: self.own.clone(), patience_min, state: Mutex::default() })
+        Health::of(self.own.clone(), patience_min)
     }
 
     /// Whether a peer should be given no work: it is silent, or has lost the store.
@@ -231,29 +224,24 @@ impl Detector {
         self.of_detour(PATIENCE_MIN).slack()
     }
 
-    /// Notes the epoch that a new link leads to.
-    pub fn note_epoch(&self, lane: Lane, epoch: Epoch) {
+    /// Notes the epoch that a search has found. The silence before a new one counts as a delay of its
+    /// lane, up to the patience that the last sequencer had.
+    pub fn note_epoch(&self, lane: Lane, epoch: Epoch, silence: Duration) {
+        let took = silence.min(PATIENCE_MIN + self.slack_of(lane));
         let mut lanes = self.lanes.lock();
-        let (last, takeovers) = lanes.entry(lane).or_insert((epoch, Vec::new()));
+        let (last, delay) = lanes.entry(lane).or_insert((epoch, Delay::default()));
         if last.number < epoch.number {
             *last = epoch;
-            takeovers.insert(0, Instant::now());
-            takeovers.truncate(TAKEOVERS_MAX);
+            // A peer's bound on its delay would have faded by the time of the next takeover.
+            *delay = Delay(took.max(delay.at(self.own.now())), self.own.now());
         }
     }
 
-    /// How much longer a lane's sequencer should be borne with, because a takeover is unlikely to
-    /// help: the last ones did not, or most peers are slow too.
-    pub fn hesitation(&self, lane: Lane) -> Duration {
-        self.takeover_backoff(lane) + HESITATION_IF_MOST_ARE_SLOW * self.most_are_slow().into()
-    }
-
-    /// The part of that which is due to the lane's last takeovers.
-    pub fn takeover_backoff(&self, lane: Lane) -> Duration {
-        let recent = self.lanes.lock().get(&lane).map_or(0, |(_, takeovers)| {
-            takeovers.iter().filter(|at| at.elapsed() < TAKEOVER_COUNTS_FOR).count()
-        });
-        HESITATION * ((1 << recent) - 1)
+    /// How much longer a lane's sequencer should be borne with, as the last takeovers did not help.
+    pub fn slack_of(&self, lane: Lane) -> Duration {
+        let delay = self.lanes.lock().get(&lane).map(|(_, delay)| delay.at(self.own.now()));
+        (delay.unwrap_or_default() * PATIENCE_DELAYS).clamp(PATIENCE_MIN, PATIENCE_MAX)
+            - PATIENCE_MIN
     }
 
     /// Peers that have failed count as slow too.
@@ -320,7 +308,7 @@ impl Detector {
 #[cfg(test)]
 impl Health {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { own: Own::new(), patience_min: PATIENCE_MIN, state: Mutex::default() })
+        Self::of(Own::new(), PATIENCE_MIN)
     }
 
     /// Lets time pass in which this node runs.

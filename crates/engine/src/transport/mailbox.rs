@@ -17,6 +17,7 @@ use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use super::backoff::{crowd, pause};
 use super::{Hello, Versions, encode, take};
 
 /// Letters leave at most this often, as each costs a put.
@@ -27,14 +28,13 @@ const LETTER_FRAMES_MAX: usize = 64;
 /// A letter is looked for this often, with this many reads under way at most.
 const POLL_GAP: Duration = Duration::from_millis(25);
 const POLLS_MAX: usize = 3;
-/// The gap is also this share of the time for which the letter has been awaited.
-const POLL_BACKOFF_SHARE: u32 = 12;
 /// A reader that is behind asks for up to this many letters after the next. That keeps up with a
 /// store whose reads take as long as this many gaps between letters.
 const READ_AHEAD_MAX: u64 = 7;
-/// A node polls this many mailboxes at that pace. More share it, each up to this many times slower.
-const MAILBOXES_AT_PACE: usize = 4;
-const SLOWDOWN_MAX: usize = 8;
+/// Reads of the bucket are dear, so each of a node's mailboxes counts as so many askers. Past this
+/// many mailboxes, slower polls would make their links fall silent.
+const ASKERS_PER_MAILBOX: usize = 8;
+const COUNTED_MAX: usize = 32;
 /// Letters that have been read are deleted in batches of this many.
 const DELETE_LETTERS: u64 = 200;
 
@@ -48,9 +48,9 @@ const ENTRY_TIME: Duration = Duration::from_millis(100);
 pub struct Mailboxes(Arc<()>);
 
 impl Mailboxes {
-    fn poll_gap(&self) -> Duration {
+    fn poll_gap(&self, waited: Duration) -> Duration {
         let open = Arc::strong_count(&self.0) - 1;
-        POLL_GAP * open.div_ceil(MAILBOXES_AT_PACE).clamp(1, SLOWDOWN_MAX) as u32
+        pause(POLL_GAP, crowd(open.min(COUNTED_MAX) * ASKERS_PER_MAILBOX), waited)
     }
 }
 
@@ -218,7 +218,7 @@ impl Reader {
 
     async fn next(&mut self) -> Result<Letter> {
         self.delete_old_letters();
-        let mut ticks = interval(self.mailboxes.poll_gap());
+        let mut ticks = interval(self.mailboxes.poll_gap(Duration::ZERO));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (began, mut had_to_wait) = (Instant::now(), false);
         loop {
@@ -243,7 +243,7 @@ impl Reader {
                 }
                 _ = ticks.tick() => {
                     self.poll(had_to_wait);
-                    ticks.reset_after(ticks.period().max(began.elapsed() / POLL_BACKOFF_SHARE));
+                    ticks.reset_after(self.mailboxes.poll_gap(began.elapsed()));
                 }
             }
         }
@@ -285,7 +285,7 @@ mod tests {
     #[test]
     fn many_mailboxes_share_the_polls_of_a_few() {
         let node = Mailboxes::default();
-        let gap_ms = |open| vec![node.clone(); open][0].poll_gap().as_millis();
+        let gap_ms = |open| vec![node.clone(); open][0].poll_gap(Duration::ZERO).as_millis();
         assert_eq!([1, 4, 16, 400].map(gap_ms), [25, 25, 100, 200]);
     }
 

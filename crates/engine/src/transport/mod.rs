@@ -1,5 +1,6 @@
 //! The messages between nodes, and the ways in which they travel.
 
+pub mod backoff;
 mod bounds;
 mod calls;
 mod detector;
@@ -9,7 +10,7 @@ mod reach;
 
 pub use bounds::{Bounded, take};
 pub use calls::{call, connect};
-pub use detector::{Detector, Health, PATIENCE_MIN};
+pub use detector::{Detector, Health, PATIENCE_MAX, PATIENCE_MIN};
 pub use fencepost_wire::encoding::{decode, encode};
 pub use fencepost_wire::{Versions, peers::*};
 pub use pipe::{Inbox, Outbox, Pipe};

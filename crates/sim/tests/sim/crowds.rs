@@ -207,6 +207,22 @@ fn a_lane_that_loses_its_standby_too_goes_to_an_idle_hub() {
     );
 }
 
+#[test]
+fn whichever_of_six_hubs_is_left_soon_takes_the_lane() {
+    for place in 1..6 {
+        let setup = Setup::nodes(20).configured(|node, config| config.sequences = node < 6);
+        trial(0, setup, async move |clients| {
+            let cluster = &clients.cluster;
+            settle(cluster, 1).await;
+            let left = (sequencer(cluster).await + place) % 6;
+            let lost = Vec::from_iter((0..6).filter(|hub| *hub != left));
+            let _cut = isolate(cluster, &lost);
+            let took = time_to_link(cluster, left..left + 1, 1, &lost).await;
+            assert!(took < ms(2500), "{took:?}");
+        });
+    }
+}
+
 /// Some lanes lose most of their watchers too, or their first heirs.
 #[test]
 fn the_lanes_of_a_lost_zone_are_all_back_within_seconds() {
