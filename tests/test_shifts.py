@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import shutil
 import sqlite3
 import time
@@ -61,6 +62,32 @@ def test_live_and_late_feeds_of_changes_rebuild_the_file(start_cluster, tmp_path
                 late = [event.writes for event in islice(feed, len(live) - after)]
             assert late == [event.writes for event in live[after:]]
     cluster.run("verify")
+
+
+def test_a_shift_pushes_zeros_along_in_a_page_that_was_cut_off(cluster, volume, tmp_path):
+    # Each entry of the index has 16 bytes, so every sixteenth pointer to one ends in a zero.
+    rows = ",".join(f"({row}, '{row:011}')" for row in range(2, 100))
+    schema = "CREATE TABLE t(key); CREATE INDEX by_key ON t(key)"
+    cluster.run("sql", volume, f"{schema}; INSERT INTO t(rowid, key) VALUES {rows}")
+    cluster.run("export", volume, tmp_path / "early.db")
+    with fencepost.Client(cluster.urls[0]) as client:
+        for sql in inserts(2, 3):
+            cluster.run("sql", volume, sql)
+        # The early state comes back by writes that leave its zeros out.
+        early = (tmp_path / "early.db").read_bytes()
+        writes = [
+            fencepost.Write(page=page, offset=run.start(), data=run.group())
+            for page in range(len(early) // 4096)
+            for run in re.finditer(b"[^\0]+", early[page * 4096 :][:4096])
+        ]
+        cut = client.commit(volume, client.head(volume).lsn, [], page_count=0)
+        client.commit(volume, cut, writes)
+        for sql in inserts(3, 3):
+            cluster.run("sql", volume, sql)
+        with client.follow({volume: 0}) as feed:
+            replayed = replay(bytearray(), islice(feed, client.head(volume).lsn))
+    cluster.run("export", volume, tmp_path / "shop.db")
+    assert replayed == (tmp_path / "shop.db").read_bytes()
 
 
 def test_a_till_with_cached_pages_sees_what_a_node_inserts(cluster, extension, volume):

@@ -1,16 +1,19 @@
 //! Frames and the commits in them, against bytes that are cut up or garbled.
 
+use std::{future::poll_fn, task::Poll, time::Duration};
+
 use bytes::BytesMut;
 use fencepost_core::{
     Attributes, Changes, CommitId, Error, Proposal, Timestamp, Write, check_writes,
 };
-use fencepost_proto::frames::{self, Frame};
+use fencepost_proto::frames::{self, Frame, Socket};
 use fencepost_proto::{Call, Calls, CommitRequest, Event, EventEncoder, FeedEvent, call::Kind};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::{Config, RngSeed};
 use prost::Message;
+use tokio::io::{BufWriter, duplex};
 
 fn proposal() -> impl Strategy<Value = Proposal> {
     btree_map(0..9000u32, (0..4060u16, vec(any::<u8>(), 1..37)), 0..4).prop_map(|writes| {
@@ -110,5 +113,36 @@ proptest! {
 fn another_protocol_is_refused_at_once() {
     for start in [&b"HTTP/1.1 400"[..], b"\0\xff\xff\xff\xff", b"\x16\x03\x01\0\x05"] {
         assert!(frames::split_frame(&mut start.into()).is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_cross_a_connection_so_slow_that_heartbeats_fall_due_inside_them() {
+    let (near, far) = duplex(10);
+    // It holds bytes back until it is flushed, as TLS does.
+    let mut sender = Socket::new(BufWriter::with_capacity(16, near), 64, Duration::from_secs(5));
+    let mut receiver = Socket::new(far, 64, Duration::from_secs(5));
+    let mut arrived = Vec::new();
+    for length in [1, 300, 7, 100, 2] {
+        let sent = "x".repeat(length);
+        frames::put_message(&mut sender.output, &sent);
+        for _ in 0..4 + length / 5 {
+            tokio::time::sleep(Duration::from_millis(230)).await;
+            poll_fn(|cx| {
+                let polls = [
+                    sender.poll_read(cx),
+                    sender.poll_write(cx),
+                    receiver.poll_read(cx),
+                    receiver.poll_write(cx),
+                ];
+                assert!(!polls.iter().any(|it| matches!(it, Poll::Ready(Err(_)))), "{polls:?}");
+                Poll::Ready(())
+            })
+            .await;
+            while let Some(frame) = frames::split_frame(&mut receiver.input).unwrap() {
+                arrived.extend(Some(frame).filter(|it| *it != Frame::Message(Default::default())));
+            }
+        }
+        assert_eq!(std::mem::take(&mut arrived), [Frame::Message(sent.encode_to_vec().into())]);
     }
 }

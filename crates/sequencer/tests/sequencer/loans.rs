@@ -70,3 +70,17 @@ fn a_proposer_gets_a_stamp_that_makes_the_same_commit_as_other_followers_get() {
         (asked, (**whole).clone())
     );
 }
+
+#[test]
+fn a_proposer_that_was_lent_its_commit_gets_no_stamp_as_well() {
+    let mut rig = Rig::new();
+    rig.sequencer.send_stamps(LinkId(1));
+    rig.request(Request::Follow(shop(), Some(Lsn(1))));
+    rig.commit(sale("lent", Lsn(1), 2));
+    rig.turn(1, &[0]);
+    rig.sequencer.poll_replies().for_each(drop);
+    rig.store();
+
+    let replies: Vec<_> = rig.sequencer.poll_replies().map(|(_, reply)| reply).collect();
+    assert!(matches!(replies[..], [Reply::Durable(_), Reply::Answer(..)]), "{replies:?}");
+}

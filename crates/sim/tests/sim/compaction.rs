@@ -51,6 +51,29 @@ fn a_read_whose_segment_is_merged_away_gets_the_same_bytes() {
 }
 
 #[test]
+fn the_log_is_kept_for_as_long_as_no_segment_can_be_written() {
+    script(
+        || brisk(1),
+        async |clients| {
+            open_shop(&clients).await;
+            let puts = Trap::new(
+                &clients.cluster,
+                |request| touches_a_segment(Kind::Put, request),
+                |_, _| Some(Fate::Refused),
+            );
+            let last = sell(&clients, 0).await;
+            puts.sprung().await;
+            // Long enough for a flush to give up.
+            sleep(ms(120_000)).await;
+            clients.cluster.restart_cold().await;
+            puts.disarm();
+            let head = clients.head(&clients.cluster.node(0), &shop(), At::Head).await;
+            assert_eq!(head.unwrap().unwrap().lsn, last);
+        },
+    );
+}
+
+#[test]
 fn a_compactor_that_wakes_after_its_segment_was_collected_cannot_publish() {
     script(
         || brisk(2),

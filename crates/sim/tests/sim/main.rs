@@ -7,6 +7,7 @@ mod clocks;
 mod cold_start;
 mod compaction;
 mod crowds;
+mod cursor_table;
 mod damage;
 mod disk;
 mod feeds;
