@@ -114,6 +114,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 - [Model checking the protocol](model-checking.md)
 - [The simulator](simulator.md), and [the peak in it](simulated-peak.md)
+- [One build for all planted faults, fuzzing, and the time of CI](tests-of-0.5.md)
 - [Fault tests on real processes](process-fault-tests.md)
 - [Bugs that the tests found](bugs-found.md)
 - [The stand-in store](stand-in-store.md)
