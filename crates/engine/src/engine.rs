@@ -258,14 +258,6 @@ impl Service for Engine {
         self.transactions.begin_optimistic(volume, tenure)
     }
 
-    fn begin_now(
-        &self,
-        volume: &VolumeName,
-        first_pages: &[PageNo],
-    ) -> Result<Option<Box<dyn Transaction>>> {
-        self.transactions.begin_now(volume, first_pages).transpose()
-    }
-
     async fn preview(&self, volume: &VolumeName, have: Have, seen: Lsn) -> Option<CommitsSince> {
         self.transactions.preview(volume, have, seen).await
     }

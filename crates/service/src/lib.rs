@@ -153,15 +153,6 @@ pub trait Service: Send + Sync {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>>;
 
-    /// The same without a turn, in one step. `None` if it would have to wait, and then nothing was done.
-    fn begin_now(
-        &self,
-        _volume: &VolumeName,
-        _first_pages: &[PageNo],
-    ) -> Result<Option<Box<dyn Transaction>>> {
-        Ok(None)
-    }
-
     /// Starts a transaction on this node's latest state, for a writer that expects no rival and will
     /// take a turn if it meets one. Its commit waits for nobody's turn: it conflicts at once. With a
     /// `tenure`, it conflicts in any other. `None` if this node is not in close touch with the sequencer.

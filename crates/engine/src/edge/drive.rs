@@ -35,8 +35,6 @@ pub struct Driver {
 #[derive(Default)]
 struct State {
     edge: Edge,
-    /// The latest time that it has been told. Callers read the clock before they take the lock.
-    now: Duration,
     /// The calls that wait.
     calls: FxHashMap<AttemptId, oneshot::Sender<Result<Reply>>>,
     /// The reply to the call that is being made, if that need not wait.
@@ -64,28 +62,16 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Makes a call that the machine answers in the same step.
-    pub fn call_now(&mut self, call: Call, now: Instant, deadline: Instant) -> Result<Reply> {
-        let Called::Answered(reply) = self.driver.call(self.id, call, now, deadline) else {
-            unreachable!("this kind of call waits for nothing")
-        };
-        self.note(reply)
-    }
-
     pub fn call(&mut self, call: Call, deadline: Instant) -> impl Future<Output = Result<Reply>> {
-        let called = self.driver.call(self.id, call, Instant::now(), deadline);
+        let called = self.driver.call(self.id, call, deadline);
         async move {
             let reply = match called {
                 Called::Answered(reply) => reply,
                 Called::Waits(reply) => reply.await.expect("every call gets a reply"),
             };
-            self.note(reply)
+            self.has_ended = !matches!(reply, Ok(Reply::Run(_)));
+            reply
         }
-    }
-
-    fn note(&mut self, reply: Result<Reply>) -> Result<Reply> {
-        self.has_ended = !matches!(reply, Ok(Reply::Run(_)));
-        reply
     }
 
     pub fn note_short_excerpt(&self, volume: VolumeName) {
@@ -152,15 +138,9 @@ impl Driver {
         }
     }
 
-    fn call(
-        self: &Arc<Self>,
-        attempt: AttemptId,
-        call: Call,
-        now: Instant,
-        deadline: Instant,
-    ) -> Called {
+    fn call(self: &Arc<Self>, attempt: AttemptId, call: Call, deadline: Instant) -> Called {
         let (state, deadline) = (&mut *self.state.lock(), deadline - self.started_at);
-        self.step_at(now, state, Input::Call { attempt, call, deadline });
+        self.step(state, Input::Call { attempt, call, deadline });
         state.reply.take().map_or_else(
             || {
                 let (caller, reply) = oneshot::channel();
@@ -176,12 +156,8 @@ impl Driver {
     }
 
     fn step(self: &Arc<Self>, state: &mut State, input: Input) {
-        self.step_at(Instant::now(), state, input);
-    }
-
-    fn step_at(self: &Arc<Self>, now: Instant, state: &mut State, input: Input) {
-        state.now = state.now.max(now - self.started_at);
-        let (world, now) = (Surroundings { driver: self, links: RefCell::default() }, state.now);
+        let now = self.started_at.elapsed();
+        let world = Surroundings { driver: self, links: RefCell::default() };
         state.edge.handle(now, &world, input);
         while let Some(output) = state.edge.poll() {
             if let Some(unsent) = self.carry_out(state, &world, output) {

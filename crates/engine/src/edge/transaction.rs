@@ -11,6 +11,7 @@ use fencepost_core::{
 use fencepost_edge::{Call, Reply, Start, View};
 use fencepost_history::Priority;
 use fencepost_service::{CommitsSince, Outcome, Transaction};
+use futures::FutureExt;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
@@ -38,15 +39,6 @@ struct Attempt {
 }
 
 impl Transactions {
-    /// Begins on the replica's head, if that needs no wait: for admission, the replica or a peek.
-    pub fn begin_now(
-        self: &Arc<Self>,
-        volume: &VolumeName,
-        first_pages: &[PageNo],
-    ) -> Option<Result<Box<dyn Transaction>>> {
-        Some(self.begin_on_head(volume, first_pages)?.map(|attempt| attempt as _))
-    }
-
     pub fn begin_optimistic(
         self: &Arc<Self>,
         volume: &VolumeName,
@@ -54,29 +46,14 @@ impl Transactions {
     ) -> Option<Box<dyn Transaction>> {
         // On a silent link a commit would be left in doubt, where a request for a turn just fails.
         self.routes.link_now(volume.shard()).filter(|link| link.hears_directly())?;
-        let mut attempt = self.begin_on_head(volume, &[])?.ok()?;
+        let (replica, head) = self.admitted(volume)?;
+        let begun = self.enter(replica, head, Start::Durable, Instant::now() + REQUEST_TIME_MAX);
+        let mut attempt = begun.now_or_never()?.ok()?;
         // As after a peek, the base names a tenure, and a turn that nobody holds.
         attempt.view.base.tip =
             tenure.map(|tenure| Tip { tenure, turn: self.env.host.random(), position: 0 });
         attempt.is_optimistic = true;
         Some(attempt)
-    }
-
-    fn begin_on_head(
-        self: &Arc<Self>,
-        volume: &VolumeName,
-        first_pages: &[PageNo],
-    ) -> Option<Result<Box<Attempt>>> {
-        let replica = self.replicas.get(volume)?;
-        let head = replica.used()?;
-        if replica.foresight.lock().expects_conflict(first_pages) || !self.routes.admits(volume) {
-            return None;
-        }
-        let (mut entry, now) = (self.driver.entry(), Instant::now());
-        let (begin, deadline) =
-            (Call::Begin(volume.clone(), head, Start::Durable), now + REQUEST_TIME_MAX);
-        let reply = entry.call_now(begin, now, deadline);
-        Some(reply.map(|reply| self.attempt(replica, entry, reply, now, deadline)))
     }
 
     pub async fn begin(
@@ -86,8 +63,7 @@ impl Transactions {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
-        let followed = self.replicas.get(volume).and_then(|it| it.used().map(|head| (it, head)));
-        let (replica, head) = match followed.filter(|_| self.routes.admits(volume)) {
+        let (replica, head) = match self.admitted(volume) {
             Some(ready) => ready,
             None => Box::pin(in_time(self.await_start(volume))).await?,
         };
@@ -98,9 +74,14 @@ impl Transactions {
             }
             None => Start::Durable,
         };
-        let mut entry = self.driver.entry();
-        let reply = entry.call(Call::Begin(volume.clone(), head, start), deadline).await?;
-        Ok(self.attempt(replica, entry, reply, Instant::now(), deadline))
+        Ok(self.enter(replica, head, start, deadline).await?)
+    }
+
+    /// The volume's replica, if a transaction may start on it at once.
+    fn admitted(&self, volume: &VolumeName) -> Option<(Arc<Replica>, Head)> {
+        let replica = self.replicas.get(volume)?;
+        let head = replica.used()?;
+        self.routes.admits(volume).then_some((replica, head))
     }
 
     async fn await_start(&self, volume: &VolumeName) -> Result<(Arc<Replica>, Head)> {
@@ -108,25 +89,26 @@ impl Transactions {
         self.reads.replica(volume).await
     }
 
-    fn attempt(
+    async fn enter(
         self: &Arc<Self>,
         replica: Arc<Replica>,
-        entry: Entry,
-        reply: Reply,
-        began: Instant,
+        head: Head,
+        start: Start,
         deadline: Instant,
-    ) -> Box<Attempt> {
+    ) -> Result<Box<Attempt>> {
+        let mut entry = self.driver.entry();
+        let reply = entry.call(Call::Begin(replica.volume.clone(), head, start), deadline).await?;
         let (node, view, whole) = (self.clone(), view_of(reply), OnceCell::new());
-        Box::new(Attempt {
+        Ok(Box::new(Attempt {
             node,
             replica,
             entry,
             view,
             whole,
-            began,
+            began: Instant::now(),
             deadline,
             is_optimistic: false,
-        })
+        }))
     }
 }
 

@@ -79,32 +79,13 @@ impl Caller {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Attempt> {
-        let first_pages = self.check_begin(&volume, first_pages)?;
+        self.grant().may_read(&volume)?;
+        read_bytes(first_pages)?;
+        // A reader gets no short turn on them.
+        let first_pages = if self.grant().may_write(&volume).is_ok() { first_pages } else { &[] };
         let _turn = turn.map(|_| self.admit_turn(&volume)).transpose()?;
         let transaction = self.answer(0, self.service().begin(&volume, turn, first_pages)).await?;
         Ok(Attempt { volume, transaction, _turn })
-    }
-
-    /// [`Caller::begin`] without a turn, unless that would wait.
-    pub fn begin_now(
-        &self,
-        volume: &VolumeName,
-        first_pages: &[PageNo],
-    ) -> Result<Option<Attempt>> {
-        let (first_pages, _ticket) = (self.check_begin(volume, first_pages)?, self.admit(0)?);
-        let transaction = self.service().begin_now(volume, first_pages)?;
-        Ok(transaction.map(|transaction| Attempt {
-            volume: volume.clone(),
-            transaction,
-            _turn: None,
-        }))
-    }
-
-    /// Gives the pages on which the attempt may get a short turn. A reader gets none.
-    fn check_begin<'a>(&self, volume: &VolumeName, pages: &'a [PageNo]) -> Result<&'a [PageNo]> {
-        self.grant().may_read(volume)?;
-        read_bytes(pages)?;
-        Ok(if self.grant().may_write(volume).is_ok() { pages } else { &[] })
     }
 
     /// [`Caller::begin`] with a turn, for a client that asks again for as long as it has to wait.

@@ -202,16 +202,10 @@ impl Session {
         self.attempts.expect(call.number)?;
         let volume = request.volume.parse()?;
         let wanted = Wanted::new(request.turn_ms, request.pages, request.have)?;
-        if wanted.turn.is_none()
-            && let Some(attempt) = self.caller.begin_now(&volume, &wanted.pages)?
-        {
-            self.offer(call, attempt, wanted);
-        } else {
-            let waiter = request.waiter.try_into().ok();
-            let waiter = waiter.map(|waiter| (waiter, (self.previews.clone(), call.number)));
-            waiter.iter().for_each(|_| self.running.upkeep.wake_by_ref());
-            self.run(call, work::begin(self.caller.clone(), volume, wanted, waiter));
-        }
+        let waiter = request.waiter.try_into().ok();
+        let waiter = waiter.map(|waiter| (waiter, (self.previews.clone(), call.number)));
+        waiter.iter().for_each(|_| self.running.upkeep.wake_by_ref());
+        self.run(call, work::begin(self.caller.clone(), volume, wanted, waiter));
         Ok(())
     }
 
