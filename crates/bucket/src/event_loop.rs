@@ -1,8 +1,8 @@
 //! The thread of a node's [loop](crate::Host::spawn_on_loop).
 //!
 //! Tokio's scheduler for one thread makes its rounds: it asks the kernel which sockets are ready,
-//! runs their tasks, then the tasks that those have woken, and sleeps. A sleep, a read and a write
-//! each cost more than a commit's own work, so this module only sees to it that they are few.
+//! runs their tasks, then the tasks that those have woken, and sleeps. The busier it is, the more
+//! messages share each round. It never pauses to gather more: see `journal/p99-and-wake-ups.md`.
 
 #![allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
 
@@ -16,10 +16,7 @@ use futures::{future::BoxFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 
-/// A busy loop begins a round at most this often, so that more messages share each system call.
-const ROUND_GAP: Duration = Duration::from_micros(400);
-/// It is busy if it has worked for this share of about the last so long.
-const BUSY_SHARE: f64 = 0.25;
+/// The share of its time that the loop works is a running mean over about this long.
 const MEMORY: Duration = Duration::from_millis(20);
 /// A task that has run for longer than this at once runs on the pool next.
 const BRIEF: Duration = Duration::from_micros(500);
@@ -68,10 +65,6 @@ fn end_round() {
     let (worked, passed) = (now - began, now - idle_since);
     let busy_share = (MEMORY.mul_f64(busy_share) + worked).div_duration_f64(MEMORY + passed);
     ROUNDS.set(Some(Rounds { began, idle_since: now, busy_share }));
-    // One client that waits for each answer can keep it busy too, but only with short rounds.
-    if busy_share > BUSY_SHARE && worked > ROUND_GAP.mul_f64(BUSY_SHARE) {
-        thread::sleep(ROUND_GAP.saturating_sub(worked));
-    }
 }
 
 /// Wakes a task that is [near the loop](crate::Host::spawn_near_loop) where it should run next.
