@@ -7,7 +7,6 @@ use std::{
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, body::Body};
-use base64::{Engine, prelude::BASE64_STANDARD};
 use fencepost_core::{Commit, CommitId, Cursor, Error, Lsn, Result, VolumeName};
 use fencepost_rows::Tables;
 use fencepost_service::Follow;
@@ -249,7 +248,7 @@ impl Encoder {
                 let _ = write!(self.text, ",\"offset\":{}", write.offset);
             }
             self.text.push_str(",\"data\":\"");
-            BASE64_STANDARD.encode_string(write.data, &mut self.text);
+            base64_simd::STANDARD.encode_append(write.data, &mut self.text);
             self.text.push_str("\"}");
         }
         self.open.iter_mut().for_each(|open| open.bytes += self.text.len() - start);
