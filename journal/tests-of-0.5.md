@@ -13,7 +13,7 @@ A fault that names a test is now tried against that test alone. It was tried aga
 
 All 47 old faults are caught on the new path, on 0d957a5. Seven fail the tests that they name, and 35 fail one of the first 300 seeds. The other five needed seeds 379, 530, 1,382, 3,598 and 4,938.
 CI runs 1,000, so the last three now name tests. For `raise-the-floor-after-a-failed-flush`, which loses commits, the scripts on compaction and outages had none, and `the_log_is_kept_for_as_long_as_no_segment_can_be_written` is new.
-With no fault on, 5,000 seeds passed.
+With no fault on, 5,000 seeds passed. On 2c66410, with forks and attached rows, each fault without a test again failed one of the first 1,000 seeds.
 
 | 20 new faults, in | caught as things were | the others |
 |---|---|---|
