@@ -5,12 +5,13 @@
 //! and are dropped at once. So a read holds little more than its pages, however many patches they
 //! have had.
 
-use std::{cmp::Reverse, ops::Range, sync::Arc};
+use std::{cmp::Reverse, ops::Range, slice::from_ref, sync::Arc};
 
 use fencepost_core::{Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName, Write};
 use fencepost_wire::segments::Segment;
 use futures::future::{try_join, try_join_all, try_join3};
 
+use super::forks::{Search, beside};
 use super::{Reader, Visit, canvas::Canvas, uploaded::uploads_of};
 use crate::fetch::Packed;
 use crate::format::{Cuts, Entry, Extent, Row, RowBlock};
@@ -69,11 +70,16 @@ impl History {
             let reader = reader(volume);
             reader.unless_dropped(shard, *at, reader.draft(&shard.segments, *at, pages))
         });
-        let drafts = reader(&first.volume).paint(try_join_all(drafts).await?).await?;
-        let finished = wanted.iter().zip(drafts);
+        let origins = Vec::from_iter(
+            wanted.iter().map(|it| reader(&it.volume).origin(&shard.segments, it.at)),
+        );
+        let drafts = try_join_all(drafts);
+        let drafts =
+            beside(&origins, async { reader(&first.volume).paint(drafts.await?).await }).await?;
+        let finished = wanted.iter().zip(drafts).zip(origins);
         try_join_all(
             finished
-                .map(|(it, draft)| reader(&it.volume).solitary().finish(&shard.segments, draft)),
+                .map(|((it, draft), origin)| reader(&it.volume).solitary().finish(draft, origin)),
         )
         .await
     }
@@ -85,8 +91,10 @@ impl Reader<'_> {
         let mut sorted = pages.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
-        let draft = self.draft(segments, at, &sorted).await?;
-        let images = self.finish(segments, self.paint(vec![draft]).await?.remove(0)).await?;
+        let painted = async { self.paint(vec![self.draft(segments, at, &sorted).await?]).await };
+        let origin = self.origin(segments, at);
+        let draft = beside(from_ref(&origin), painted).await?.remove(0);
+        let images = self.finish(draft, origin).await?;
         Ok(pages.iter().map(|page| images[sorted.partition_point(|p| p < page)].clone()).collect())
     }
 
@@ -168,8 +176,8 @@ impl Reader<'_> {
 
     async fn finish(
         self,
-        segments: &[Segment],
-        Draft { at, mut canvases, .. }: Draft,
+        Draft { mut canvases, .. }: Draft,
+        origin: Search<'_>,
     ) -> Result<Vec<Page>> {
         let mut waiting = Vec::new();
         for (position, canvas) in canvases.iter_mut().enumerate() {
@@ -180,7 +188,7 @@ impl Reader<'_> {
         let paint: Visit<Vec<Canvas>> =
             |canvases, position, rows| rows.iter().for_each(|row| canvases[position].paint(row));
         let open = canvases.iter().zip(0..).filter(|(canvas, _)| !canvas.has_image);
-        let inherited = self.inherited(segments, at, open.map(|(it, n)| (it.page, n)).collect());
+        let inherited = self.inherited(origin, open.map(|(it, n)| (it.page, n)).collect());
         let (mut canvases, inherited) =
             try_join(self.visit_in_passing(waiting, canvases, paint), inherited).await?;
         for (position, image) in inherited {

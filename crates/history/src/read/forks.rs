@@ -4,14 +4,16 @@
 //! page whose rows end at that cut, with no whole page among them, starts from the parent's and not
 //! from zeros. A later cut hides the parent's pages as it hides any others.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use fencepost_core::{Error, Fork, Lsn, Page, PageNo, Result, VolumeName};
 use fencepost_wire::segments::Segment;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{
+    BoxFuture, Either, FutureExt, Shared, join_all, select, try_join, try_join_all,
+};
 
 use super::Reader;
-use crate::format::Cuts;
+use crate::format::{Cuts, Stairs};
 use crate::{History, Pin, Priority, ShardHistory, Tail, write::few_at_once};
 
 /// Reads the pages of forks' parents, which are in other shards, and may not be compacted yet.
@@ -25,6 +27,15 @@ pub trait Parents: Send + Sync {
         priority: Priority,
     ) -> BoxFuture<'a, Result<Vec<Page>>>;
 }
+
+/// A fork commit, with the cuts from there to a later state.
+pub(super) struct Origin {
+    fork: Fork,
+    lsn: Lsn,
+    stairs: Stairs,
+}
+
+pub(super) type Search<'a> = Shared<BoxFuture<'a, Result<Option<Arc<Origin>>>>>;
 
 impl History {
     /// The forks that some state in a shard's segments rests on, by their pins.
@@ -77,27 +88,39 @@ impl History {
     }
 }
 
-impl Reader<'_> {
-    /// The same for those of the `open` pages that start from a parent's at `at`.
+impl<'a> Reader<'a> {
+    /// Looks for the fork that the state at `at` rests on. Run it [`beside`] the read of the rows.
+    pub(super) fn origin(self, segments: &'a [Segment], at: Lsn) -> Search<'a> {
+        let search = async move {
+            if !segments.iter().any(|it| it.has_cuts && it.ledger.is_some()) {
+                return Ok(None);
+            }
+            let look = async |segment| {
+                let entries = self.cut_entries(segment, at).await?;
+                let ledger = entries.first().map(|_| self.history.ledger(segment));
+                try_join(self.blocks::<Cuts>(&entries), try_join_all(ledger)).await
+            };
+            let looks = try_join_all(Vec::from_iter(segments.iter().map(look))).await?;
+            let (cuts, ledgers): (Vec<_>, Vec<_>) = looks.into_iter().unzip();
+            let stairs = Cuts::join(&cuts.concat()).between(Lsn::EMPTY, at);
+            let Some(lsn) = stairs.last_cut(0) else { return Ok(None) };
+            let commit = (self.volume.clone(), lsn);
+            let fork = ledgers.iter().flatten().find_map(|ledger| ledger.forks.get(&commit));
+            Ok(fork.map(|fork| Arc::new(Origin { fork: fork.clone(), lsn, stairs })))
+        };
+        search.boxed().shared()
+    }
+
+    /// [`History::parents_pages`] for those of the `open` pages that start from a parent's.
     pub(super) async fn inherited(
         self,
-        segments: &[Segment],
-        at: Lsn,
+        origin: Search<'_>,
         mut open: Vec<(PageNo, usize)>,
     ) -> Result<Vec<(usize, Page)>> {
-        if open.is_empty() || !segments.iter().any(|it| it.has_cuts && it.ledger.is_some()) {
-            return Ok(Vec::new());
-        }
-        let entries = try_join_all(segments.iter().map(|it| self.cut_entries(it, at))).await?;
-        let stairs = Cuts::join(&self.blocks(&entries.concat()).await?).between(Lsn::EMPTY, at);
-        let Some(lsn) = stairs.last_cut(0) else { return Ok(Vec::new()) };
-        let holder = entries.iter().rposition(|all| all.iter().any(|it| it.about.earliest <= lsn));
-        let ledger = self.history.ledger(&segments[holder.unwrap_or_default()]).await?;
-        let Some(fork) = ledger.forks.get(&(self.volume.clone(), lsn)) else {
-            return Ok(Vec::new());
-        };
-        open.retain(|(page, _)| stairs.last_cut(*page) == Some(lsn));
-        let pin = Pin::of(self.volume, lsn, fork);
+        let origin = if open.is_empty() { None } else { origin.await? };
+        let Some(Origin { fork, lsn, stairs }) = origin.as_deref() else { return Ok(Vec::new()) };
+        open.retain(|(page, _)| stairs.last_cut(*page) == Some(*lsn));
+        let pin = Pin::of(self.volume, *lsn, fork);
         self.history.parents_pages((pin, fork), open, self.requester.priority).await
     }
 
@@ -105,5 +128,14 @@ impl Reader<'_> {
     pub async fn cuts(self, segments: &[Segment]) -> Result<Cuts> {
         let entries = segments.iter().map(|it| self.cut_entries(it, Lsn(u64::MAX)));
         Ok(Cuts::join(&self.blocks(&try_join_all(entries).await?.concat()).await?))
+    }
+}
+
+/// Lets `searches` get on while `read` runs, which saves a fork their round trips. It does not wait
+/// for them, as the rows may decide every page.
+pub(super) async fn beside<T>(searches: &[Search<'_>], read: impl Future<Output = T>) -> T {
+    match select(pin!(read), join_all(searches.to_vec())).await {
+        Either::Left((done, _)) => done,
+        Either::Right((_, read)) => read.await,
     }
 }

@@ -1,6 +1,6 @@
 //! Reads pages: finds their chains, and applies them.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, slice::from_ref, sync::Arc};
 
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
@@ -8,7 +8,7 @@ use fencepost_core::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Reader, Visit};
+use super::{Reader, Visit, forks::beside};
 use crate::format::{Layout, Row, Section, needed};
 use crate::{History, Pin, Priority, ShardHistory};
 
@@ -151,10 +151,11 @@ impl Reader<'_> {
                 let batches: Vec<_> = pages.chunks(BATCH_PAGES).map(batch).collect();
                 return stream::iter(batches).buffered(BATCHES_MAX).try_concat().await;
             }
-            let chains = self.chains(&shard.segments, at, pages).await?;
+            let origin = self.origin(&shard.segments, at);
+            let chains = beside(from_ref(&origin), self.chains(&shard.segments, at, pages)).await?;
             let mut images = vec![zero_page(); pages.len()];
             let open = open_pages(pages, &chains).collect();
-            for (position, image) in self.inherited(&shard.segments, at, open).await? {
+            for (position, image) in self.inherited(origin, open).await? {
                 images[position] = image;
             }
             self.apply(&chains, &mut images).await.map(|()| images)
