@@ -15,7 +15,7 @@ use fencepost_core::{Commit, CommitId, Error, Lsn, Result, VolumeName};
 use fencepost_outcome::inquiry::{Event, Step};
 use fencepost_outcome::{Inquiry, Permit, Verdict};
 use fencepost_sequencer::{Answer, HOME_LAPSE, Question};
-use fencepost_service::{Home, Homes};
+use fencepost_service::{Activity, Home, Homes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex as AsyncMutex;
@@ -298,6 +298,13 @@ impl Homes for Directory {
 
     fn note_heard(&self, address: &str) {
         self.env.detector.health(address).heard();
+    }
+
+    async fn activity(&self, volume: &VolumeName) -> Result<Activity> {
+        match in_time(self.routes.ask(Question::Activity(volume.clone()))).await? {
+            Answer::Activity(activity) => Ok(activity),
+            other => Err(unexpected(&other)),
+        }
     }
 
     async fn permit(&self, volume: &VolumeName) -> Result<Permit> {

@@ -22,5 +22,6 @@ mod socket;
 
 pub use bounds::Budgets;
 pub use front::Parts;
+pub use http::diagnosis::Diagnosis;
 pub use peer::{Enrolled, Membership, PeerNetwork};
 pub use server::Server;

@@ -23,6 +23,11 @@ pub(crate) struct Homes {
 }
 
 impl Homes {
+    pub fn seated(&self, now: Duration) -> Vec<LinkId> {
+        let seats = self.seats.iter().filter(|(_, asked_at)| now < *asked_at + HOME_LAPSE);
+        seats.map(|(link, _)| *link).collect()
+    }
+
     /// Renews the asker's seat, or gives it one if fewer than `wanted` are taken.
     pub fn claim(
         &mut self,

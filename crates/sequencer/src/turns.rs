@@ -104,6 +104,11 @@ impl Turns {
         rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4) || self.lock_the_volume()
     }
 
+    /// The links that hold turns, and how many wait.
+    pub fn holders(&self) -> (Vec<LinkId>, usize) {
+        (self.held.iter().map(|held| held.link).collect(), self.queue.len())
+    }
+
     /// Whether a turn on all pages is held.
     pub fn lock_the_volume(&self) -> bool {
         self.held.iter().any(|held| held.pages == PageSet::all())

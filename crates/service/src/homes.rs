@@ -47,6 +47,9 @@ pub trait Homes: Send + Sync {
     /// Notes that such a peer has answered.
     fn note_heard(&self, address: &str);
 
+    /// Who is at work on a volume, as its sequencer sees it.
+    async fn activity(&self, volume: &VolumeName) -> Result<crate::Activity>;
+
     /// A permit from the volume's sequencer, whichever node is the home.
     async fn permit(&self, volume: &VolumeName) -> Result<Permit>;
 

@@ -21,7 +21,7 @@ use fencepost_core::{
 use futures::stream::BoxStream;
 
 pub use fencepost_outcome::Permit;
-pub use fencepost_wire::Versions;
+pub use fencepost_wire::{Activity, Versions};
 pub use homes::{Home, Homes};
 pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
 pub use status::{LaneStatus, Member, Status};

@@ -31,7 +31,7 @@ const READ_PAGES: usize = 128;
 const BUSY_COMMITS: usize = 3;
 
 pub struct Disk {
-    remote: Remote,
+    pub remote: Remote,
     /// Reads give up then.
     pub deadline: Instant,
     /// Whether a read in a turn fails as [cold](Failure::cold), rather than wait for the bucket.

@@ -20,8 +20,10 @@
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
+//! | `costs` | Each volume's costliest statements. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
+pub mod costs;
 mod disk;
 mod failure;
 mod ids;

@@ -10,6 +10,7 @@ use fencepost_core::Error;
 use fencepost_dbfile::words::tokens;
 use tokio::time::Instant;
 
+use crate::costs;
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
 use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
@@ -339,6 +340,18 @@ impl Pipeline<'_> {
         if self.session.needs_turn_for(statement)? {
             self.enter_turn()?;
         }
+        let began = Instant::now();
+        let result = self.step_to_end(statement, wants_rows);
+        let (time, volume) = (began.elapsed(), &self.session.connection.disk().remote.volume);
+        costs::note(volume, || costs::without_values(&statement.sql()), time);
+        Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
+    }
+
+    fn step_to_end(
+        &mut self,
+        statement: &mut Statement,
+        wants_rows: bool,
+    ) -> Result<hrana::StmtResult, Stop> {
         if let Some(id) =
             self.session.connection.naming().undone_id().filter(|_| statement.writes())
         {
@@ -348,7 +361,7 @@ impl Pipeline<'_> {
             self.session.connection.refresh_full_text()?;
         }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
-        let (began, was_open) = (Instant::now(), !self.session.connection.is_autocommit());
+        let was_open = !self.session.connection.is_autocommit();
         while self.session.connection.step(statement)? {
             if wants_rows {
                 // Collecting would leave room for four values or more, which nothing counts.
@@ -386,7 +399,6 @@ impl Pipeline<'_> {
             affected_row_count,
             last_insert_rowid: has_changed.then(|| self.session.connection.last_insert_rowid()),
             rows_written: total - total_before,
-            query_duration_ms: began.elapsed().as_secs_f64() * 1e3,
             ..Default::default()
         })
     }

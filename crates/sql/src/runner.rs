@@ -50,6 +50,8 @@ pub struct Request {
     pub volume: VolumeName,
     /// Whether its token may commit there. It must be allowed to read.
     pub may_write: Result<(), Error>,
+    /// The state to read in the place of the head. It then may not write.
+    pub past: Option<Lsn>,
     /// The subject of its token, for what it commits.
     pub author: Option<Author>,
     /// Whether it may commit, and [`will_write`](crate::will_write).
@@ -159,7 +161,7 @@ impl Runner {
         request: &Arc<Request>,
         deadline: Instant,
     ) -> Result<Reply, Failure> {
-        let remote = self.remote(&request.volume);
+        let remote = Remote { past: request.past, ..self.remote(&request.volume) };
         let (mut stream, mut open) = self.streams.resume(request, &remote, deadline).await?;
         let is_in_turn = open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let will_queue = request.will_write && request.may_write.is_ok() && !is_in_turn;
@@ -236,7 +238,12 @@ impl Runner {
     }
 
     fn remote(&self, volume: &VolumeName) -> Remote {
-        Remote { service: self.service.clone(), volume: volume.clone(), ids: self.ids.clone() }
+        Remote {
+            service: self.service.clone(),
+            volume: volume.clone(),
+            ids: self.ids.clone(),
+            past: None,
+        }
     }
 
     async fn attempt(

@@ -20,6 +20,8 @@ pub struct Remote {
     pub service: Arc<dyn Service>,
     pub volume: VolumeName,
     pub ids: Ids,
+    /// The state that the running request reads in the place of the head.
+    pub past: Option<Lsn>,
 }
 
 /// One state. It is durable, unless it was read in a turn.
@@ -60,8 +62,11 @@ impl Source {
 impl Remote {
     /// A state with every commit that was acknowledged before the call. A missing volume is empty.
     pub async fn snapshot(&self) -> Result<Source> {
-        let head = match self.service.head(&self.volume, At::Head).await {
-            Err(Error::NoSuchVolume { head, .. }) => Head { lsn: head, ..Head::default() },
+        let head = match self.service.head(&self.volume, self.past.map_or(At::Head, At::Lsn)).await
+        {
+            Err(Error::NoSuchVolume { head, .. }) if self.past.is_none() => {
+                Head { lsn: head, ..Head::default() }
+            }
             head => head?,
         };
         Ok(Source { head, turn: None })

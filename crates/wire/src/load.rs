@@ -40,3 +40,16 @@ pub struct Demand {
     /// Bytes that leave, for nodes and for the bucket, by their size in memory.
     pub bytes: f32,
 }
+
+/// Which nodes are at work on a volume, by their addresses.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Activity {
+    /// Those that run its SQL, in order.
+    pub homes: Vec<String>,
+    /// A few that have committed to it.
+    pub writers: Vec<String>,
+    /// Those that hold a turn on some of its pages.
+    pub turn_holders: Vec<String>,
+    /// How many nodes and commits wait for those.
+    pub waiting: usize,
+}

@@ -124,6 +124,8 @@ pub enum Question {
         /// It can be proposed only on a state before this, and conflicts with any later commit.
         until: Lsn,
     },
+    /// Who is at work on a volume.
+    Activity(VolumeName),
 }
 
 impl Question {
@@ -134,6 +136,7 @@ impl Question {
             Self::Head(volume)
             | Self::HeadPast(volume, _)
             | Self::Writers(volume)
+            | Self::Activity(volume)
             | Self::Homes { volume, .. }
             | Self::Recall { volume, .. }
             | Self::Queued(volume, ..)
@@ -260,6 +263,8 @@ pub enum Answer {
         /// The LSN of its last accepted commit.
         tip: Lsn,
     },
+    /// For [`Question::Activity`].
+    Activity(crate::Activity),
 }
 
 /// From a sequencer to a node.

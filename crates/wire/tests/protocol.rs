@@ -214,6 +214,7 @@ fn questions() -> Vec<Question> {
         Question::Writers(shop()),
         Question::Homes { volume: shop(), seats: 4, only_in: Some(TENURE) },
         Question::Recall { volume: shop(), id: id(), tenure: TENURE, until: Lsn(4) },
+        Question::Activity(shop()),
     ]
 }
 
@@ -240,6 +241,12 @@ fn answers() -> Vec<Answer> {
         Answer::Writers(vec!["a".into()]),
         Answer::Homes(vec!["a".into()], TENURE, head(4)),
         Answer::Recalled { tenure: TENURE, durable: Lsn(4), tip: Lsn(5) },
+        Answer::Activity(fencepost_wire::Activity {
+            homes: vec!["a".into()],
+            writers: vec!["b".into()],
+            turn_holders: vec!["c".into()],
+            waiting: 4,
+        }),
     ]
 }
 

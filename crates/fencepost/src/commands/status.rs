@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use fencepost::ErrorKind;
+use fencepost::{ErrorKind, VolumeName};
+use fencepost_node::Diagnosis;
 use fencepost_node::observe::{Lag, Report};
 use serde_json::Value;
 
-use super::connect::Connect;
+use super::connect::{Connect, Refusal};
 use super::output::{Output, printable, table};
 use super::retention::spelled;
 
@@ -17,27 +18,34 @@ const ANSWER_TIME_MAX_S: u64 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Shows why this volume may be slow: its home, its rate, its turn and its costliest statements.
+    volume: Option<VolumeName>,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub fn run(Args { connect }: Args) -> anyhow::Result<()> {
+pub fn run(Args { volume, connect }: Args) -> anyhow::Result<()> {
     connect.block_on(async |_| {
-        let body = fetch(&connect).await?;
-        let report = serde_json::from_value(body.clone()).context("that is no node's status")?;
+        let folder = volume.as_ref().map(|volume| format!("volumes/{volume}/"));
+        let body = fetch(&connect, &folder.unwrap_or_default()).await?;
+        let foreign = "that is no node's status";
+        let text = match volume {
+            Some(_) => diagnose(serde_json::from_value(body.clone()).context(foreign)?),
+            None => describe(&serde_json::from_value(body.clone()).context(foreign)?)?,
+        };
         let mut output = Output::new(connect.json);
-        output.result(|| body, describe(&report)?)?;
+        output.result(|| body, text)?;
         Ok(output.flush()?)
     })
 }
 
 /// The report of the first node that gives one.
-async fn fetch(connect: &Connect) -> anyhow::Result<Value> {
+async fn fetch(connect: &Connect, folder: &str) -> anyhow::Result<Value> {
     let patience = Duration::from_secs(connect.timeout.min(ANSWER_TIME_MAX_S));
     let (http, mut failures) = (connect.http(patience)?, Vec::new());
     for url in connect.urls()? {
         let answer = async {
-            let response = http.get(format!("{url}/v1/status")).send().await?;
+            let response = http.get(format!("{url}/v1/{folder}status")).send().await?;
             anyhow::Ok((response.status().as_u16(), response.json::<Value>().await?))
         };
         let message = |body: Value| body["message"].as_str().unwrap_or("no status").to_owned();
@@ -45,6 +53,11 @@ async fn fetch(connect: &Connect) -> anyhow::Result<Value> {
             Ok((200, body)) => return Ok(body),
             Ok((401, body)) => ErrorKind::Unauthenticated(message(body)),
             Ok((403, body)) => ErrorKind::Forbidden(message(body)),
+            Ok((404, body)) if body["error"] == "no_such_volume" => {
+                return Err(
+                    Refusal { code: "no_such_volume".into(), message: message(body) }.into()
+                );
+            }
             other => {
                 let why =
                     other.map_or_else(|e| e.root_cause().to_string(), |(_, body)| message(body));
@@ -56,6 +69,33 @@ async fn fetch(connect: &Connect) -> anyhow::Result<Value> {
     }
     let why = format!("no node gave its status ({}); check --node", failures.join("; "));
     Err(fencepost::Error::from(ErrorKind::Unavailable(why)).into())
+}
+
+fn diagnose(diagnosis: Diagnosis) -> String {
+    let Diagnosis { volume, head, page_count, activity, statements, silent, .. } = diagnosis;
+    let list = |nodes: &[String]| if nodes.is_empty() { "none".into() } else { nodes.join(", ") };
+    let rate = diagnosis.commits_per_s.map_or("unknown".into(), |rate| format!("{rate:.1}/s"));
+    let mut lines = vec![
+        format!("Volume     {volume}, LSN {head}, pages {page_count}, commits {rate}"),
+        format!("Sequencer  {}", list(diagnosis.sequencer.as_slice())),
+        format!("Homes      {}", list(&activity.homes)),
+        format!("Writers    {}", list(&activity.writers)),
+        format!(
+            "Turn       held by {}; {} waiting",
+            list(&activity.turn_holders),
+            activity.waiting
+        ),
+    ];
+    lines.extend((!silent.is_empty()).then(|| format!("No answer  {}", list(&silent))));
+    let rows = statements.iter().take(ROWS_MAX).map(|it| {
+        let (total, longest) = (format!("{:.0}", it.total_ms), format!("{:.1}", it.longest_ms));
+        [total, format!("{:.0}", it.runs), longest, printable(&it.sql)]
+    });
+    let costs = match statements.is_empty() {
+        true => "No SQL over HTTP has taken much time lately.".into(),
+        false => table(["TOTAL MS", "RUNS", "LONGEST MS", "STATEMENT"], rows),
+    };
+    String::from_iter(lines.iter().map(|line| printable(line) + "\n")) + "\n" + &costs
 }
 
 fn describe(report: &Report) -> anyhow::Result<String> {

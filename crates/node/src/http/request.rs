@@ -41,8 +41,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Params {
 
 impl Params {
     pub fn path<T: FromStr<Err: Display>>(&self, name: &str) -> Result<T> {
-        let (_, text) = self.path.iter().find(|(key, _)| key == name).expect("the route names it");
-        parse(name, text)
+        parse(name, self.in_path(name).expect("the route names it"))
+    }
+
+    pub fn in_path(&self, name: &str) -> Option<&str> {
+        self.path.iter().find(|(key, _)| key == name).map(|(_, text)| text.as_str())
     }
 
     pub fn volume(&self) -> Result<VolumeName> {

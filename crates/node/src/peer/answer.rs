@@ -10,11 +10,11 @@ use fencepost_core::{Error, Result};
 use fencepost_service::{Peer, Versions};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
+use super::{CALL_ROUTE, CONNECT_ROUTE, COSTS_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{
     INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames, membership::Card,
 };
-use crate::{Parts, access::Keys, api::Node, http::Sql};
+use crate::{Parts, access::Keys, api::Node, http::Sql, http::diagnosis};
 
 /// Serves a request under [`ROUTES`](super::ROUTES).
 pub async fn answer(
@@ -54,6 +54,7 @@ fn serve(
             async move { peer.answer(question).await }
         }),
         SQL_ROUTE => serve_calls(request, stopping, move |it| sql.clone().answer_peer(it)),
+        COSTS_ROUTE => serve_calls(request, stopping, diagnosis::costs_for_peer),
         SAVES_ROUTE => serve_calls(request, stopping, move |it| node.clone().save_for_peer(it)),
         _ => return Err(Error::Invalid("there is no such route for peers".into())),
     }

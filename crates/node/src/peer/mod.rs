@@ -24,6 +24,8 @@ const CONNECT_ROUTE: &str = "/peer/connect";
 const CALL_ROUTE: &str = "/peer/call";
 /// A call for the HTTP face, which is to run a client's SQL.
 pub const SQL_ROUTE: &str = "/peer/sql";
+/// A call for what a volume's SQL has cost on that node.
+pub const COSTS_ROUTE: &str = "/peer/costs";
 const SAVES_ROUTE: &str = "/peer/saves";
 const UPGRADE: &str = "fencepost-peer";
 

@@ -302,6 +302,7 @@ impl Sequencer {
                 let queued = self.queued(&name, after, tip, self.answer_bytes(asker.link));
                 self.answer(asker, Ok(queued));
             }
+            Question::Activity(name) => self.answer(asker, Ok(self.activity(&name))),
             Question::Tenure(_) => self.answer(asker, Ok(Answer::Tenure(tenure))),
             Question::Writers(name) => {
                 let writers = self.writers(&name, asker.link);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
-use fencepost_wire::segments::ShardHistory;
+use fencepost_wire::{Activity, segments::ShardHistory};
 
 use super::{Asker, Sequencer, deferred::Deferred};
 use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
@@ -57,6 +57,20 @@ impl Sequencer {
         let others = writers.into_iter().filter(|link| *link != asker && is_heard(link));
         let addresses = others.filter_map(|link| self.addresses.get(&link).cloned());
         Answer::Writers(addresses.take(WRITERS_NAMED).collect())
+    }
+
+    pub(super) fn activity(&self, name: &VolumeName) -> Answer {
+        let named = |links: Vec<LinkId>| {
+            links.iter().filter_map(|link| self.addresses.get(link).cloned()).collect()
+        };
+        let activity = |volume: &Volume| {
+            let (holders, waiting) = volume.turns.holders();
+            let (homes, turn_holders) = (named(volume.homes.seated(self.now)), named(holders));
+            Activity { homes, writers: named(volume.writers.to_vec()), turn_holders, waiting }
+        };
+        Answer::Activity(
+            self.shards[&name.shard()].volumes.peek(name, activity).unwrap_or_default(),
+        )
     }
 
     pub(super) fn homes(&mut self, name: &VolumeName, asker: LinkId, seats: usize) -> Answer {

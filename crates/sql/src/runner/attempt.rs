@@ -96,6 +96,7 @@ impl Attempt {
             memory::metered(&mut bytes, pace, || {
                 let mut session = session.map_or_else(|| Session::open(remote.clone()), Ok)?;
                 session.connection.disk().gives_way = misses == Misses::GiveWay;
+                session.connection.disk().remote.past = request.past;
                 session.shows_unsaved = request.shows_unsaved;
                 if !was_open {
                     session.count_reads(!request.shows_unsaved && leave_open(&request.requests));

@@ -23,6 +23,10 @@ pub struct Statement {
 }
 
 impl Statement {
+    pub fn sql(&self) -> std::borrow::Cow<'_, str> {
+        unsafe { text(sys::sqlite3_sql(self.raw)).unwrap_or_default() }
+    }
+
     pub fn is_read_only(&self) -> bool {
         unsafe { sys::sqlite3_stmt_readonly(self.raw) != 0 }
     }

@@ -100,7 +100,7 @@ impl<C: Run> Connected<C> {
 }
 
 #[derive(clap::Args)]
-struct When {
+pub struct When {
     /// The state as of this LSN.
     #[arg(long, env = "FENCEPOST_LSN")]
     lsn: Option<u64>,
@@ -110,7 +110,7 @@ struct When {
 }
 
 impl When {
-    fn at(&self) -> At {
+    pub fn at(&self) -> At {
         self.lsn.map(|lsn| At::Lsn(Lsn(lsn))).or(self.time.map(At::Time)).unwrap_or(At::Head)
     }
 }

@@ -1,6 +1,7 @@
 //! `fencepost migrate`: runs scripts on many volumes, once on each.
 
 mod folder;
+mod rehearsal;
 mod script;
 mod sharing;
 mod shop;
@@ -18,7 +19,7 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 
 use super::connect::{Connect, Refusal, error_code};
-use super::output::{Output, printable};
+use super::output::{Output, printable, remark};
 use super::sql::stream::{Nodes, Stream};
 use shop::Shop;
 use step::Step;
@@ -42,6 +43,9 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_BUILDS", value_name = "N", default_value_t = 4)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
     builds: u16,
+    /// Runs the scripts on a fork of each volume, and deletes that. No volume changes.
+    #[arg(long, env = "FENCEPOST_DRY_RUN", value_parser = clap::builder::BoolishValueParser::new())]
+    dry_run: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -70,6 +74,13 @@ pub fn run(args: Args) -> Result<()> {
             if matches!(outcome, Ok(true)) && !has_looked.replace(true) {
                 shop.warn_of_indexes().await;
             }
+            outcome
+        };
+        let migrate = async |volume: VolumeName| {
+            let outcome = match args.dry_run {
+                true => rehearsal::on_fork(client, &volume, &migrate).await,
+                false => migrate(volume.clone()).await,
+            };
             (volume, outcome)
         };
         let mut outcomes = stream::iter(volumes).map(migrate).buffer_unordered(args.at_once.into());
@@ -77,6 +88,9 @@ pub fn run(args: Args) -> Result<()> {
             report.add(&volume, &outcome);
         }
         let finished = report.finish();
+        if args.dry_run && !args.connect.json {
+            remark("That was a dry run on forks, so no volume has changed.");
+        }
         let why = "the volumes of a damaged shard could not be listed, and are not migrated";
         damage.map_or(finished, |damage| Err(anyhow::Error::from(damage).context(why)))
     })
@@ -92,7 +106,8 @@ impl Args {
             let named = std::collections::BTreeSet::from_iter(&self.volume);
             return Ok((named.into_iter().cloned().collect(), None));
         };
-        let (listed, damage) = client.list_partly(prefix).await?;
+        let (mut listed, damage) = client.list_partly(prefix).await?;
+        listed.retain(|(name, _)| !name.as_str().starts_with(rehearsal::PREFIX));
         ensure!(!listed.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
         Ok((listed.into_iter().map(|(name, _)| name).collect(), damage))
     }

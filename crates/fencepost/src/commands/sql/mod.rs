@@ -1,5 +1,6 @@
 //! `fencepost sql`.
 
+mod chain;
 pub mod control;
 pub mod stream;
 pub mod text;
@@ -8,10 +9,11 @@ use std::collections::HashSet;
 use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use fencepost::VolumeName;
+use fencepost::{At, VolumeName};
 use fencepost_sql::hrana::{StmtResult, Value};
 use serde_json::json;
 
+use super::client::When;
 use super::connect::{Connect, OUTPUT_LOST, Refusal};
 use super::output::{Output, printable, remark, table};
 use control::Control;
@@ -29,9 +31,15 @@ const SCHEMA: &str = "SELECT sql || ';' AS [.schema] FROM sqlite_schema WHERE sq
 #[derive(clap::Args)]
 pub struct Args {
     /// The database. The first statement that writes creates it.
-    volume: VolumeName,
+    #[arg(required_unless_present = "prefix")]
+    volume: Option<String>,
     /// Statements to run. Without them, it reads standard input.
     sql: Option<String>,
+    /// In the place of VOLUME: puts one query to every volume whose name starts with this.
+    #[arg(long, env = "FENCEPOST_SQL_PREFIX", conflicts_with_all = ["sql", "lsn"])]
+    prefix: Option<String>,
+    #[command(flatten)]
+    when: When,
     #[command(flatten)]
     connect: Connect,
 }
@@ -48,10 +56,19 @@ struct Shell {
     is_aborted: bool,
 }
 
-pub fn run(Args { volume, sql, connect }: Args) -> anyhow::Result<()> {
-    connect.block_on(async |_| {
+pub fn run(Args { volume, sql, prefix, when, connect }: Args) -> anyhow::Result<()> {
+    connect.block_on(async |client| {
+        if let Some(prefix) = &prefix {
+            let sql = volume.map_or_else(|| io::read_to_string(io::stdin()), Ok)?;
+            return chain::ask(&connect, client, (prefix, when.at()), &sql).await;
+        }
+        let volume: VolumeName = volume.unwrap_or_default().parse()?;
+        let at = match when.at() {
+            At::Head => At::Head,
+            past => At::Lsn(client.snapshot(volume.as_str(), past).await?.head().lsn),
+        };
         let mut shell = Shell {
-            stream: Stream::new(Nodes::new(&connect)?, volume),
+            stream: Stream::new(Nodes::new(&connect)?, volume).at(at),
             out: Output::new(connect.json),
             is_interactive: sql.is_none() && io::stdin().is_terminal(),
             partial: Splitter::default(),

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{bail, ensure};
-use fencepost::{ErrorKind, VolumeName};
+use fencepost::{At, ErrorKind, VolumeName};
 use fencepost_sql::hrana::{
     self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
     StreamResponse, StreamResult,
@@ -29,11 +29,22 @@ impl Nodes {
         let (http, urls) = (connect.http(PATIENCE)?, connect.urls()?);
         Ok(Arc::new(Self { http, urls, preferred: AtomicUsize::new(0) }))
     }
+
+    /// For each node, the same with that one tried first.
+    pub fn each_first(&self) -> Vec<Arc<Self>> {
+        let Self { http, urls, .. } = self;
+        let nodes =
+            |first: usize| Self { http: http.clone(), urls: urls.clone(), preferred: first.into() };
+        (0..urls.len()).map(|first| nodes(first).into()).collect()
+    }
 }
 
 pub struct Stream {
     nodes: Arc<Nodes>,
-    volume: VolumeName,
+    /// The volume, and any past state, as a part of a URL.
+    place: String,
+    /// Whether the last answer was of LSN 0.
+    pub has_read_nothing: bool,
     baton: Option<String>,
     pub is_in_transaction: bool,
     /// Whether the baton is of a transaction in which a whole request has failed.
@@ -42,7 +53,23 @@ pub struct Stream {
 
 impl Stream {
     pub fn new(nodes: Arc<Nodes>, volume: VolumeName) -> Self {
-        Self { nodes, volume, baton: None, is_in_transaction: false, must_roll_back: false }
+        Self {
+            nodes,
+            place: volume.to_string(),
+            has_read_nothing: false,
+            baton: None,
+            is_in_transaction: false,
+            must_roll_back: false,
+        }
+    }
+
+    pub fn at(self, at: At) -> Self {
+        let place = match at {
+            At::Head => return self,
+            At::Lsn(lsn) => format!("{}/at/{lsn}", self.place),
+            At::Time(time) => format!("{}/at/{time}", self.place),
+        };
+        Self { place, ..self }
     }
 
     pub fn node_count(&self) -> usize {
@@ -149,13 +176,18 @@ impl Stream {
         let (Nodes { http, urls, preferred }, mut failures) = (&*self.nodes, Vec::new());
         let first = preferred.load(Relaxed);
         for at in (first..urls.len()).chain(0..first) {
-            let url = format!("{}/v1/volumes/{}/sql/v3/pipeline", urls[at], self.volume);
+            let url = format!("{}/v1/volumes/{}/sql/v3/pipeline", urls[at], self.place);
             let answer = match http.post(url).json(&request).send().await {
                 Err(error) if error.is_connect() => {
                     failures.push(format!("{:#}", anyhow::Error::from(error)));
                     continue;
                 }
-                response => answer(response, &mut self.baton).await,
+                response => {
+                    let lsn =
+                        response.as_ref().ok().and_then(|it| it.headers().get("fencepost-lsn"));
+                    self.has_read_nothing = lsn.is_some_and(|lsn| lsn == "0");
+                    answer(response, &mut self.baton).await
+                }
             };
             if answer.as_ref().is_err_and(|refusal| may_pass(&refusal.code)) {
                 // Of all the streams that meet one failure, only the first moves on.

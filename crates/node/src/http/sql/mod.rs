@@ -2,9 +2,11 @@
 
 mod baton;
 mod cursor;
+pub mod diagnosis;
 mod draining;
 mod forward;
 mod packing;
+mod past;
 mod refusal;
 mod requests;
 mod results;
@@ -68,6 +70,7 @@ struct Call {
     endpoint: Endpoint,
     volume: VolumeName,
     may_write: Result<(), Error>,
+    past: Option<Lsn>,
     author: Option<Author>,
     shows_unsaved: bool,
     id: CommitId,
@@ -106,7 +109,8 @@ pub fn router(sql: Arc<Sql>) -> Router {
     let mut router = Router::new();
     // A JavaScript client drops the last part of a URL that lacks its final slash. It also refuses
     // a query, so the option is a part of the path.
-    for (part, shows_unsaved) in [("/sql/unsaved", true), ("/sql", false), ("", false)] {
+    for part in ["/sql/unsaved", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
+        let shows_unsaved = part.ends_with("unsaved");
         let answer = |endpoint| {
             post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
                 // Or each layer around it would copy this large future.
@@ -121,7 +125,7 @@ pub fn router(sql: Arc<Sql>) -> Router {
             .route(&path("v3/pipeline"), answer(Endpoint::Pipeline))
             .route(&path("v3/cursor"), answer(Endpoint::Cursor));
     }
-    router.with_state(sql)
+    router.route("/v1/volumes/{volume}/status", get(diagnosis::report)).with_state(sql)
 }
 
 impl Sql {
@@ -169,6 +173,7 @@ impl Sql {
             endpoint,
             volume: volume.clone(),
             may_write,
+            past: None,
             author: caller.grant().subject().cloned(),
             shows_unsaved,
             id,
@@ -176,6 +181,7 @@ impl Sql {
         };
         let searched = Searched::new(body);
         let read = async {
+            let at = params.in_path("at").map(String::from);
             params.finish()?;
             let body = Body::new(searched.clone());
             let (body, hold) =
@@ -184,12 +190,19 @@ impl Sql {
             let baton = searched.clone().baton().await;
             call.body = body.into();
             let ticket = self.admit(&call, baton.as_deref(), Priority::New).await?;
+            if let Some(at) = &at {
+                call.past = Some(Box::pin(past::lsn_of(&caller, &volume, at)).await?);
+            }
             // Its token may have ended meanwhile.
             let lapse = match caller.grant().may_read(&volume) {
                 Err(lapse) if lapse.is_transient() => Some(lapse),
                 allowed => allowed.map(|()| None)?,
             };
-            call.may_write = caller.grant().may_write(&volume);
+            call.may_write = if at.is_some() {
+                Err(past::read_only())
+            } else {
+                caller.grant().may_write(&volume)
+            };
             let first_sql = || first_field(&call.body, b"\"sql\"").flatten();
             let is_small = call.body.len() <= SMALL_BYTES_MAX;
             let is_new_writer = baton.is_none() && lapse.is_none() && call.may_write.is_ok();
@@ -289,7 +302,8 @@ impl Sql {
             Admitted::Decoded(decoded) => return Ok(*decoded),
         };
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
-        let Call { endpoint, volume, may_write, author, shows_unsaved, id, body } = call.clone();
+        let Call { endpoint, volume, may_write, past, author, shows_unsaved, id, body } =
+            call.clone();
         let decode = move || {
             let PipelineReqBody { baton: sent_baton, requests } =
                 requests::decode(endpoint, &body)?;
@@ -303,6 +317,7 @@ impl Sql {
             let mut request = Request {
                 volume,
                 may_write,
+                past,
                 author,
                 will_write,
                 shows_unsaved,

@@ -132,7 +132,7 @@ impl Outline {
 /// Refuses a request for `path` that does not reach its route.
 pub async fn refuse_at(path: &str, body: Body, error: Error) -> Response {
     let part = path.strip_prefix("/v1/volumes/").and_then(|rest| rest.split('/').nth(1));
-    if !matches!(part, Some("sql" | "v2" | "v3")) {
+    if !matches!(part, Some("sql" | "at" | "v2" | "v3")) {
         return Refusal(error).into_response();
     }
     let is_cursor = path.trim_end_matches('/').ends_with("/cursor");

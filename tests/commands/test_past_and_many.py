@@ -1,0 +1,100 @@
+"""SQL on past states and over a prefix, rehearsed migrations, and a volume's status."""
+
+import json
+from contextlib import closing
+
+import libsql
+import pytest
+
+import fencepost
+
+
+def lines(commands, *args):
+    code, printed = commands.run(*args, "--json")
+    return code, [json.loads(line) for line in printed.splitlines()]
+
+
+def test_sql_reads_a_past_state_and_cannot_write_there(cluster, commands, volume):
+    cluster.run("sql", volume, "CREATE TABLE t AS SELECT 1 n")
+    cluster.run("sql", volume, "UPDATE t SET n = 2")
+    cluster.run("sql", volume, "ALTER TABLE t ADD m DEFAULT 3")
+    _, log = lines(commands, "log", volume)
+    # The node uses one connection for all of these.
+    for when, row in [
+        (["--lsn=1"], {"n": 1}),
+        ([], {"n": 2, "m": 3}),
+        (["--time", log[1]["time"]], {"n": 2}),
+    ]:
+        assert lines(commands, "sql", volume, "SELECT * FROM t", *when) == (0, [row])
+    for sql in ("UPDATE t SET n = 9", "BEGIN IMMEDIATE; DROP TABLE t; COMMIT", "VACUUM"):
+        code, printed = commands.run("sql", volume, sql, "--lsn=3")
+        assert code == 1 and "only reads" in printed
+    assert "no LSN 4" in commands.run("sql", volume, "SELECT * FROM t", "--lsn=4")[1]
+    assert commands.values("SELECT n FROM t") == [2]
+
+    for url in cluster.urls:
+        db = libsql.connect(f"{url}/v1/volumes/{volume}/at/{log[0]['time']}/sql/")
+        for sql in ("BEGIN", "COMMIT", "SELECT 1"):
+            db.execute(sql)
+            assert db.execute("SELECT * FROM t").fetchall() == [(1,)]
+        with pytest.raises(ValueError, match="only reads"):
+            db.execute("DELETE FROM t")
+
+
+def test_one_query_goes_to_every_volume_and_those_that_fail_are_named(cluster, commands, volume):
+    def ask(sql, *options):
+        code, printed = lines(commands, "sql", "--prefix", volume, sql, *options)
+        return code, sorted(printed, key=str)
+
+    for number in range(8):
+        cluster.run("sql", f"{volume}-{number}", f"CREATE TABLE t AS SELECT {number} volume")
+    rows = [{"volume": f"{volume}-{number}", "volume:1": number} for number in range(8)]
+    assert ask("SELECT * FROM t") == (0, rows)
+    assert ask("DELETE FROM t")[0] == ask("SELECT 1; SELECT 2")[0] == 1
+    text = commands.run("sql", "--prefix", volume, typed="SELECT 'a' n FROM t WHERE volume = 3;")
+    assert text == (0, f"volume\tn\n{volume}-3\ta\n")
+
+    _, [last] = lines(commands, "log", f"{volume}-7")
+    cluster.run("sql", f"{volume}-0", "DELETE FROM t")
+    cluster.run("sql", f"{volume}-new", "CREATE TABLE other(n)")
+    assert ask("SELECT * FROM t", "--time", last["time"]) == (0, rows)
+    code, printed = ask("SELECT * FROM t")
+    assert code == 1 and [it for it in printed if "error" not in it] == rows[1:]
+    assert {it.get("volume") for it in printed if "error" in it} == {f"{volume}-new", None}
+
+
+def test_a_dry_run_finds_the_shop_that_would_fail_and_changes_none(cluster, commands, volume):
+    for name, rows in (("a", "(1), (2)"), ("b", "(1), (1)")):
+        cluster.run("sql", f"{volume}-{name}", f"CREATE TABLE t AS VALUES {rows}")
+    script = commands.folder / "1.sql"
+    script.write_text("CREATE UNIQUE INDEX i ON t(column1)")
+    for _ in range(2):
+        code, printed = lines(commands, "migrate", script, "--prefix", volume, "--dry-run")
+        states = {line["volume"][-1]: line["state"] for line in printed if "state" in line}
+        assert (code, states) == (1, {"a": "migrated", "b": "failed"})
+    with fencepost.Client(cluster.urls) as client:
+        assert [state.lsn for _, state in client.volumes(volume)] == [1, 1]
+        assert not list(client.volumes("fencepost-dry-run"))
+
+
+def test_a_volumes_status_names_its_turn_and_its_slow_statement_without_values(
+    cluster, commands, extension, volume
+):
+    first, second, third = cluster.urls
+    numbers = "WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 300000)"
+    cluster.run("sql", volume, "CREATE TABLE t(n, name)", "--node", first)
+    for name in ("ann", "bob"):
+        slow = f"{numbers} INSERT INTO t SELECT max(n), '{name}' FROM s"
+        cluster.run("sql", volume, slow, "--node", first)
+    with closing(fencepost.connect(volume, [second])) as db:
+        db.execute("BEGIN IMMEDIATE")
+        db.execute("INSERT INTO t VALUES (1, 2)")
+        _, [status] = lines(commands, "status", volume, "--node", third)
+    assert status["turn_holders"] == [second.removeprefix("http://")]
+    assert status["homes"] == [first.removeprefix("http://")]
+    assert (status["head"], status["silent"]) == (3, [])
+    [costliest] = (it for it in status["statements"] if "max(n), ? FROM s" in it["sql"])
+    assert costliest["runs"] >= 2
+    code, text = commands.run("status", volume)
+    assert code == 0 and costliest["sql"] in text and "ann" not in text
+    assert "no volume" in commands.run("status", f"{volume}-none")[1]
