@@ -7,6 +7,7 @@ use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure, Timestamp};
 use fencepost_history::{Edit, Horizon, Periods, Pin, ShardHistory};
 use fencepost_log::read_histories;
+use futures::future::join;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -38,10 +39,7 @@ impl Retention {
         history: &ShardHistory,
         pacer: &Pacer,
     ) -> Result<Option<Edit>> {
-        let mut horizon = self.horizon(history).await?;
-        if self.env.history.would_trim(history, &horizon) {
-            Arc::make_mut(&mut horizon).pins = self.pins(shard).await?;
-        }
+        let horizon = self.horizon(shard, history).await?;
         let merged =
             self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
         let Some(edit) = merged else { return Ok(None) };
@@ -84,7 +82,7 @@ impl Retention {
 
     /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
     /// may have been saved, or the setting taken back.
-    async fn horizon(&self, history: &ShardHistory) -> Result<Arc<Horizon>> {
+    async fn horizon(&self, shard: Shard, history: &ShardHistory) -> Result<Arc<Horizon>> {
         let would_trim = |horizon: &Horizon| self.env.history.would_trim(history, horizon);
         let (began, (horizon, store_time)) = self.look(self.env.config.tuning.retention_gap).await;
         let later =
@@ -101,13 +99,26 @@ impl Retention {
         if !self.consumers.is_rested() {
             return Ok(Arc::default());
         }
-        let (_, look) = self.look(Duration::ZERO).await;
+        let look = self.look_with_pins(shard).await;
         let horizon = self.confirmed(history, look.clone()).await?;
         if would_trim(&horizon) || !would_trim(&look.0) {
             return Ok(horizon);
         }
         sleep(CLOCK_WAIT).await;
-        self.confirmed(history, self.look(Duration::ZERO).await.1).await
+        self.confirmed(history, self.look_with_pins(shard).await).await
+    }
+
+    /// A new look, for one shard. While its pins cannot be listed, everything is kept.
+    async fn look_with_pins(&self, shard: Shard) -> Look {
+        match join(self.look(Duration::ZERO), self.pins(shard)).await {
+            ((_, (horizon, time)), Ok(pins)) => {
+                (Horizon { pins, ..Horizon::clone(&horizon) }.into(), time)
+            }
+            (_, Err(error)) => {
+                tracing::warn!("retention drops nothing for now: {error}");
+                Look::default()
+            }
+        }
     }
 
     /// The horizon of a look, as far as the bucket's clock agrees with it.
