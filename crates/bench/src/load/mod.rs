@@ -229,6 +229,11 @@ impl Load {
         }
     }
 
+    /// How many sales wait for their answers.
+    pub fn unanswered(&self) -> u64 {
+        self.writers.unanswered.load(Relaxed)
+    }
+
     pub fn stores(&self) -> Option<Arc<Stores>> {
         self.chain.stores.clone()
     }

@@ -5,13 +5,15 @@ use fencepost_cluster::Disk;
 use futures::future::try_join_all;
 
 use crate::clock::{self, Micros, SECOND};
-use crate::load::{Load, Run, Shape};
+use crate::load::{Load, Run, Sample, Shape};
 use crate::rig::{Needs, Rig};
 use crate::traffic::Placement;
 use crate::{Options, Report};
 
-/// A subscriber has caught up when it has every commit that was acknowledged this long ago.
+/// A subscriber has caught up when it has every commit that was acknowledged this long ago. A
+/// sale that waits longer is part of a backlog.
 const LAG_MAX: Micros = SECOND / 2;
+const UNANSWERED_FEW: u64 = 100;
 const CATCH_UP_MAX: Micros = 180 * SECOND;
 
 pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
@@ -31,6 +33,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     load.subscribers.leave().await;
     load.watch(&rig, knobs.behind).await;
     eprintln!("the nodes restart");
+    let (killed, usual_unanswered) = (clock::now(), load.unanswered());
     let cluster = rig.cluster_mut();
     restarted.clone().for_each(|node| cluster.kill(node));
     restarted.clone().try_for_each(|node| cluster.respawn(node, Disk::Empty))?;
@@ -47,10 +50,18 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
         caught_up = load.subscribers.owed(returned.max(clock::now() - LAG_MAX)) == 0;
     }
     let (catch_up, reads) = (returned..clock::now(), reads(&rig).await? - reads_before);
+    // A backlog of sales must clear while new ones come.
+    while load.unanswered() > 2 * usual_unanswered + UNANSWERED_FEW
+        && clock::now() < returned + CATCH_UP_MAX
+    {
+        load.watch(&rig, 0.1).await;
+    }
     let run = load.finish(&rig).await?;
 
     let catch_up_s = clock::seconds(catch_up.end - catch_up.start);
     let (usual_ms, during_ms) = (run.waits(usual).ms(0.99), run.waits(catch_up).ms(0.99));
+    let late = run.samples().filter(|sale| sale.wait > LAG_MAX).filter_map(Sample::acknowledged);
+    report.figure("backlog_s", clock::seconds(late.max().unwrap_or(0).saturating_sub(killed)));
     report.put("missed_events", missed);
     report.figure("catch_up_s", if caught_up { catch_up_s } else { f64::INFINITY });
     report.figure("catch_up_store_reads", reads);
