@@ -305,7 +305,7 @@ pub async fn follow(
     let request = (cursors.iter())
         .fold(request, |request, (volume, after)| request.volume(volume.as_str(), Some(*after)));
     let feed = client.follow(request).await.map_err(|error| error.into_kind())?;
-    let events = stream::try_unfold(feed, |mut feed| async {
+    let events = stream::try_unfold(Box::new(feed), |mut feed| async {
         let Some(mut event) = feed.next().await? else { return Ok(None) };
         while event.more {
             let Some(part) = feed.next().await? else { return Ok(None) };

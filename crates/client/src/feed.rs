@@ -273,24 +273,24 @@ impl Feed {
     fn take(&mut self, step: Result<Option<Step>, Fault>) -> Result<Option<Event>> {
         let State::Open(stream) = &mut self.state else { unreachable!("only a stream has steps") };
         let fault = match step {
-            Ok(Some(Step::Event(event))) => match &*event {
-                FeedEvent::Trouble(None, damage) => {
-                    return Err(crate::Error::partial(damage.clone()));
-                }
+            Ok(Some(Step::Event(event))) => match FeedEvent::decode(&event) {
+                Err(_) => Fault::misfit(),
+                Ok(FeedEvent::Trouble(None, damage)) => return Err(crate::Error::partial(damage)),
                 // A new stream does not know that a commit is open, and may begin with others.
-                FeedEvent::Trouble(Some(volume), _)
-                | FeedEvent::Part(proto::EventPart { volume, .. })
-                    if self.cursors.is_inside_commit_of_another(volume.as_str())
-                        && self.request.rows.as_ref().is_some_and(|rows| !rows.interleave) =>
+                Ok(
+                    FeedEvent::Trouble(Some(volume), _)
+                    | FeedEvent::Part(proto::EventPart { volume, .. }),
+                ) if self.cursors.is_inside_commit_of_another(volume.as_str())
+                    && self.request.rows.as_ref().is_some_and(|rows| !rows.interleave) =>
                 {
                     stream.has_passed_over = true;
                     return Ok(None);
                 }
-                FeedEvent::Trouble(Some(volume), cause) => {
-                    let trouble = self.cursors.note_trouble(volume.clone(), cause.clone());
+                Ok(FeedEvent::Trouble(Some(volume), cause)) => {
+                    let trouble = self.cursors.note_trouble(volume, cause);
                     return trouble.map_or(Ok(None), |trouble| Err(trouble.into()));
                 }
-                FeedEvent::Part(part) => {
+                Ok(FeedEvent::Part(part)) => {
                     match Event::of(part, &mut self.rows).and_then(|it| self.cursors.deliver(it)) {
                         Ok(event) => {
                             self.tries.take_if(|_| event.is_some());

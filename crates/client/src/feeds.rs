@@ -1,13 +1,13 @@
 //! All of a client's feeds from one node, on one connection.
 //!
-//! Its task reads without a pause, decodes each event once, and queues it for each feed that delivers
-//! it. A feed gives the node credit as it takes from its queue, which bounds the queue.
+//! Its task reads without a pause, and queues each event for the feeds that deliver it, undecoded.
+//! A feed gives the node credit as it takes from its queue, which bounds the queue.
 
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, mem, sync::Arc, time::Duration};
 
 use fencepost_core::limits::REQUEST_BYTES_MAX;
-use fencepost_proto::{self as proto, FeedBatch, FeedCall, FeedEvent, FeedShare, FollowRequest};
+use fencepost_proto::{self as proto, FeedBatch, FeedCall, FeedShare, FollowRequest};
 use fencepost_proto::{feed_call::Kind, frames};
 use parking_lot::Mutex;
 use prost::Message;
@@ -31,7 +31,8 @@ const SILENT_SECONDS_MAX: u32 = 7;
 pub enum Step {
     /// The first: the cursors from which delivery starts.
     Started(Vec<proto::Cursor>),
-    Event(Arc<FeedEvent>),
+    /// Encoded, in memory of its own: it may wait for long, and a slice would keep its message alive.
+    Event(Bytes),
     Heartbeat,
 }
 
@@ -145,7 +146,7 @@ impl Drop for Subscription {
 }
 
 impl Queue {
-    fn add(&mut self, share: FeedShare, events: &[Arc<FeedEvent>]) -> Result<(), Fault> {
+    fn add(&mut self, share: FeedShare, events: &[Bytes]) -> Result<(), Fault> {
         let FeedShare { started, events: places, mut bytes, .. } = share;
         let mut push = |step| self.steps.push_back((step, mem::take(&mut bytes)));
         match self.silent_seconds.replace(0) {
@@ -186,8 +187,7 @@ impl Router {
 
     fn route(&self, message: Bytes) -> Result<(), Fault> {
         let batch = FeedBatch::decode(message).map_err(|_| Fault::misfit())?;
-        let events = batch.events.into_iter().map(|event| FeedEvent::decode(event).map(Arc::new));
-        let events = events.collect::<Result<Vec<_>, _>>().map_err(|_| Fault::misfit())?;
+        let events = Vec::from_iter(batch.events.iter().map(|it| Bytes::copy_from_slice(it)));
         let open = &mut self.queues.lock().open;
         for share in batch.shares {
             match open.get_mut(&share.number).filter(|queue| queue.end.is_none()) {

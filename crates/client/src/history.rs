@@ -40,23 +40,14 @@ pub struct Event {
 }
 
 impl Event {
-    /// One feed's copy. The bytes of its writes are shared.
     pub(crate) fn of(
-        part: &proto::EventPart,
+        part: proto::EventPart,
         decoder: &mut proto::RowDecoder,
     ) -> Result<Self, ErrorKind> {
-        let rows = decoder.decode(&part.rows).ok_or_else(|| Fault::misfit().into_kind())?;
-        Ok(Self {
-            volume: part.volume.clone(),
-            head: part.head,
-            id: part.id.clone(),
-            note: part.note.clone(),
-            author: Some(part.author.clone()).filter(|author| !author.is_empty()),
-            pages: part.pages.clone(),
-            writes: part.writes.shared().collect(),
-            rows,
-            more: part.more,
-        })
+        let proto::EventPart { volume, head, id, note, author, pages, writes, rows, more } = part;
+        let rows = decoder.decode(&rows).ok_or_else(|| Fault::misfit().into_kind())?;
+        let author = Some(author).filter(|author| !author.is_empty());
+        Ok(Self { volume, head, id, note, author, pages, writes, rows, more })
     }
 
     pub(crate) fn decode(volume: VolumeName, event: proto::Event) -> Result<Self, ErrorKind> {

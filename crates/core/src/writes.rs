@@ -128,18 +128,19 @@ impl Writes {
     }
 
     fn check(bytes: &[u8]) -> Result<Checksum> {
-        let is_tiled = |all: &WriteRun| {
-            let follow = |start, entry| {
-                (start + header_bytes(entry) <= end_of(entry)).then(|| end_of(entry))
-            };
-            all.entries.iter().try_fold(0, follow) == Some(all.data.len())
-        };
-        let malformed = || Error::Invalid("a commit's writes do not fit their table".into());
-        let all = WriteRun::of(bytes).filter(is_tiled).ok_or_else(malformed)?;
-        if all.shifted_pages().count() != all.clone().filter(|it| it.is_shift()).count() {
-            return Err(malformed());
+        check_and_hash(WriteRun::checked(bytes)?)
+    }
+
+    /// Checks such a buffer, which may have no shifts, and gives each write with a share of it.
+    pub fn unpack(bytes: &Bytes) -> Result<Vec<Write>> {
+        let all = WriteRun::checked(bytes)?;
+        if all.has_shifts() {
+            return Err(Error::Invalid("these writes may not have shifts".into()));
         }
-        check_and_hash(all)
+        check_patches(all.clone())?;
+        let share =
+            |it: Patch| Write { page: it.page, offset: it.offset, data: bytes.slice_ref(it.bytes) };
+        Ok(all.map(share).collect())
     }
 
     /// The buffer.
@@ -295,6 +296,19 @@ impl<'a> WriteRun<'a> {
         let table_bytes = (u32::from_le_bytes(*count) as usize).checked_mul(size_of::<Entry>())?;
         let (table, data) = rest.split_at_checked(table_bytes)?;
         Some(Self { entries: table.as_chunks().0, start: 0, data })
+    }
+
+    /// The same, with a check that the table fits the data.
+    fn checked(bytes: &'a [u8]) -> Result<Self> {
+        let is_tiled = |all: &Self| {
+            let follow = |start, entry| {
+                (start + header_bytes(entry) <= end_of(entry)).then(|| end_of(entry))
+            };
+            all.entries.iter().try_fold(0, follow) == Some(all.data.len())
+                && all.shifted_pages().count() == all.clone().filter(|it| it.is_shift()).count()
+        };
+        let malformed = || Error::Invalid("a commit's writes do not fit their table".into());
+        Self::of(bytes).filter(is_tiled).ok_or_else(malformed)
     }
 
     /// The page of each shift.

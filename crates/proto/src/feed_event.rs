@@ -1,14 +1,19 @@
 //! An [`Event`](crate::Event) on its way through a feed, without building one.
 //!
 //! A commit reaches several subscribers, so this is the most frequent message. A node encodes it
-//! straight from the commit, and a client decodes it once for all its feeds.
+//! straight from the commit, and a client decodes it only when its feed is read.
+
+use std::fmt::Display;
 
 use bytes::{BufMut, Bytes};
-use fencepost_core::{Commit, Error, Head, PageSet, Result, VolumeName, WriteRef, Writes};
+use fencepost_core::{
+    self as core, Commit, Error, Head, PageSet, Result, VolumeName, WriteRef, Writes,
+};
 use prost::Message;
 use prost::encoding::{self, WireType, encode_key, encode_varint, encoded_len_varint};
+use prost::encoding::{decode_key, decode_varint, skip_field};
 
-use crate::{Failure, PageRun, VolumeState, Write};
+use crate::{Failure, PageRun, Write};
 
 /// Enough for a sale's name, state and id.
 const HEAD_BYTES: usize = 128;
@@ -89,7 +94,7 @@ impl EventEncoder {
     }
 }
 
-/// A decoded event. It shares no memory with the message that brought it, as it may wait for long.
+/// A decoded event.
 #[derive(Debug, PartialEq, Eq)]
 pub enum FeedEvent {
     /// A commit, or a part of one.
@@ -108,68 +113,94 @@ pub struct EventPart {
     pub note: String,
     pub author: String,
     pub pages: PageSet,
-    pub writes: Writes,
-    /// An encoded [`Rows`](crate::Rows). Decoded, they take many times the credit that they used.
-    pub rows: Vec<u8>,
+    pub writes: Vec<core::Write>,
+    /// An encoded [`Rows`](crate::Rows).
+    pub rows: Bytes,
     pub more: bool,
 }
 
-/// [`Event`](crate::Event), with its rows left as they are.
-#[derive(Message)]
-struct Fields {
-    #[prost(string, tag = "1")]
-    volume: String,
-    #[prost(message, optional, tag = "2")]
-    state: Option<VolumeState>,
-    #[prost(string, tag = "3")]
-    id: String,
-    #[prost(string, tag = "4")]
-    note: String,
-    #[prost(message, repeated, tag = "5")]
-    pages: Vec<PageRun>,
-    #[prost(message, repeated, tag = "6")]
-    writes: Vec<Write>,
-    #[prost(bool, tag = "7")]
-    more: bool,
-    #[prost(bytes = "vec", tag = "8")]
-    rows: Vec<u8>,
-    #[prost(message, optional, boxed, tag = "9")]
-    trouble: Option<Box<Failure>>,
-    #[prost(string, tag = "10")]
-    author: String,
-    #[prost(bytes = "bytes", tag = "15")]
-    packed_writes: Bytes,
+/// The value of a field. One of fixed width is in no event, and is passed over.
+enum Value<'a> {
+    Number(u64),
+    Bytes(&'a [u8]),
 }
 
 impl FeedEvent {
-    /// Decodes and checks one.
-    pub fn decode(event: Bytes) -> Result<Self> {
-        let Fields {
-            volume,
-            state,
-            id,
-            note,
-            author,
-            pages,
-            writes,
-            more,
-            rows,
-            trouble,
-            packed_writes,
-        } = Fields::decode(event).map_err(|why| Error::Invalid(why.to_string()))?;
+    /// Decodes and checks one. Its writes and rows share the memory of `event`.
+    pub fn decode(event: &Bytes) -> Result<Self> {
+        let [mut volume, mut id, mut note, mut author] = [""; 4];
+        let (mut head, mut more, mut trouble, mut rows) = (None, false, None, Bytes::new());
+        let (mut pages, mut writes) = (Vec::new(), Vec::new());
+        let text = |bytes| str::from_utf8(bytes).map_err(malformed);
+        each_field(event, |field, value| {
+            match (field, value) {
+                (1, Value::Bytes(it)) => volume = text(it)?,
+                (2, Value::Bytes(it)) => head = Some(decode_head(it)?),
+                (3, Value::Bytes(it)) => id = text(it)?,
+                (4, Value::Bytes(it)) => note = text(it)?,
+                (5, Value::Bytes(it)) => pages.push(PageRun::decode(it).map_err(malformed)?),
+                (6, Value::Bytes(it)) => {
+                    writes.push(Write::decode(event.slice_ref(it)).map_err(malformed)?.try_into()?);
+                }
+                (7, Value::Number(it)) => more = it != 0,
+                (8, Value::Bytes(it)) => rows = event.slice_ref(it),
+                (9, Value::Bytes(it)) => trouble = Some(it),
+                (10, Value::Bytes(it)) => author = text(it)?,
+                (15, Value::Bytes(it)) => writes = Writes::unpack(&event.slice_ref(it))?,
+                _ => {}
+            }
+            Ok(())
+        })?;
         if let Some(cause) = trouble {
             let volume = (!volume.is_empty()).then(|| volume.parse()).transpose()?;
-            return Ok(Self::Trouble(volume, (*cause).into()));
+            return Ok(Self::Trouble(volume, Failure::decode(cause).map_err(malformed)?.into()));
         }
-        let writes = match &packed_writes[..] {
-            [] => Writes::pack(crate::writes(writes)?.iter().map(fencepost_core::Write::borrowed))?,
-            packed => Writes::from_bytes(packed)?,
-        };
-        if writes.iter().has_shifts() {
-            return Err(Error::Invalid("an event may not have shifts".into()));
-        }
-        let (volume, head, pages) =
-            (volume.parse()?, crate::state(state)?, crate::page_set(&pages));
+        let head = head.ok_or_else(|| malformed("it has no volume state"))?;
+        let (volume, pages) = (volume.parse()?, crate::page_set(&pages));
+        let (id, note, author) = (id.into(), note.into(), author.into());
         Ok(Self::Part(EventPart { volume, head, id, note, author, pages, writes, rows, more }))
     }
+}
+
+fn decode_head(state: &[u8]) -> Result<Head> {
+    let (mut head, mut checksum) = (Head::default(), &[][..]);
+    each_field(state, |field, value| {
+        match (field, value) {
+            (1, Value::Number(it)) => head.lsn.0 = it,
+            (2, Value::Number(it)) => head.page_count = it.try_into().map_err(malformed)?,
+            (3, Value::Bytes(it)) => checksum = it,
+            (4, Value::Number(it)) => head.time.0 = it,
+            (5, Value::Number(it)) => head.deleted = it != 0,
+            _ => {}
+        }
+        Ok(())
+    })?;
+    Ok(Head { checksum: checksum.try_into()?, ..head })
+}
+
+/// Unlike a generated decoder, it borrows what it finds.
+fn each_field<'a>(
+    mut message: &'a [u8],
+    mut take: impl FnMut(u32, Value<'a>) -> Result<()>,
+) -> Result<()> {
+    while !message.is_empty() {
+        match decode_key(&mut message).map_err(malformed)? {
+            (field, WireType::Varint) => {
+                take(field, Value::Number(decode_varint(&mut message).map_err(malformed)?))?;
+            }
+            (field, WireType::LengthDelimited) => {
+                let length = prost::decode_length_delimiter(&mut message).map_err(malformed)?;
+                let bytes = message.split_off(..length).ok_or_else(|| malformed("it is cut short"));
+                take(field, Value::Bytes(bytes?))?;
+            }
+            (field, other) => {
+                skip_field(other, field, &mut message, Default::default()).map_err(malformed)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn malformed(why: impl Display) -> Error {
+    Error::Invalid(format!("an event cannot be read: {why}"))
 }

@@ -87,7 +87,22 @@ proptest! {
         let (listed, writes) = (listed.finish(None), writes.shared().map(Into::into).collect());
         let expected = Event { writes, more, ..Event::numbers(&volume, &commit) };
         prop_assert_eq!(Event::decode(listed.clone()).unwrap(), expected);
-        prop_assert_eq!(FeedEvent::decode(listed)?, FeedEvent::decode(packed.finish(None))?);
+        let part = FeedEvent::Part(fencepost_proto::EventPart {
+            volume,
+            head: commit.head,
+            id: commit.id.to_string(),
+            note: commit.attributes.note().into(),
+            author: String::new(),
+            pages: commit.changes.pages(),
+            writes: commit.changes.inline_shared().collect(),
+            rows: "rows".into(),
+            more,
+        });
+        // Rows, and a field of four bytes that no contract has yet.
+        let listed = [&listed[..], b"\x42\x04rows\xfd\x01...."].concat().into();
+        prop_assert_eq!(&FeedEvent::decode(&listed)?, &part);
+        prop_assert!(FeedEvent::decode(&listed.slice(..listed.len() - 7)).is_err());
+        prop_assert_eq!(FeedEvent::decode(&packed.finish(Some(b"rows")))?, part);
     }
 
     #[test]

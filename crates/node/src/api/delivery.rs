@@ -54,6 +54,8 @@ pub struct Delivery {
     planned: VecDeque<Planned>,
     /// The rest of them, which are made only when needed, as they list every page of their commits.
     unplanned: Box<dyn Iterator<Item = Planned> + Send>,
+    /// The last item's commits. Those that are whole need no plan, up to the first that is not.
+    commits: Option<(VolumeName, VecDeque<Arc<Commit>>)>,
     /// They leave with the next part.
     rows: Option<Arc<RowPart>>,
     pub watch: Arc<Watch>,
@@ -98,6 +100,7 @@ impl Delivery {
             feed: Some(rest),
             planned: VecDeque::new(),
             unplanned: Box::new(iter::empty()),
+            commits: None,
             rows: None,
             watch: watch.into(),
             _ticket: ticket,
@@ -117,6 +120,16 @@ impl Delivery {
 
     fn poll_planned(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
         loop {
+            if let Some((volume, commits)) = &mut self.commits
+                && let Some(first) = commits.front()
+                && let Some(part) = Part::whole(volume, first, self.detail)
+            {
+                commits.pop_front();
+                return Poll::Ready(Some(Step::Part(part)));
+            }
+            if let Some((volume, rest)) = self.commits.take() {
+                self.plan_commits(volume, rest.into());
+            }
             let ahead = if self.detail == Detail::Numbers { 1 } else { PARTS_AHEAD };
             let lacking = ahead.saturating_sub(self.planned.len());
             self.planned.extend(self.unplanned.by_ref().take(lacking));
@@ -182,7 +195,7 @@ impl Delivery {
     fn plan(&mut self, item: Option<Result<Item>>) {
         let step = match item {
             Some(Ok(Item::Plain(FeedItem::Commits(volume, commits)))) => {
-                return self.plan_commits(volume, commits);
+                return self.commits = Some((volume, commits.into()));
             }
             Some(Ok(Item::Rows(volume, commit, rows))) => {
                 if self.rows.insert(rows).is_last {
