@@ -45,13 +45,13 @@ pub trait Form: Sized + Send + Sync + 'static {
     const IS_PACKED: bool = Self::FORM == Packed::FORM;
 
     /// The block in a checked frame, and the memory that it takes.
-    fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)>;
+    fn of(at: Extent, frame: &Bytes) -> Result<(Self, usize)>;
 }
 
 impl<B: Block> Form for B {
     const FORM: u8 = B::KIND;
 
-    fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)> {
+    fn of(at: Extent, frame: &Bytes) -> Result<(Self, usize)> {
         let block: B = frame::open(at, frame)?;
         let weight_bytes = block.weight_bytes();
         Ok((block, weight_bytes))
@@ -61,9 +61,8 @@ impl<B: Block> Form for B {
 impl Form for Packed {
     const FORM: u8 = 0;
 
-    fn of(at: Extent, frame: &[u8]) -> Result<(Self, usize)> {
-        // A slice would keep the whole answer alive.
-        Ok((Self(at, Bytes::copy_from_slice(frame)), frame.len()))
+    fn of(at: Extent, frame: &Bytes) -> Result<(Self, usize)> {
+        Ok((Self(at, frame.clone()), frame.len()))
     }
 }
 
@@ -293,15 +292,16 @@ impl Loader {
             frames.extend(span.blocks.iter().enumerate().map(|(place, at)| (*at, frame(place))));
         }
         let small = blocks_of(spans).map(|at| at.len as usize).sum::<usize>() <= INLINE_BYTES_MAX;
+        // Only a scan comes back for a packed block. There a slice would keep the whole answer alive.
+        let is_kept = !B::IS_PACKED || requester.priority == Priority::CatchUp;
+        let own = move |it: Bytes| if is_kept && B::IS_PACKED { it.to_vec().into() } else { it };
         let decode =
-            move || Vec::from_iter(frames.into_iter().map(|(at, bytes)| B::of(at, &bytes?)));
+            move || Vec::from_iter(frames.into_iter().map(|(at, bytes)| B::of(at, &own(bytes?))));
         let blocks = match small && (B::IS_PACKED || requester.priority == Priority::Live) {
             true => decode(),
             false => self.source.budget.compute_for(requester, decode).await,
         };
         self.fit();
-        // Only a scan comes back for a packed block.
-        let is_kept = !B::IS_PACKED || requester.priority == Priority::CatchUp;
         let keep = |(extent, decoded): (&Extent, Result<(B, usize)>)| {
             let (block, weight_bytes) = decoded?;
             let block: AnyBlock = Arc::new(block);

@@ -41,7 +41,7 @@ struct Question {
 }
 
 /// The bytes of each range, unless the whole question is refused.
-type Answers = Result<Vec<Result<Bytes>>>;
+type Answers<B = Bytes> = Result<Vec<Result<B>>>;
 type Waiter = oneshot::Sender<Result<Bytes>>;
 
 /// The ranges that are wanted of one shard, at one priority.
@@ -115,7 +115,9 @@ impl Asker {
 
     async fn call(&self, shard: Shard, question: Question) -> Option<Vec<Result<Bytes>>> {
         let answer = self.shard_reader.ask(shard, postcard::to_stdvec(&question).ok()?.into());
-        postcard::from_bytes::<Answers>(&answer.await?).ok()?.ok()
+        let answer = answer.await?;
+        let ranges = postcard::from_bytes::<Answers<&[u8]>>(&answer).ok()?.ok()?;
+        Some(ranges.into_iter().map(|range| Ok(answer.slice_ref(range?))).collect())
     }
 }
 

@@ -74,10 +74,17 @@ impl History {
             }
             match &commit.changes {
                 Changes::Inline(writes) => {
-                    for &(page, position) in &sorted {
-                        for write in writes.iter().within(page..page.saturating_add(1)) {
-                            chains[position].extend(Row::of(commit.lsn(), writes, write));
+                    // Either may be long, so each leaps to the other's next page.
+                    let mut rest = writes.iter();
+                    while let Some(written) = rest.pages().next()
+                        && let Some((page, _)) = among(written..PAGES_MAX).next()
+                    {
+                        for (_, position) in among(page..page + 1) {
+                            let own = rest.clone().within(page..page + 1);
+                            chains[position]
+                                .extend(own.flat_map(|it| Row::of(commit.lsn(), writes, it)));
                         }
+                        rest = rest.within(page + 1..PAGES_MAX);
                     }
                 }
                 Changes::Bulk(bulk) => {
