@@ -16,7 +16,7 @@ const FEEDS: Limits = Limits { share_reads_max: 24, read_bytes: 1 << 20 };
 const SCANS: Limits = Limits { share_reads_max: 64, read_bytes: 512 << 10 };
 /// Volumes are hashed to this many shares.
 const SHARES: usize = 509;
-/// Below the host's number of threads, so that one is free for a flush or a large live read.
+/// Below the host's number of threads, so that a flush never finds a long queue there.
 const COMPUTING_MAX: usize = 6;
 /// Steps of merges. A large one holds about one step's bytes, and counts twice.
 const MERGES_MAX: usize = 4;
@@ -119,7 +119,8 @@ pub struct Budget {
     /// The same, for solitary scans.
     pub scans: Gate,
     host: Arc<dyn Host>,
-    computing: Semaphore,
+    /// By [`Priority`].
+    computing: [Semaphore; 2],
     merges: Semaphore,
     upload_parts: Arc<Semaphore>,
 }
@@ -130,7 +131,7 @@ impl Budget {
             reads: Gate::new(FEEDS),
             scans: Gate::new(SCANS),
             host,
-            computing: Semaphore::new(COMPUTING_MAX),
+            computing: [COMPUTING_MAX; 2].map(Semaphore::new),
             merges: Semaphore::new(MERGES_MAX),
             upload_parts: Arc::new(Semaphore::new(UPLOAD_PARTS_MAX)),
         }
@@ -138,8 +139,7 @@ impl Budget {
 
     /// Runs background work that needs much CPU.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let _turn = self.computing.acquire().await;
-        self.host.compute(work).await
+        self.compute_for(Requester { priority: Priority::CatchUp, ..Requester::LIVE }, work).await
     }
 
     /// The same for a read. A live one passes those that wait.
@@ -148,10 +148,8 @@ impl Budget {
         requester: Requester,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match requester.priority {
-            Priority::Live => self.host.compute(work).await,
-            Priority::CatchUp => self.compute(work).await,
-        }
+        let _turn = self.computing[requester.priority as usize].acquire().await;
+        self.host.compute(work).await
     }
 
     /// Runs a step of a merge when its turn comes.
