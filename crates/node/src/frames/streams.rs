@@ -58,6 +58,7 @@ impl FeedStream {
 
 impl Stream for FeedStream {
     const ROUTE: Route = frames::FEEDS;
+    const GIVES_WAY: bool = true;
 
     fn wants_calls(&self) -> bool {
         self.feeds.as_ref().is_ok_and(Feeds::has_room)
