@@ -114,7 +114,7 @@ impl Default for Tuning {
             undos_max: 1024,
             chunk_pages: 1024,
             small_pages: 256,
-            fetch_bytes_max: 128 << 20,
+            fetch_bytes_max: 256 << 20,
             checkpoint_gap: Duration::from_secs(20),
             replica_idle: Duration::from_secs(3600),
             replicas_min: 32 << 10,

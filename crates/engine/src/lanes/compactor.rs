@@ -136,14 +136,17 @@ impl Compactor {
         let tuning = &self.lane.env.config.tuning;
         let is_awaited = self.lane.with(|core| core.sequencer.is_compaction_awaited());
         self.flush.iter().filter(|_| is_awaited).for_each(Flush::hurry);
-        if self.flush.is_some() || self.saved_at.elapsed() < SAVE_GAP.min(tuning.flush_gap) {
+        let inherited = !self.fences.is_empty();
+        let is_early = self.saved_at.elapsed() < SAVE_GAP.min(tuning.flush_gap);
+        if self.flush.is_some()
+            || (is_early && !(inherited && is_awaited && !self.ailments.is_failing))
+        {
             return Ok(());
         }
         let (waiting_bytes, inbox) =
             self.lane.with(|core| (core.sequencer.uncompacted_bytes(), core.inbox));
         let gap =
             tuning.flush_gap.max(tuning.flush_gap_per_shard * self.manifest.held().count() as u32);
-        let inherited = !self.fences.is_empty();
         if waiting_bytes == 0 && !inherited {
             self.flushed_at = Instant::now();
         }

@@ -148,6 +148,7 @@ impl Pages {
         }
         if let Some(lacking) = miss.lacking() {
             tracing::debug!(pages = lacking.len(), "read pages from the bucket alone");
+            let _lone = state.map(|_| self.volume(&replica).lone_reads.clone());
             let contents = self.read_alone(&replica, at, &lacking).await?;
             if let Some(state) = state.filter(|_| !is_scan) {
                 self.admit(&replica, state, lacking.into_iter().zip(contents.clone()).collect());

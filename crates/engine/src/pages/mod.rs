@@ -54,6 +54,8 @@ struct Volume {
     warmth: Mutex<warming::Warmth>,
     coming: Mutex<loads::Coming>,
     recovery: Mutex<recovery::Recovery>,
+    /// Each miss near the head has a clone while it reads just its own pages.
+    lone_reads: Arc<()>,
 }
 
 impl Pages {

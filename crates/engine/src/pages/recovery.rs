@@ -8,8 +8,9 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lsn, PAGE_BYTES};
+use fencepost_history::Need;
 use futures::{FutureExt, channel::oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::eviction::IDLE_SECONDS_MAX;
 use super::{Pages, disk::DiskCache, loads::Flight};
@@ -149,6 +150,7 @@ impl Pages {
                     && !self.volume(replica).warmth.lock().has_pass()
             };
             for replica in Vec::from_iter(self.unsaved(self.replicas.in_upkeep()).filter(is_due)) {
+                drop(timeout(TICK, self.env.history.queue().turn(Need::Merge, 0, 0)).await);
                 self.checkpoint(disk, &replica, true).await;
             }
         }

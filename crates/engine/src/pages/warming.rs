@@ -68,7 +68,9 @@ impl Pages {
         is_scan: bool,
     ) {
         let Some((head, chunks)) = self.chunks_lacking(replica, pages) else { return };
-        self.volume(replica).warmth.lock().is_wanted |= is_scan && self.has_few_chunks(head);
+        let is_crowded = Arc::strong_count(&self.volume(replica).lone_reads) > 1;
+        self.volume(replica).warmth.lock().is_wanted |=
+            (is_scan || is_crowded) && self.has_few_chunks(head);
         let request = self.env.config.tuning.small_pages;
         let is_early = self.volume(replica).warmth.lock().spent_pages < FIRST_MISSES * request;
         let requests = chunks.len() as u32 + if is_early { 0 } else { LATER_MISS_REQUESTS };
@@ -100,7 +102,8 @@ impl Pages {
         head.page_count <= self.env.config.tuning.small_pages
     }
 
-    /// Whether a volume is modest enough to be warmed by its first scan, or copied from a sibling.
+    /// Whether a volume is modest enough to be warmed by its first scan or by two misses at once, and
+    /// to be copied from a sibling.
     pub(super) fn has_few_chunks(&self, head: Head) -> bool {
         self.chunk_count(head) <= FEW_CHUNKS
     }

@@ -21,7 +21,7 @@ pub enum Need {
     ReadAhead,
     /// A feed is behind.
     CatchUp,
-    /// Segments are due to be merged.
+    /// Nobody waits: segments are due to be merged, or a cache to be written to disk.
     Merge,
 }
 
