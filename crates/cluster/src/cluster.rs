@@ -153,8 +153,14 @@ impl Cluster {
 
     /// Sends SIGKILL to every node at once.
     pub fn kill_all(&self) {
-        self.nodes.iter().for_each(|node| node.process().signal(Signal::KILL));
-        self.nodes.iter().for_each(|node| node.process().kill());
+        self.kill_together(0..self.nodes.len());
+    }
+
+    /// The same for some of them.
+    pub fn kill_together(&self, indexes: std::ops::Range<usize>) {
+        let nodes = &self.nodes[indexes];
+        nodes.iter().for_each(|node| node.process().signal(Signal::KILL));
+        nodes.iter().for_each(|node| node.process().kill());
     }
 
     /// Kills a node if it runs, and starts it on the same address. It does not wait.

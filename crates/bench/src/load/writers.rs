@@ -27,7 +27,7 @@ use crate::traffic::{Arrival, Content, Sale};
 /// Sales that fall due within this time start together.
 const TICK: Duration = Duration::from_micros(400);
 /// Sales past this many unanswered ones fail without being sent, to bound the generator's memory.
-const UNANSWERED_MAX: u64 = 250_000;
+const UNANSWERED_MAX: u64 = 1_000_000;
 
 /// One sale that has ended.
 #[derive(Clone, Copy)]

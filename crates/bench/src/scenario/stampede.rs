@@ -35,7 +35,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     eprintln!("the nodes restart");
     let (killed, usual_unanswered) = (clock::now(), load.unanswered());
     let cluster = rig.cluster_mut();
-    restarted.clone().for_each(|node| cluster.kill(node));
+    cluster.kill_together(restarted.clone());
     restarted.clone().try_for_each(|node| cluster.respawn(node, Disk::Empty))?;
     try_join_all(restarted.map(|node| cluster.wait_for(node))).await?;
     load.watch(&rig, knobs.settle).await;
@@ -62,6 +62,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     let (usual_ms, during_ms) = (run.waits(usual).ms(0.99), run.waits(catch_up).ms(0.99));
     let late = run.samples().filter(|sale| sale.wait > LAG_MAX).filter_map(Sample::acknowledged);
     report.figure("backlog_s", clock::seconds(late.max().unwrap_or(0).saturating_sub(killed)));
+    report.put("backlog_peak_sales", backlog_peak(&run, killed));
     report.put("missed_events", missed);
     report.figure("catch_up_s", if caught_up { catch_up_s } else { f64::INFINITY });
     report.figure("catch_up_store_reads", reads);
@@ -71,6 +72,17 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.figure("catch_up_commit_p99_ms", during_ms);
     report.figure("catch_up_commit_p99_ratio", during_ms / usual_ms);
     Ok(run)
+}
+
+/// The most sales that waited at once, of those that were due from `since` on and were saved.
+fn backlog_peak(run: &Run, since: Micros) -> u64 {
+    let sales = run.samples().filter(|sale| sale.due >= since);
+    let (mut dues, mut ends): (Vec<_>, Vec<_>) =
+        sales.filter_map(|sale| Some((sale.due, sale.acknowledged()?))).unzip();
+    dues.sort_unstable();
+    ends.sort_unstable();
+    let waiting = |(ended, end): (usize, &Micros)| dues.partition_point(|due| due <= end) - ended;
+    ends.iter().enumerate().map(waiting).max().unwrap_or(0) as u64
 }
 
 async fn reads(rig: &Rig) -> Result<f64> {
