@@ -5,11 +5,13 @@
 
 use std::{env, error::Error, fs, path::PathBuf};
 
-const OPTIONS: [&str; 20] = [
+const OPTIONS: [&str; 21] = [
     "HAVE_ISNAN",
     "HAVE_LOCALTIME_R",
     "HAVE_USLEEP",
     "SQLITE_DEFAULT_FOREIGN_KEYS",
+    // They take one lock for all threads, for each page.
+    "SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS",
     "SQLITE_ENABLE_API_ARMOR",
     "SQLITE_ENABLE_COLUMN_METADATA",
     "SQLITE_ENABLE_DBSTAT_VTAB",

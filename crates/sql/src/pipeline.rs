@@ -311,11 +311,15 @@ impl Pipeline<'_> {
                 "the statement has {count} parameters, and {given} values"
             )));
         }
+        if stmt.named_args.is_empty() {
+            let bind = |(index, value)| self.session.connection.bind(statement, index, value);
+            return stmt.args.iter().enumerate().try_for_each(bind);
+        }
         let named: HashMap<_, _> =
             stmt.named_args.iter().map(|arg| (arg.name.as_str(), &arg.value)).collect();
         let mut unused: HashSet<_> = named.keys().copied().collect();
         for index in 0..count {
-            let name = (!named.is_empty()).then(|| statement.parameter_name(index)).flatten();
+            let name = statement.parameter_name(index);
             // A name may be given without its first character.
             let spellings = name.iter().flat_map(|name| [name.get(..), name.get(1..)]).flatten();
             let by_name = spellings.clone().find_map(|name| named.get(name));

@@ -289,6 +289,7 @@ impl Runner {
             Err(_) if commits => return Err(Failure::unknown(request.id.clone())),
             Err(_) => return Err(Failure::late()),
         };
+        lsn.inspect(|lsn| volume.note_saved(*lsn));
         // The later it is, the fewer commits must look for a ban.
         let permit = || {
             let asked = self.service.homes().map(|homes| homes.last_permit(&request.volume));

@@ -91,9 +91,23 @@ pub enum Ending {
 
 impl Session {
     pub fn open(remote: Remote) -> Result<Box<Self>, Failure> {
-        let connection = Connection::open(Disk::new(remote.clone()))?;
+        Ok(Self::on(Connection::open(Disk::new(remote.clone()))?, remote))
+    }
+
+    /// Its connection, as if a request that has ended between two statements had never run.
+    pub fn undone(self) -> Option<Box<Self>> {
+        let Self { mut connection, remote, .. } = self;
+        if connection.disk().drop_draft() {
+            return None;
+        }
+        connection.roll_back().and_then(|()| connection.tidy()).ok()?;
+        connection.disk().source = None;
+        Some(Self::on(connection, remote))
+    }
+
+    fn on(connection: Connection, remote: Remote) -> Box<Self> {
         let deadline = Instant::now();
-        Ok(Box::new(Self {
+        Box::new(Self {
             connection,
             remote,
             bytes: 0,
@@ -117,7 +131,7 @@ impl Session {
             owed: None,
             gave_way: None,
             offered: None,
-        }))
+        })
     }
 
     /// When the turn ends that its open transaction holds.

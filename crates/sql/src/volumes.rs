@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::{Head, VolumeName};
+use fencepost_core::{Head, Lsn, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -37,6 +37,8 @@ struct State {
     writer: Option<Box<Session>>,
     #[expect(clippy::vec_box, reason = "they are boxed in order to be moved cheaply")]
     readers: Vec<Box<Session>>,
+    /// The latest LSN that an answer has shown.
+    saved: Lsn,
     is_used: bool,
     permit: Permit,
 }
@@ -72,9 +74,16 @@ async fn sweep(volumes: Weak<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>) {
 }
 
 impl Volume {
-    /// The state in which this node's last writer left the volume, unless the next one is running.
+    /// The state in which this node's last writer left the volume, if that is saved and the next one is
+    /// not running.
     pub fn last_written(&self) -> Option<Head> {
-        Some(self.state.lock().writer.as_mut()?.connection.disk().shown())
+        let state = &mut *self.state.lock();
+        Some(state.writer.as_mut()?.connection.disk().shown()).filter(|it| it.lsn <= state.saved)
+    }
+
+    pub fn note_saved(&self, lsn: Lsn) {
+        let state = &mut *self.state.lock();
+        state.saved = state.saved.max(lsn);
     }
 
     /// A permit as of the last turn that this node has had.

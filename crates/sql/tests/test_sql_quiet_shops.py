@@ -31,6 +31,18 @@ def test_a_quiet_shop_sells_without_turns(start_cluster, entry):
     assert till.one(TEA) == 10 - sold
 
 
+def test_a_refused_resend_leaves_the_shop_its_connection_and_nothing_else(start_cluster):
+    [url] = start_cluster(nodes=1).urls
+    till, name = Stream(url, "shop").script(SHOP), naming("sale")
+    till.run("BEGIN IMMEDIATE", name, SELL, "COMMIT")
+    note, defer = "SELECT fencepost_note('again')", "PRAGMA defer_foreign_keys = ON"
+    with pytest.raises(SqlError, match="ALREADY_SAVED"):
+        Stream(url, "shop").run("BEGIN IMMEDIATE", note, defer, RICE, SELL, name, "COMMIT")
+    assert metrics(url)["memory_bytes"] > 10_000
+    after = till.run(SELL, TEA, ITEMS, "PRAGMA defer_foreign_keys")
+    assert after == [[], [(8,)], [("tea",)], [(0,)]]
+
+
 def test_a_sale_that_meets_another_nodes_turn_waits_for_it_and_applies_once(start_cluster):
     urls = start_cluster(nodes=2).urls
     till, rival = Stream(urls[0], "shop").script(SHOP), Stream(urls[1], "shop")

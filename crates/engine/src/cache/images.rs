@@ -6,7 +6,7 @@
 //! Eviction follows S3-FIFO. A new image waits in the *probation* queue, and leaves memory from
 //! there unless it was used again. So a scan or a bulk load pushes out only its own pages.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, hint::black_box, mem, ops::BitXor, sync::Arc};
 
 use bytes::BytesMut;
 use fencepost_core::{
@@ -278,6 +278,9 @@ fn apply(
     undo: Option<&mut Undo>,
     on_change: impl Fn(&mut Image),
 ) {
+    // The pages have left the CPU's cache. These reads miss side by side, and the edits would in turn.
+    let old_byte = |write: Patch| Some(images.get(&write.page)?.content[write.span().start]);
+    black_box(commit.changes.inline().filter_map(old_byte).fold(0, BitXor::bitxor));
     let mut rest = undo.map_or(&mut [][..], |undo| &mut undo.replaced);
     for (page, writes) in by_page(commit) {
         let bytes = undo_bytes(&writes);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::Lsn;
+use fencepost_core::{Error, Lsn};
 use futures::future::{BoxFuture, FutureExt};
 use tokio::time::Instant;
 
@@ -90,7 +90,7 @@ impl Attempt {
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
         let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
-        let is_brief = pace == Pace::Brief;
+        let (is_brief, mut undone) = (pace == Pace::Brief, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
         let (outcome, Metered { overdraft, was_refused, was_long, waited }) =
             memory::metered(&mut bytes, pace, || {
@@ -107,7 +107,16 @@ impl Attempt {
                 let stands_alone = close(&request.requests) && !was_open;
                 let mut pipeline =
                     Pipeline { session: &mut session, stream, may_write, stands_alone, charge };
-                let results = pipeline.run(&request.requests)?;
+                let results = match pipeline.run(&request.requests) {
+                    // Tills send sales again at any time, which must not cost a shop its cache.
+                    Err(failure)
+                        if !was_open && matches!(failure.error, Error::Identical { .. }) =>
+                    {
+                        undone = session.undone();
+                        return Err(failure);
+                    }
+                    results => results?,
+                };
                 let mut ending = session.finish(&request.id)?;
                 if let Ending::Commit(_, proposal) = &mut ending {
                     proposal.attributes.set_author(request.author.as_ref());
@@ -125,6 +134,10 @@ impl Attempt {
                 Ok::<_, Failure>((session, results, ending))
             });
         METERS.ran(began);
+        if let Some(mut session) = undone.filter(|_| !was_refused) {
+            session.bytes = bytes;
+            volume.keep_session(session, in_turn);
+        }
         let has_met_limit = |failure: &Failure| failure.is_too_slow() || failure.is_out_of_memory();
         let is_dropped = is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit));
         volume.threads.note_run(kind, is_dropped || was_long);

@@ -17,6 +17,7 @@ const MARGIN_BYTES: u64 = 192 * MIB;
 const LOOK_GAP: Duration = Duration::from_millis(100);
 /// It grows by less than this in that time, so a process with much room is looked at less often.
 const GROWTH_BYTES_MAX: u64 = 512 * MIB;
+const LOOK_GAPS_MAX: u64 = 20;
 /// The allocator cannot use every gap between cached items, so this much of the cache is left to it.
 const GAPS_SHARE: u64 = 8;
 const GAPS_BYTES_MAX: u64 = 256 * MIB;
@@ -105,7 +106,7 @@ impl Plan {
 
     /// From now on, gives freed memory back whenever the process nears its usual size.
     pub fn keep(&self) -> anyhow::Result<()> {
-        let tight_bytes = self.usual_bytes() - MARGIN_BYTES;
+        let (tight_bytes, limit_bytes) = (self.usual_bytes() - MARGIN_BYTES, self.memory_bytes);
         let (mut system, pid) = (System::new()?, sysinfo::Pid::from_u32(std::process::id()));
         let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
         let watch = move || {
@@ -115,8 +116,10 @@ impl Plan {
                 if used_bytes > tight_bytes {
                     give_back();
                 }
-                let gaps = tight_bytes.saturating_sub(used_bytes) / GROWTH_BYTES_MAX;
-                thread::sleep(LOOK_GAP * gaps.max(1) as u32);
+                // With many shops it stays above that size, and needs again what it has given back.
+                let next_bytes = if used_bytes > tight_bytes { limit_bytes } else { tight_bytes };
+                let gaps = next_bytes.saturating_sub(used_bytes) / GROWTH_BYTES_MAX;
+                thread::sleep(LOOK_GAP * gaps.clamp(1, LOOK_GAPS_MAX) as u32);
             }
         };
         thread::Builder::new().name("memory".into()).spawn(watch)?;
