@@ -13,6 +13,7 @@
 //! |---|---|
 //! | `runner`, `pauses` | A request's way through its turn, its run and its commit. |
 //! | `runner::threads`, `runner::write_queue` | Which thread and task run it. |
+//! | `runner::seats` | One turn for a busy shop's next sales. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |

@@ -12,6 +12,7 @@ use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Pro
 use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
 use futures::FutureExt;
 
+use crate::runner::Seat;
 use crate::source::{Remote, Source, Turn};
 use crate::words::{cannot_commit, only_roll_back, only_select};
 use crate::{Baton, Failure, Request};
@@ -75,11 +76,16 @@ impl Request {
 }
 
 impl Terms {
-    pub(crate) async fn turn(&self, remote: &Remote) -> Result<Source, Failure> {
+    /// `seat` queues for a real turn.
+    pub(crate) async fn turn(
+        &self,
+        remote: &Remote,
+        seat: impl FnOnce() -> Seat,
+    ) -> Result<Source, Failure> {
         let transaction = match self {
             Self::Replay(commit) => Box::new(Replay::of(commit, remote).await?),
             Self::Reading => return Err(Failure::declined()),
-            Self::Any | Self::Within(_) => remote.begin().await?,
+            Self::Any | Self::Within(_) => seat().await?,
         };
         let source = Source::in_turn(transaction).await?;
         source.turn.iter().try_for_each(|turn| self.check(turn))?;

@@ -10,6 +10,7 @@
 //!   dropped, and it queues again.
 
 mod attempt;
+mod seats;
 mod settling;
 pub mod threads;
 mod write_queue;
@@ -34,9 +35,10 @@ use crate::source::{Remote, Source};
 use crate::sqlite::memory::{AnswerCharge, Overdraft, Pace};
 use crate::sqlite::stop_late_statements;
 use crate::streams::{Baton, Number, Streams, gone};
-use crate::volumes::Volumes;
+use crate::volumes::{Volume, Volumes};
 use crate::words::{leave_open, run_no_query};
 use attempt::{Attempt, BRIEF_TIME_MAX, Misses, Ran};
+pub use seats::{Seat, Seats};
 use threads::{Kind, Threads};
 pub use write_queue::WriteQueue;
 
@@ -181,6 +183,7 @@ impl Runner {
             deadline,
             misses,
             may_inherit: true,
+            is_batch: false,
             may_be_brief: false,
             may_be_optimistic: false,
         };
@@ -189,15 +192,21 @@ impl Runner {
             return self.attempt(next(open, Misses::Wait), writes).await;
         }
         // An open transaction keeps the pages that it has read, and goes on apart.
-        let mut may_be_brief = !leave_open(&request.requests);
+        let is_batch = !leave_open(&request.requests);
+        let mut may_be_brief = is_batch;
         // A held stream must know its commit's tenure, or look for a ban.
         let mut may_skip_turn = stream.ticket.is_none() && writes;
         loop {
             let misses =
                 if prefetch_runs < PREFETCH_RUNS_MAX { Misses::GiveWay } else { Misses::Wait };
             let may_be_optimistic = std::mem::take(&mut may_skip_turn) && may_be_brief;
-            let attempt =
-                Attempt { may_inherit, may_be_brief, may_be_optimistic, ..next(None, misses) };
+            let attempt = Attempt {
+                may_inherit,
+                is_batch,
+                may_be_brief,
+                may_be_optimistic,
+                ..next(None, misses)
+            };
             match self.attempt(attempt, writes).await {
                 Err(failure) if failure.is_long() => {
                     METERS.count_rerun("long");
@@ -310,10 +319,8 @@ impl Runner {
     async fn run_sql(&self, mut attempt: Attempt, in_new_turn: bool) -> Result<Ran, Failure> {
         let (volume, mut source) = (attempt.volume.clone(), None);
         if in_new_turn {
-            let asked_at = Instant::now();
-            let turn = source.insert(attempt.request.terms.turn(&attempt.remote).await?);
-            METERS.got_turn(asked_at);
-            turn.turn.iter().for_each(|turn| volume.note_turn(turn));
+            source =
+                Some(turn(&attempt.request, &attempt.remote, &volume, attempt.is_batch).await?);
         }
         let is_in_turn = attempt.open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let kind = match &*attempt.request {
@@ -358,6 +365,34 @@ impl Runner {
         };
         Box::pin(self.threads.run(kind, &volume.threads, prepare)).await?
     }
+}
+
+async fn turn(
+    request: &Request,
+    remote: &Remote,
+    volume: &Volume,
+    is_batch: bool,
+) -> Result<Source, Failure> {
+    let (asked_at, seats, mut has_booked) = (Instant::now(), &volume.seats, false);
+    let queue = || seats::queue(remote.clone());
+    let seat = || {
+        // An open transaction's results leave before the sequencer has checked its state.
+        if !is_batch {
+            seats.give_up();
+            return queue();
+        }
+        let seat;
+        (seat, has_booked) = seats.take(queue);
+        seat
+    };
+    let source = request.terms.turn(remote, seat).await?;
+    METERS.got_turn(asked_at);
+    let turn = source.turn.as_ref().expect("it is in one");
+    volume.note_turn(turn);
+    if has_booked {
+        seats.note_unsaved(if volume.has_written(&source) { turn.unsaved.len() } else { 0 });
+    }
+    Ok(source)
 }
 
 /// Counts an optimistic run as lost, unless it commits or runs again anyway. Only a commit proves that

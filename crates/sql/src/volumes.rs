@@ -11,9 +11,9 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::limits::node_bytes_max;
-use crate::runner::{WriteQueue, threads};
+use crate::runner::{Seats, WriteQueue, threads};
 use crate::session::Session;
-use crate::source::Turn;
+use crate::source::{Source, Turn};
 use crate::sqlite::memory;
 
 /// The idle connections that a volume keeps, beside its last writer's.
@@ -28,6 +28,7 @@ pub struct Volume {
     /// For the one writer that waits for a turn on its own task. Others join the `write_queue`.
     pub first_in_line: Semaphore,
     pub write_queue: WriteQueue,
+    pub seats: Seats,
     state: Mutex<State>,
 }
 
@@ -55,6 +56,7 @@ impl Volumes {
             threads: threads::Share::default(),
             first_in_line: Semaphore::new(1),
             write_queue: WriteQueue::default(),
+            seats: Seats::new(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();
@@ -79,6 +81,11 @@ impl Volume {
     pub fn last_written(&self) -> Option<Head> {
         let state = &mut *self.state.lock();
         Some(state.writer.as_mut()?.connection.disk().shown()).filter(|it| it.lsn <= state.saved)
+    }
+
+    /// Whether this node's last writer left the volume in this state.
+    pub fn has_written(&self, state: &Source) -> bool {
+        self.state.lock().writer.as_mut().is_some_and(|it| it.connection.disk().shows(state))
     }
 
     pub fn note_saved(&self, lsn: Lsn) {

@@ -38,6 +38,8 @@ pub struct Attempt {
     pub misses: Misses,
     /// Whether it may use an idle connection.
     pub may_inherit: bool,
+    /// Whether it neither finds nor seems to leave a transaction open.
+    pub is_batch: bool,
     /// Whether it can start again, and is not known to be long.
     pub may_be_brief: bool,
     /// Whether it may do without a turn, if it is brief.
