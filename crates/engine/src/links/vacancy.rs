@@ -6,7 +6,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use fencepost_bucket::{RequestKind, Store};
+use fencepost_bucket::RequestKind;
 use fencepost_core::{Error, Lane, Result, limits::REQUEST_TIME_MAX};
 use fencepost_log::{Epoch, Manifest};
 use fencepost_service::OTHER_PROTOCOL;
@@ -18,6 +18,7 @@ use super::search::{ANSWER_TIME, DIAL_GAP, Search};
 use super::{Linker, inquiry::Inquiry};
 use crate::lanes::identity_damage;
 use crate::transport::mailbox::{self, Rung};
+use crate::transport::runs::{end_of_run, exists};
 use crate::transport::{
     Call, Hello, PATIENCE_MAX, Path, Pipe, Testimony, Versions, decode, encode,
 };
@@ -305,37 +306,15 @@ impl Search<'_> {
 
     /// Whether the log grows within `time`, or a watcher then knows of a sequencer.
     async fn lives(&self, manifest: &Manifest, time: Duration) -> Result<bool> {
-        let (end, ()) = join(end_of_log(&self.env.store, manifest), sleep(time)).await;
+        let first = if manifest.floor.epoch == manifest.epoch { manifest.floor.slot } else { 0 };
+        let key = |slot| manifest.epoch.slot(slot).key(manifest.lane);
+        let (end, ()) = join(end_of_run(&self.env.store, first, key), sleep(time)).await;
         let is_claimed = {
             let known = self.inquiry.lock();
             let is_coming =
                 known.takers().next().is_some() && known.since.elapsed() < self.lead + CLAIMED_LEAD;
             is_coming || known.hearers().next().is_some()
         };
-        Ok(is_claimed || has_slot(&self.env.store, manifest, end?).await?)
+        Ok(is_claimed || exists(&self.env.store, &key(end?)).await?)
     }
-}
-
-/// A slot of the manifest's epoch that was free when it was read, just after one that was not.
-async fn end_of_log(store: &Store, manifest: &Manifest) -> Result<u64> {
-    let mut first = if manifest.floor.epoch == manifest.epoch { manifest.floor.slot } else { 0 };
-    let mut free = first;
-    for step in (0..32).map(|power| 1 << power) {
-        if !has_slot(store, manifest, free).await? {
-            break;
-        }
-        (first, free) = (free.saturating_add(1), free.saturating_add(step));
-    }
-    while first < free {
-        let middle = first.midpoint(free);
-        match has_slot(store, manifest, middle).await? {
-            true => first = middle + 1,
-            false => free = middle,
-        }
-    }
-    Ok(free)
-}
-
-async fn has_slot(store: &Store, manifest: &Manifest, slot: u64) -> Result<bool> {
-    Ok(store.get_range(&manifest.epoch.slot(slot).key(manifest.lane), 0..1).await?.is_some())
 }

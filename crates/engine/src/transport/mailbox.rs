@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::backoff::{crowd, pause};
-use super::{Hello, Versions, encode, take};
+use super::{Hello, Versions, encode, runs::end_of_run, take};
 
 /// Letters leave at most this often, as each costs a put.
 const LETTER_GAP: Duration = Duration::from_millis(60);
@@ -118,11 +118,13 @@ pub async fn ring(
     // An error ends the attempt: in two entries, the mailbox would be read twice.
     let (mut entry, mut began) = (manifest.inbox, Instant::now());
     while let Race::Lost(_) = store.create(&inbox_key(lane, epoch, entry), ring.clone()).await? {
+        entry += 1;
         // When many nodes ring at once, racing for each entry costs the square of their number.
-        if entry >= manifest.inbox + RACES_UNPAUSED {
+        if entry > manifest.inbox + RACES_UNPAUSED {
             sleep(store.host().jitter(crowded_pause)).await;
+            entry = end_of_run(store, entry, |entry| inbox_key(lane, epoch, entry)).await?;
         }
-        (entry, began) = (entry + 1, Instant::now());
+        began = Instant::now();
     }
     let (up, down) = (folder(lane, epoch, mailbox, "up"), folder(lane, epoch, mailbox, "down"));
     let read_after = ENTRY_TIME * entry.saturating_sub(manifest.inbox + RACES_UNPAUSED) as u32;

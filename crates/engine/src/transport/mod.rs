@@ -7,6 +7,7 @@ mod detector;
 pub mod mailbox;
 mod pipe;
 mod reach;
+pub mod runs;
 
 pub use bounds::{Bounded, take};
 pub use calls::{call, connect};

@@ -49,9 +49,7 @@ fn a_node_that_waits_long_behind_other_rings_deposes_nobody() {
     );
 }
 
-/// Each pauses for about a second at every entry of the inbox that another has taken.
 #[test]
-#[should_panic(expected = "the known miss")]
 fn a_crowd_of_edges_is_soon_served_through_the_bucket() {
     let setup = Setup::nodes(41).configured(|node, config| config.sequences = node == 0);
     let took = trial(0, setup, async |clients| {
@@ -69,8 +67,7 @@ fn a_crowd_of_edges_is_soon_served_through_the_bucket() {
         assert_eq!(manifest(cluster).await.epoch, epoch);
         took
     });
-    assert!(took < ms(50_000), "the last was served after {took:?}");
-    assert!(took < ms(10_000), "the known miss: the last was served after {took:?}");
+    assert!(took < ms(10_000), "the last was served after {took:?}");
 }
 
 #[test]
