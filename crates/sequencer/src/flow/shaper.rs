@@ -1,9 +1,9 @@
 //! Paces a sequencer's packets: how long a reply waits for others to share one, and how fast they leave.
 //!
 //! Packets cost more than bytes, so replies that nobody awaits wait a little, the longer the more links
-//! there are. While starts have to wait, the lane's link is full, and its replies *pause* as long as
-//! they do, up to a limit. That saves packets, and gives time to spread bursts: one stored slot makes
-//! replies for many links at once, and a short buffer would lose most of them. Each loss stalls a
+//! there are. While starts have to wait, the lane's link is full, and all replies wait as long as they
+//! do, up to a limit. Bursts are spread as soon as anything waits, in the network too: one stored slot
+//! makes replies for many links at once, and a short buffer would lose most of them. Each loss stalls a
 //! connection, whose bytes then come in the next burst.
 
 use std::{mem, ops::RangeInclusive, time::Duration};
@@ -16,8 +16,9 @@ const COMMIT_GAP: Duration = Duration::from_micros(100);
 const PROOF_GAP: Duration = Duration::from_millis(1);
 /// Nodes would take a longer wait for silence.
 const GAP_MAX: Duration = Duration::from_millis(200);
-/// A burst is spread over at most so many pauses.
-const SPREAD_PAUSES: u32 = 3;
+/// A burst is spread over so many times that wait, up to a limit.
+const SPREAD_WAITS: u32 = 30;
+const SPREAD_MAX: Duration = Duration::from_millis(600);
 /// A packet takes no further reply once it has this size, so that none fills a buffer by itself.
 /// On a thin link that is less: what usually leaves in this time.
 const PACKET_BYTES: RangeInclusive<usize> = 1 << 10..=14 << 10;
@@ -31,8 +32,9 @@ const LEAD: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Shaper {
-    /// Zero while the link is not full.
-    pause: Duration,
+    /// Both are zero while the link is not full.
+    gap_min: Duration,
+    spread: Duration,
     /// What has joined the links' next packets in this tick.
     added_bytes: usize,
     /// A running mean of bytes a second.
@@ -43,15 +45,16 @@ pub(crate) struct Shaper {
 }
 
 impl Shaper {
-    /// Ends a tick.
-    pub fn tick(&mut self, waiting_bytes: usize, starts_wait: Duration) {
+    /// Ends a tick. `queue` is how long packets wait on a link that is full.
+    pub fn tick(&mut self, waiting_bytes: usize, starts_wait: Duration, queue: Duration) {
         let rate = mem::take(&mut self.added_bytes) as f64 / TICK.as_secs_f64();
         self.usual_rate += (rate - self.usual_rate) * WEIGHT;
-        (self.waiting_bytes, self.pause) = (waiting_bytes, starts_wait.min(GAP_MAX));
+        (self.waiting_bytes, self.gap_min) = (waiting_bytes, starts_wait.min(GAP_MAX));
+        self.spread = SPREAD_MAX.min(starts_wait.max(queue) * SPREAD_WAITS);
     }
 
     pub fn is_active(&self) -> bool {
-        !self.pause.is_zero()
+        !self.spread.is_zero()
     }
 
     pub fn packet_bytes(&self) -> usize {
@@ -72,7 +75,7 @@ impl Shaper {
             Reply::Fresh(_) => PROOF_GAP,
             _ => Duration::ZERO,
         };
-        let gap = (for_each_link * links as u32).clamp(self.pause, GAP_MAX);
+        let gap = (for_each_link * links as u32).clamp(self.gap_min, GAP_MAX);
         Duration::from_millis(gap.subsec_millis().into())
     }
 
@@ -84,8 +87,7 @@ impl Shaper {
     /// A packet has left, and the next waits until its bytes have had their time, or for a tick.
     pub fn sent(&mut self, now: Duration, bytes: usize) {
         if self.is_active() && bytes > 0 {
-            let spread = self.pause * SPREAD_PAUSES;
-            let least = self.waiting_bytes.max(bytes) as f64 / spread.as_secs_f64();
+            let least = self.waiting_bytes.max(bytes) as f64 / self.spread.as_secs_f64();
             let rate = least.max(self.usual_rate * HEADROOM);
             let time = Duration::from_secs_f64(bytes as f64 / rate);
             self.free_at = self.free_at.max(now) + time.min(TICK);
@@ -101,7 +103,7 @@ mod tests {
     /// A shaper that has long sent 1 MB/s, with so many bytes to send while starts wait so long.
     fn shaper(bytes: usize, wait_ms: u64) -> Shaper {
         let mut shaper = Shaper { added_bytes: 100_000, usual_rate: 1e6, ..Shaper::default() };
-        shaper.tick(bytes, Duration::from_millis(wait_ms));
+        shaper.tick(bytes, Duration::from_millis(wait_ms), Duration::ZERO);
         shaper
     }
 
@@ -125,6 +127,13 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_in_the_network_spreads_bursts_but_delays_no_lone_answer() {
+        let mut shaper = Shaper::default();
+        shaper.tick(0, Duration::ZERO, TICK);
+        assert!(shaper.is_active() && shaper.add(&Reply::Pong, 400).is_zero());
+    }
+
+    #[test]
     fn a_small_burst_leaves_a_little_faster_than_usual_in_packets_of_6_ms() {
         let shaper = shaper(116_000, 200);
         assert_eq!((shaper.packet_bytes(), ms_to_send(shaper, 116)), (6000, 100));
@@ -133,7 +142,7 @@ mod tests {
     #[test]
     fn a_backlog_leaves_the_faster_the_less_starts_wait() {
         let first_tenth = |wait_ms| ms_to_send(shaper(10_000_000, wait_ms), 1000);
-        assert_eq!([100, 200, 2000].map(first_tenth), [31, 63, 63]);
+        assert_eq!([10, 20, 2000].map(first_tenth), [31, 63, 63]);
     }
 
     #[test]

@@ -61,7 +61,8 @@ impl Sequencer {
         let open =
             self.outflows.values().filter(|outflow| outflow.has_room(SHAPED_WINDOW_BYTES_MIN));
         let waiting = open.map(Outflow::batch_bytes).sum();
-        self.shaper.tick(waiting, self.admission.longest_wait());
+        let queue = if self.is_congested() { self.admission.queue() } else { Duration::ZERO };
+        self.shaper.tick(waiting, self.admission.longest_wait(), queue);
         if self.admission.is_blameless() {
             self.outflows.values_mut().for_each(|outflow| outflow.forget_quickest());
         }

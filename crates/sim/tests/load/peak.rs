@@ -136,13 +136,9 @@ fn partition_with_nearly_full_hubs() {
     }
 }
 
-/// One target is still missed on most seeds: the p99 of the second in which the zone's clients
-/// arrive at other nodes.
 #[test]
 fn zone() {
-    let report = run("zone --min-lanes 6 --scale 0.02 --warmup 6 --seconds 3 --seed 1");
-    let is_known = |miss: &&str| miss.starts_with("the worst second's") && figure(miss) <= 500.0;
-    assert!(report.misses().iter().all(is_known), "{:?}", report.misses());
+    holds("zone --min-lanes 6 --scale 0.02 --warmup 6 --seconds 3 --seed 1");
 }
 
 #[test]
