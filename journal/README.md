@@ -93,7 +93,8 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [An id carries its base](ids-with-a-base.md)
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent. The next entry moved those rules into one crate.
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
-- [A quiet shop takes no turn](no-turn.md)
+- [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
+- [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 
 ## Feeds

@@ -13,7 +13,7 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
 - The Rust client has given `unavailable` for a token that had ended, while nodes were failing.
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bugs/short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer.
-- Two nodes that each met [2,000 cold shops at once](sale-in-sql.md#small-connections), on a machine with a load of 100 to 140, had not caught up after 50 s. Admission does not see the wait for prefetch runs.
+- On a machine whose free memory is fragmented, [a cold start](sale-threads-and-turns.md#the-cold-start-of-many-shops) spends much of its time getting huge pages. Admission does not see the wait for prefetch runs.
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bugs/stall-at-the-peak.md), and one listing without an answer.
 - With a third of three shared cores to spare, the backlog of a bucket that was stopped for 6 s [once took over 13 s](bugs/stall-at-the-peak.md) to drain.
 - Sales whose ids are far behind wait in rehearsals, of which a volume has 64. More than that at once could keep a writer with cold pages waiting. By reading.

@@ -290,6 +290,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A node behind others in a slow inbox deposed a live sequencer](slow-inbox-deposes.md)
 - [A node that could not be dialled became a standby](standby-that-cannot-be-dialled.md)
 - [Live workers lost their volumes when their heartbeats went through several nodes](workers-starve.md)
+- [A sale in a cold shop was refused as too long](cold-sale-called-too-long.md)
 
 ## Trust in a clock
 
