@@ -31,7 +31,7 @@ impl Deadline {
         Self { last_try_at, ends_at: now + timeout.max(LAST_TRY_TIME) }
     }
 
-    /// A transaction begins no run in the last third of its time, up to what a node may take over a
+    /// A transaction does not start in the last third of its time, up to what a node may take over a
     /// commit. A backlog is served from its oldest sale, so otherwise most of it would end in doubt.
     pub fn of_transaction(timeout: Duration) -> Self {
         let last_try_in = timeout.min(FOREVER) - REQUEST_TIME_MAX.min(timeout / 3);
@@ -45,8 +45,12 @@ impl Deadline {
 
     /// The same for a transaction's start, which leaves time for its commit.
     pub fn start_by(self) -> Instant {
-        self.answer_by()
-            .min(self.last_try_at + LAST_TRY_TIME.min((self.ends_at - self.last_try_at) / 2))
+        self.answer_by().min(self.last_run_at())
+    }
+
+    /// A little after the last try, so that a transaction which has only just started survives a conflict.
+    fn last_run_at(self) -> Instant {
+        self.last_try_at + LAST_TRY_TIME.min((self.ends_at - self.last_try_at) / 2)
     }
 
     /// No try after the first begins later than this.
@@ -72,6 +76,7 @@ impl Deadline {
         if runs <= FREE_RUNS_MAX {
             *self = self.extended(own_time);
         }
-        (!self.is_over()).then(|| (TURN_MIN + 2 * own_time) * (1 << (runs - 1).min(6)))
+        (Instant::now() < self.last_run_at())
+            .then(|| (TURN_MIN + 2 * own_time) * (1 << (runs - 1).min(6)))
     }
 }

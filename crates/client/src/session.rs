@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::Proposal;
+use fencepost_core::{Proposal, limits::REQUEST_TIME_MAX};
 use fencepost_proto::{self as proto, Answers, Call, CommitRequest, answer, call, frames};
 use parking_lot::Mutex;
 use prost::Message;
@@ -46,6 +46,7 @@ struct Caller {
     previewer: Option<Previewer>,
     /// The volume in whose window it counts, and since when.
     in_flight: Option<(VolumeName, Instant)>,
+    is_start: bool,
 }
 
 /// How a call passes the [queue of starts](Starts).
@@ -70,6 +71,8 @@ pub enum Reply {
 pub struct Ticket {
     number: u64,
     outbox: Option<Arc<Outbox>>,
+    /// An attempt that follows a conflict has a place in its volume's window.
+    place: Option<(Arc<Mutex<Waiting>>, VolumeName)>,
 }
 
 impl Ticket {
@@ -88,6 +91,11 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some(outbox) = &self.outbox {
             send(outbox, &Call { number: 0, kind: Some(call::Kind::Abandon(self.number)) });
+        }
+        if let Some((waiting, volume)) = &self.place {
+            let waiting = &mut *waiting.lock();
+            waiting.starts.leave_window(volume);
+            self.outbox.iter().for_each(|outbox| waiting.start_more(outbox, Instant::now()));
         }
     }
 }
@@ -180,14 +188,26 @@ impl Session {
 
     fn give_up(&self, number: u64, starts_on: Option<&VolumeName>) -> Fault {
         let waiting = &mut *self.waiting.lock();
-        waiting.is_mute |= waiting.last_number_at_answer < number;
-        // A call that was sent keeps its place in the window until the node has done with it.
-        if waiting.callers.get(&number).is_some_and(|caller| caller.in_flight.is_none()) {
-            waiting.callers.remove(&number);
-            if let Some(volume) = starts_on {
-                waiting.starts.withdraw(volume, |(_, call)| call.number == number);
+        let sent_at = waiting.callers.get(&number).map(|it| it.in_flight.as_ref().map(|it| it.1));
+        let is_mute = waiting.last_number_at_answer < number;
+        waiting.is_mute |= is_mute;
+        match (sent_at, starts_on) {
+            (Some(None), Some(volume)) => {
+                waiting.callers.remove(&number);
+                waiting
+                    .starts
+                    .withdraw(volume, |(_, call)| !waiting.callers.contains_key(&call.number));
+                waiting.start_more(&self.outbox, Instant::now());
                 return Fault::Queued;
             }
+            // Its time has gone in the queue. To leave the node for that would send the backlog to
+            // others, which lack its pages.
+            (Some(Some(at)), Some(_)) if !is_mute && at.elapsed() < REQUEST_TIME_MAX => {
+                return Fault::Queued;
+            }
+            (Some(None), None) => drop(waiting.callers.remove(&number)),
+            // A call that was sent keeps its place in the window until the node has done with it.
+            _ => {}
         }
         silence(&self.url)
     }
@@ -204,7 +224,8 @@ impl Waiting {
         self.ended.clone().map_or(Ok(()), |fault| Err(fault.before_sending()))?;
         self.last_number += 1;
         let (number, now) = (self.last_number, Instant::now());
-        let call = Call { number, kind: Some(kind) };
+        let (call, is_start) =
+            (Call { number, kind: Some(kind) }, matches!(passage, Passage::Start(_)));
         let (due, volume, previewer) = match passage {
             Passage::Direct => (Some(call), None, None),
             Passage::Start(volume) => {
@@ -220,16 +241,21 @@ impl Waiting {
                 (Some(call), Some(volume.clone()), None)
             }
         };
-        self.callers.insert(number, Caller { reply, previewer, in_flight: volume.zip(Some(now)) });
+        self.callers.insert(
+            number,
+            Caller { reply, previewer, in_flight: volume.zip(Some(now)), is_start },
+        );
         Ok((number, due))
     }
 
     fn start_more(&mut self, outbox: &Outbox, now: Instant) {
-        while let Some(next) = self.starts.poll(now) {
+        while let Some(next) =
+            self.starts.poll(now, |(_, call)| !self.callers.contains_key(&call.number))
+        {
             match next {
                 Next::Send((volume, call)) => {
                     let caller = self.callers.get_mut(&call.number);
-                    caller.expect("it leaves with its start").in_flight = Some((volume, now));
+                    caller.expect("its caller still waits").in_flight = Some((volume, now));
                     send(outbox, &call);
                 }
                 Next::Refuse((_, call)) => {
@@ -286,15 +312,16 @@ impl Router {
     }
 
     fn route(&self, proto::Answer { number, kind }: proto::Answer) {
-        let reply = match kind {
+        let mut reply = match kind {
             Some(answer::Kind::Failure(failure)) => Err(Fault::Answered(failure.into())),
             Some(answer::Kind::Head(state)) => Ok(Reply::Head(state)),
             Some(answer::Kind::Read(read)) => Ok(Reply::Read(read)),
             Some(answer::Kind::Synced(synced)) => Ok(Reply::Synced(synced)),
             Some(answer::Kind::Commit(commit)) => Ok(Reply::Commit(commit)),
-            Some(answer::Kind::Attempt(attempt)) => {
-                Ok(Reply::Attempt(Ticket { number, outbox: Some(self.outbox.clone()) }, attempt))
-            }
+            Some(answer::Kind::Attempt(attempt)) => Ok(Reply::Attempt(
+                Ticket { number, outbox: Some(self.outbox.clone()), place: None },
+                attempt,
+            )),
             Some(answer::Kind::Preview(update)) => {
                 let previewer = self
                     .waiting
@@ -310,10 +337,15 @@ impl Router {
             let mut waiting = self.waiting.lock();
             waiting.last_number_at_answer = waiting.last_number;
             let caller = waiting.callers.remove(&number);
-            if let Some((volume, since)) = caller.as_ref().and_then(|it| it.in_flight.as_ref()) {
-                let ending = match reply {
+            if let Some(Caller { in_flight: Some((volume, since)), is_start, .. }) = &caller {
+                let ending = match &mut reply {
+                    _ if *is_start => Ending::Started(since.elapsed()),
                     Ok(Reply::Commit(_)) => Ending::Saved,
-                    _ => Ending::Unsaved(since.elapsed()),
+                    Ok(Reply::Attempt(ticket, _)) => {
+                        ticket.place = Some((self.waiting.clone(), volume.clone()));
+                        Ending::Lost(since.elapsed())
+                    }
+                    _ => Ending::Failed,
                 };
                 waiting.starts.ended(volume, ending);
             }

@@ -1,14 +1,18 @@
 //! Decides when each of a session's transactions may start. No I/O.
 //!
 //! A transaction that waits at the node has read its pages. They go stale, it runs again, and a backlog
-//! feeds itself. So only a few calls of each volume are in flight, and only a few starts are sent ahead
-//! of those that the node has reached. The rest wait here, where that costs nothing.
+//! feeds itself. So a backlog waits here, where neither waiting nor a refusal costs the node anything.
 //!
-//! They wait until their callers' deadlines, unless the node keeps saving commits and the queue still
-//! does not shrink. That is a lasting overload, in which waiting would not help.
+//! A start needs three places. One is in its volume's window, so that a flood on a volume holds up no
+//! other. One is among its shard's unanswered starts, so that a lane that is away does not fill the
+//! node's memory. And one is among the few that are sent ahead of those that the node has admitted.
+//!
+//! Starts wait until their callers' deadlines, unless the node keeps saving commits and the queue still
+//! grows. That is a lasting overload, in which waiting would not help.
 
 use std::{collections::VecDeque, time::Duration};
 
+use fencepost_core::{Shard, limits::WAIT_IN_OVERLOAD};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -17,16 +21,20 @@ use crate::VolumeName;
 /// The starts that may be on their way, and as many again for each [`AHEAD_TIME`] of round trip.
 const AHEAD: usize = 64;
 const AHEAD_TIME: Duration = Duration::from_millis(4);
-/// The calls that a volume may always have in flight. Its window grows with each commit that is saved
-/// while starts wait, and shrinks with each attempt that waited long at the node.
-const WINDOW_MIN: usize = 24;
-/// No sale should wait this long. In an overload it bounds the queue, which so clears at once when the
-/// load falls.
-const LONG_WAIT: Duration = Duration::from_millis(250);
+/// Fewer are sent while they wait longer than this, so that the node need refuse none.
+const AHEAD_WAIT_MAX: Duration = WAIT_IN_OVERLOAD.checked_div(2).unwrap();
+/// The calls that a volume may have in flight at first. Its window grows with each commit that is saved
+/// while only that window holds starts back, and returns to this size with conflicts.
+const WINDOW: usize = 24;
+/// Long waits at the node shrink it further, down to this. So many may always be sent ahead too,
+/// as a node need not report fewer.
+const WINDOW_MIN: usize = 8;
 /// The queue is judged over periods of this length.
 const PERIOD: Duration = Duration::from_secs(1);
-/// A queue that loses so many in a row is overloaded. A cold node takes fewer to load its volumes.
+/// A queue that loses so many in a row is overloaded.
 const LOST_PERIODS_MAX: u32 = 5;
+/// The queue that an outage leaves may grow for so many first, as the nodes may have come back cold.
+const RECOVERY_PERIODS: u32 = 20;
 
 /// What becomes of a start that has waited.
 pub enum Next<T> {
@@ -39,64 +47,109 @@ pub enum Next<T> {
 /// How a call of a volume has ended.
 #[derive(Clone, Copy)]
 pub enum Ending {
-    /// With an LSN.
+    /// It was a start, and took this long.
+    Started(Duration),
+    /// It was a commit, and has an LSN.
     Saved,
-    /// With an attempt to run, or with a failure, after this long.
-    Unsaved(Duration),
+    /// It was a commit, and has brought another attempt after this long. That keeps the call's place until it
+    /// [leaves the window](Starts::leave_window), or each batch of conflicts would let more rivals in.
+    Lost(Duration),
+    /// It was a commit, and has failed.
+    Failed,
 }
 
 /// The starts of one session.
 pub struct Starts<T> {
     volumes: FxHashMap<VolumeName, Volume<T>>,
-    /// The volumes that have starts waiting and had room for one, the next to be served first.
-    rotation: VecDeque<VolumeName>,
-    /// When those were sent that the node has not reached.
+    /// The volumes in which a call has ended while starts wait.
+    opened: Vec<VolumeName>,
+    /// The starts that have their places in their volumes' windows.
+    line: VecDeque<Waiter<T>>,
+    /// Those that have come to the head of that line while their shards had no room.
+    aside: FxHashMap<Shard, VecDeque<Waiter<T>>>,
+    /// Each shard's unanswered starts. No volume counts for more than [`WINDOW`].
+    unanswered: [usize; Shard::COUNT],
+    /// When those were sent that the node has not admitted.
     ahead: VecDeque<Instant>,
+    ahead_max: usize,
+    /// How many fewer are sent ahead, as they wait long at a node that has many clients.
+    ahead_cut: usize,
     reached: u64,
     quickest: Option<Duration>,
     trend: Trend,
 }
 
+struct Waiter<T> {
+    volume: VolumeName,
+    since: Instant,
+    start: T,
+}
+
 struct Volume<T> {
-    waiting: VecDeque<(Instant, T)>,
-    in_flight: usize,
+    waiting: VecDeque<Waiter<T>>,
     window: usize,
-    is_in_rotation: bool,
+    /// The calls that have places in the window, and the starts among them that the node has.
+    in_flight: usize,
+    unanswered: usize,
 }
 
 /// Tells a lasting overload from an outage, and from the backlog that one leaves.
 #[derive(Default)]
 struct Trend {
     lost_periods: u32,
+    /// The periods since an outage, or since the session began. A period without a late start ends
+    /// the recovery.
+    recovered: u32,
     /// The rest is about the period that began then.
     began: Option<Instant>,
     /// The starts that came, less those that were sent.
     growth: isize,
-    /// Whether a start was refused, or had waited for a whole period.
     was_late: bool,
-    has_saved: bool,
+    saved: u32,
 }
 
 impl<T> Default for Starts<T> {
     fn default() -> Self {
-        let (volumes, rotation, ahead, reached, quickest, trend) = Default::default();
-        Self { volumes, rotation, ahead, reached, quickest, trend }
+        let (volumes, opened, line, aside, ahead, ahead_cut, reached, quickest, trend) =
+            Default::default();
+        let (unanswered, ahead_max) = ([0; Shard::COUNT], AHEAD);
+        Self {
+            volumes,
+            opened,
+            line,
+            aside,
+            unanswered,
+            ahead,
+            ahead_max,
+            ahead_cut,
+            reached,
+            quickest,
+            trend,
+        }
     }
 }
 
 impl<T> Starts<T> {
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
     pub fn offer(&mut self, name: &VolumeName, start: T, now: Instant) -> Option<T> {
-        let has_room = self.rotation.is_empty() && self.has_room();
-        let volume = self.volume(name);
-        if has_room && volume.has_room() {
-            volume.in_flight += 1;
-            self.ahead.push_back(now);
-            return Some(start);
-        }
-        volume.waiting.push_back((now, start));
         self.trend.growth += 1;
-        self.update(name, |_| ());
+        let (shard, has_room) = (name.shard(), self.line.is_empty() && self.has_room());
+        let is_shard_full = !self.has_room_in(shard);
+        let volume = Self::volume(&mut self.volumes, name);
+        let queue = if volume.waiting.is_empty() && volume.has_room() {
+            volume.in_flight += 1;
+            if is_shard_full {
+                self.aside.entry(shard).or_default()
+            } else if has_room {
+                self.send(name, now);
+                return Some(start);
+            } else {
+                &mut self.line
+            }
+        } else {
+            &mut volume.waiting
+        };
+        queue.push_back(Waiter { volume: name.clone(), since: now, start });
         None
     }
 
@@ -107,93 +160,147 @@ impl<T> Starts<T> {
 
     /// Notes that an attempt's commit was sent. It must be [ended](Self::ended) too.
     pub fn committing(&mut self, name: &VolumeName) {
-        self.volume(name).in_flight += 1;
+        Self::volume(&mut self.volumes, name).in_flight += 1;
     }
 
     /// Notes that a call is no longer in flight.
     pub fn ended(&mut self, name: &VolumeName, ending: Ending) {
-        self.trend.has_saved |= matches!(ending, Ending::Saved);
-        self.update(name, |volume| {
-            volume.in_flight -= 1;
-            volume.window = match ending {
-                Ending::Saved if !volume.waiting.is_empty() => volume.window + 1,
-                Ending::Unsaved(took) if took > LONG_WAIT => WINDOW_MIN.max(volume.window - 2),
-                _ => volume.window,
-            };
-        });
+        let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
+        if let Ending::Started(_) = ending {
+            self.unanswered[name.shard().index()] -= usize::from(volume.unanswered <= WINDOW);
+            volume.unanswered -= 1;
+        }
+        let shrunk = |floor: usize| volume.window.min(floor.max(volume.window - 2));
+        volume.window = match ending {
+            Ending::Started(took) | Ending::Lost(took) if took > WAIT_IN_OVERLOAD => {
+                shrunk(WINDOW_MIN)
+            }
+            Ending::Lost(_) => shrunk(WINDOW),
+            Ending::Saved if volume.window < WINDOW => volume.window + 1,
+            Ending::Saved if !volume.waiting.is_empty() && self.line.is_empty() => {
+                volume.window + 1
+            }
+            Ending::Started(_) | Ending::Saved | Ending::Failed => volume.window,
+        };
+        self.trend.saved += u32::from(matches!(ending, Ending::Saved));
+        if !matches!(ending, Ending::Lost(_)) {
+            self.leave_window(name);
+        }
     }
 
-    /// Takes back a start whose caller has stopped waiting, unless it has been sent.
-    pub fn withdraw(&mut self, name: &VolumeName, is_it: impl Fn(&T) -> bool) {
-        self.update(name, |Volume { waiting, .. }| {
-            waiting.iter().position(|(_, start)| is_it(start)).map(|place| waiting.remove(place));
-        });
+    /// Notes that a start's caller has stopped waiting. No queue is searched, as a backlog may be very
+    /// long: a start that `is_gone` is dropped when it comes to the head.
+    pub fn withdraw(&mut self, name: &VolumeName, is_gone: impl Fn(&T) -> bool) {
+        while let Some(queue) = self.aside.get_mut(&name.shard())
+            && let Some(gone) = queue.pop_front_if(|first| is_gone(&first.start))
+        {
+            self.leave_window(&gone.volume);
+        }
+        if let Some(Volume { waiting, .. }) = self.volumes.get_mut(name) {
+            while waiting.pop_front_if(|first| is_gone(&first.start)).is_some() {}
+        }
     }
 
-    /// The node has reached this many of the starts that were sent.
+    /// The node has admitted or refused this many of the starts that were sent.
     pub fn reached(&mut self, count: u64, now: Instant) {
         let news = count.saturating_sub(self.reached).min(self.ahead.len() as u64);
         self.reached += news;
         let took = self.ahead.drain(..news as usize).next_back().map(|sent_at| now - sent_at);
         self.quickest = self.quickest.into_iter().chain(took).min();
+        let round_trip = self.quickest.unwrap_or_default().div_duration_f64(AHEAD_TIME);
+        self.ahead_max = AHEAD + (AHEAD as f64 * round_trip) as usize;
+        if let Some((took, quickest)) = took.zip(self.quickest) {
+            self.ahead_cut = match took - quickest > AHEAD_WAIT_MAX {
+                true => (self.ahead_cut + news as usize).min(self.ahead_max - WINDOW_MIN),
+                false => {
+                    self.ahead_cut.min(self.ahead_max - WINDOW_MIN).saturating_sub(news as usize)
+                }
+            };
+        }
     }
 
     /// The next start whose wait is over.
-    pub fn poll(&mut self, now: Instant) -> Option<Next<T>> {
-        let is_overloaded = self.trend.is_overloaded(now);
-        loop {
-            let (name, has_room) = (self.rotation.front()?.clone(), self.has_room());
-            let volume = self.volumes.get_mut(&name).expect("it stays while it is in the rotation");
-            // The starts of a volume whose calls are stuck are not refused for the others' overload.
-            let first = volume.waiting.front().filter(|_| volume.has_room());
-            let start = match first.map(|(since, _)| now - *since) {
-                // A refusal does not use up the volume's go.
-                Some(waited) if is_overloaded && waited > LONG_WAIT => {
-                    self.trend.was_late = true;
-                    return volume.waiting.pop_front().map(|(_, start)| Next::Refuse(start));
+    pub fn poll(&mut self, now: Instant, is_gone: impl Fn(&T) -> bool) -> Option<Next<T>> {
+        self.trend.look(now);
+        if let Some(refused) = self.fill_windows(now) {
+            return Some(Next::Refuse(refused));
+        }
+        self.aside.retain(|_, queue| !queue.is_empty());
+        while let Some(shard) = self.line.front().map(|first| first.volume.shard())
+            && !self.has_room_in(shard)
+        {
+            self.aside.entry(shard).or_default().extend(self.line.pop_front());
+        }
+        let shard = self.aside.keys().copied().find(|shard| self.has_room_in(*shard));
+        let has_room = self.has_room();
+        let queue = shard.and_then(|it| self.aside.get_mut(&it)).unwrap_or(&mut self.line);
+        let first = queue.front()?;
+        let is_refused = self.trend.refuses(now - first.since) || is_gone(&first.start);
+        let Waiter { volume, start, .. } = queue.pop_front_if(|_| is_refused || has_room)?;
+        if is_refused {
+            self.leave_window(&volume);
+            return Some(Next::Refuse(start));
+        }
+        self.send(&volume, now);
+        Some(Next::Send(start))
+    }
+
+    /// Moves starts into the line, until one is to be refused. It never looks at a volume whose calls
+    /// are stuck, so that volume's starts are not refused for the others' overload.
+    fn fill_windows(&mut self, now: Instant) -> Option<T> {
+        while let Some(name) = self.opened.last() {
+            if let Some(volume) = self.volumes.get_mut(name)
+                && let Some(first) = volume.waiting.front()
+                && let is_refused = self.trend.refuses(now - first.since)
+                && (is_refused || volume.has_room())
+                && let Some(waiter) = volume.waiting.pop_front()
+            {
+                volume.in_flight += 1;
+                if is_refused {
+                    self.leave_window(&waiter.volume);
+                    return Some(waiter.start);
                 }
-                Some(_) if !has_room => return None,
-                Some(waited) => {
-                    volume.in_flight += 1;
-                    self.ahead.push_back(now);
-                    self.trend.growth -= 1;
-                    self.trend.was_late |= waited > PERIOD;
-                    volume.waiting.pop_front()
-                }
-                None => None,
-            };
-            self.rotation.pop_front();
-            self.update(&name, |volume| volume.is_in_rotation = false);
-            if let Some((_, start)) = start {
-                return Some(Next::Send(start));
+                self.line.push_back(Waiter { since: now, ..waiter });
+            } else {
+                self.opened.pop();
             }
+        }
+        None
+    }
+
+    fn send(&mut self, name: &VolumeName, now: Instant) {
+        let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
+        volume.unanswered += 1;
+        self.unanswered[name.shard().index()] += usize::from(volume.unanswered <= WINDOW);
+        self.ahead.push_back(now);
+        self.trend.growth -= 1;
+    }
+
+    /// Frees a place in a volume's window. A volume that is idle then is forgotten.
+    pub fn leave_window(&mut self, name: &VolumeName) {
+        let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
+        volume.in_flight -= 1;
+        if volume.waiting.is_empty() && volume.in_flight == 0 {
+            self.volumes.remove(name);
+        } else if !volume.waiting.is_empty() && self.opened.last() != Some(name) {
+            self.opened.push(name.clone());
         }
     }
 
     fn has_room(&self) -> bool {
-        let round_trip = self.quickest.unwrap_or_default().div_duration_f64(AHEAD_TIME);
-        self.ahead.len() < AHEAD + (AHEAD as f64 * round_trip) as usize
+        self.ahead.len() + self.ahead_cut < self.ahead_max
     }
 
-    fn volume(&mut self, name: &VolumeName) -> &mut Volume<T> {
-        let (waiting, in_flight, is_in_rotation) = Default::default();
-        let idle = Volume { waiting, in_flight, window: WINDOW_MIN, is_in_rotation };
-        self.volumes.entry(name.clone()).or_insert(idle)
+    fn has_room_in(&self, shard: Shard) -> bool {
+        self.unanswered[shard.index()] < self.ahead_max
     }
 
-    /// Changes a volume. It then joins the rotation if it can start one, and is forgotten if it is idle.
-    fn update(&mut self, name: &VolumeName, change: impl FnOnce(&mut Volume<T>)) {
-        let Some(volume) = self.volumes.get_mut(name) else { return };
-        change(volume);
-        if volume.is_in_rotation {
-            return;
-        }
-        if !volume.waiting.is_empty() && volume.has_room() {
-            volume.is_in_rotation = true;
-            self.rotation.push_back(name.clone());
-        } else if volume.in_flight == 0 {
-            self.volumes.remove(name);
-        }
+    fn volume<'a>(
+        all: &'a mut FxHashMap<VolumeName, Volume<T>>,
+        name: &VolumeName,
+    ) -> &'a mut Volume<T> {
+        let (waiting, in_flight, unanswered) = Default::default();
+        all.entry(name.clone()).or_insert(Volume { waiting, window: WINDOW, in_flight, unanswered })
     }
 }
 
@@ -204,15 +311,28 @@ impl<T> Volume<T> {
 }
 
 impl Trend {
-    fn is_overloaded(&mut self, now: Instant) -> bool {
+    /// Ends the period, if it is over.
+    fn look(&mut self, now: Instant) {
         let age = now - *self.began.get_or_insert(now);
-        if age >= PERIOD {
-            // A period ends late only if the node was silent.
-            let is_lost = self.has_saved && self.was_late && self.growth > 0 && age < 2 * PERIOD;
-            let lost_periods = if is_lost { self.lost_periods + 1 } else { 0 };
-            *self = Self { lost_periods, began: Some(now), ..Self::default() };
+        if age < PERIOD {
+            return;
         }
-        self.lost_periods >= LOST_PERIODS_MAX
+        let mut next = Self { began: Some(now), ..Self::default() };
+        // A period ends late only if the node was silent.
+        if self.saved > 0 && age < 2 * PERIOD {
+            let has_recovered = self.recovered == RECOVERY_PERIODS || !self.was_late;
+            next.recovered = if has_recovered { RECOVERY_PERIODS } else { self.recovered + 1 };
+            if has_recovered && self.was_late && self.growth > 0 {
+                next.lost_periods = self.lost_periods + 1;
+            }
+        }
+        *self = next;
+    }
+
+    /// Notes for how long a start has waited, and says whether that is too long.
+    fn refuses(&mut self, waited: Duration) -> bool {
+        self.was_late |= waited > WAIT_IN_OVERLOAD;
+        waited > WAIT_IN_OVERLOAD && self.lost_periods >= LOST_PERIODS_MAX
     }
 }
 
@@ -221,6 +341,9 @@ mod tests {
     use super::*;
 
     const TICK: Duration = Duration::from_millis(50);
+
+    /// A volume whose callers stop waiting.
+    const GONE: char = '0';
 
     fn name(volume: char) -> VolumeName {
         volume.to_string().parse().unwrap()
@@ -233,7 +356,7 @@ mod tests {
     /// Those that are sent, and those that are refused.
     fn poll(starts: &mut Starts<char>, now: Instant) -> (String, String) {
         let (mut sent, mut refused) = (String::new(), String::new());
-        while let Some(next) = starts.poll(now) {
+        while let Some(next) = starts.poll(now, |start| *start == GONE) {
             match next {
                 Next::Send(start) => sent.push(start),
                 Next::Refuse(start) => refused.push(start),
@@ -253,7 +376,9 @@ mod tests {
         fn new() -> Self {
             let (mut starts, now) = (Starts::default(), Instant::now());
             offer(&mut starts, 'z', 100, now);
-            Self { starts, now, in_flight: 0 }
+            let mut shop = Self { starts, now, in_flight: 0 };
+            shop.run(3, 400);
+            shop
         }
 
         /// Sells while the node saves so many a second. Gives the refusals, and the queue at the end.
@@ -264,7 +389,7 @@ mod tests {
                 self.in_flight += offer(&mut self.starts, 'a', 10, self.now);
                 for _ in 0..saved_per_s / 20 {
                     let Some(left) = self.in_flight.checked_sub(1) else { break };
-                    self.starts.ended(&name('a'), Ending::Unsaved(2 * LONG_WAIT));
+                    self.starts.ended(&name('a'), Ending::Started(2 * WAIT_IN_OVERLOAD));
                     self.starts.committing(&name('a'));
                     self.starts.ended(&name('a'), Ending::Saved);
                     self.starts.reached(u64::MAX, self.now);
@@ -281,9 +406,17 @@ mod tests {
     #[test]
     fn an_outage_a_slow_recovery_and_their_backlog_refuse_nothing() {
         let mut shop = Shop::new();
-        assert_eq!(shop.run(20, 0), (0, 4000 - WINDOW_MIN));
+        assert_eq!(shop.run(20, 0), (0, 4000 - WINDOW));
         assert_eq!(shop.run(4, 40).0, 0);
         assert_eq!(shop.run(50, 300), (0, 0));
+    }
+
+    #[test]
+    fn a_node_that_comes_back_cold_has_time_to_warm_but_not_for_ever() {
+        let mut shop = Shop::new();
+        shop.run(3, 0);
+        assert_eq!(shop.run(20, 100).0, 0);
+        assert!(shop.run(10, 100).0 > 0);
     }
 
     #[test]
@@ -297,17 +430,18 @@ mod tests {
     }
 
     #[test]
-    fn a_volumes_window_grows_while_it_commits_and_shrinks_when_attempts_wait() {
+    fn a_volumes_window_grows_while_it_commits_and_conflicts_let_no_rivals_in() {
         let (mut starts, now) = (Starts::default(), Instant::now());
-        assert_eq!(offer(&mut starts, 'a', 1000, now), WINDOW_MIN);
+        assert_eq!(offer(&mut starts, 'a', 1000, now), WINDOW);
         let mut end = |count, ending| {
             (0..count).for_each(|_| starts.ended(&name('a'), ending));
             starts.reached(u64::MAX, now);
             poll(&mut starts, now).0.len()
         };
-        assert_eq!(end(WINDOW_MIN, Ending::Saved), 2 * WINDOW_MIN);
-        assert_eq!(end(2 * WINDOW_MIN, Ending::Unsaved(TICK)), 2 * WINDOW_MIN);
-        assert_eq!(end(2 * WINDOW_MIN, Ending::Unsaved(2 * LONG_WAIT)), WINDOW_MIN);
+        assert_eq!(end(WINDOW, Ending::Saved), 2 * WINDOW);
+        assert_eq!(end(2 * WINDOW, Ending::Lost(TICK)), 0);
+        (0..2 * WINDOW).for_each(|_| starts.leave_window(&name('a')));
+        assert_eq!(poll(&mut starts, now).0.len(), WINDOW);
     }
 
     #[test]
@@ -316,8 +450,48 @@ mod tests {
         let sent = ['a', 'b', 'c', 'd'].map(|volume| offer(&mut starts, volume, 1000, now));
         assert_eq!((sent, offer(&mut starts, 'e', 1, now)), ([24, 24, 16, 0], 0));
         assert_eq!(poll(&mut starts, now).0, "");
-        starts.reached(6, now);
-        assert_eq!(poll(&mut starts, now).0, "cdecdc");
+        starts.reached(33, now);
+        assert_eq!(poll(&mut starts, now).0, "c".repeat(8) + &"d".repeat(24) + "e");
+    }
+
+    #[test]
+    fn a_shard_that_answers_nothing_is_sent_little_and_holds_up_no_other() {
+        let (mut starts, now) = (Starts::default(), Instant::now());
+        let shops = (0..).map(|number| format!("shop-{number}").parse::<VolumeName>().unwrap());
+        let away = Vec::from_iter(shops.filter(|it| it.shard() == name('a').shard()).take(200));
+        let mut sent = 0;
+        for shop in &away {
+            sent += starts.offer(shop, 'a', now).into_iter().count();
+            starts.reached(u64::MAX, now);
+            sent += poll(&mut starts, now).0.len();
+        }
+        assert_eq!((sent, offer(&mut starts, 'a', 1, now)), (AHEAD, 0));
+        assert_eq!(offer(&mut starts, 'b', 1, now), 1);
+        starts.ended(&away[0], Ending::Started(TICK));
+        assert_eq!(poll(&mut starts, now).0, "a");
+    }
+
+    #[test]
+    fn starts_that_nobody_waits_for_are_not_sent_and_leave_no_trace() {
+        let (mut starts, now) = (Starts::default(), Instant::now());
+        (0..AHEAD).for_each(|_| starts.passed(now));
+        offer(&mut starts, GONE, 100, now);
+        starts.withdraw(&name(GONE), |_| true);
+        starts.reached(u64::MAX, now);
+        assert_eq!(poll(&mut starts, now).0, "");
+        assert!(starts.volumes.is_empty());
+    }
+
+    #[test]
+    fn fewer_are_sent_ahead_while_they_wait_at_the_node() {
+        let (mut starts, mut now) = (Starts::default(), Instant::now());
+        ('a'..='z').for_each(|volume| _ = offer(&mut starts, volume, 1000, now));
+        let sent = [0, 150, 0, 0, 0].map(|wait_ms| {
+            now += Duration::from_millis(wait_ms);
+            starts.reached(u64::MAX, now);
+            poll(&mut starts, now).0.len()
+        });
+        assert_eq!(sent, [64, 8, 16, 32, 64]);
     }
 
     #[test]

@@ -35,3 +35,7 @@ pub const ROW_BYTES_MAX: usize = 16 << 20;
 pub const NAME_PART_BYTES_MAX: usize = 1024;
 /// A request is answered within 10 s. This leaves time to send the answer.
 pub const REQUEST_TIME_MAX: Duration = Duration::from_secs(8);
+/// Work that has yet to start waits out a shortage of this length. A longer one is an overload.
+pub const BURST_TIME_MAX: Duration = Duration::from_secs(2);
+/// In an overload such work is refused after this long, so the backlog clears at once when the load falls.
+pub const WAIT_IN_OVERLOAD: Duration = Duration::from_millis(200);

@@ -7,16 +7,11 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Host;
-use fencepost_core::{Error, Result, VolumeName};
-use fencepost_sequencer::flow::{Gate, TICK, Terms, WAIT_MAX};
+use fencepost_core::{Error, Result, VolumeName, limits::BURST_TIME_MAX};
+use fencepost_sequencer::flow::{Gate, TICK, Terms};
 use tokio::time::{Instant, sleep};
 
 use super::{Link, Routes};
-
-/// Starts that have waited for a lane go on this far apart, or other lanes' volumes would queue
-/// behind them. A longer backlog shares the places.
-const BACKLOG_GAP: Duration = Duration::from_micros(1250);
-const BACKLOG_PLACES: u32 = 640;
 
 /// For how long the sequencer's word holds that its lane rations.
 const HEARD_FOR: Duration = Duration::from_secs(2);
@@ -73,7 +68,8 @@ impl Routes {
     async fn wait_at_gate(&self, volume: &VolumeName, host: &dyn Host) -> Result<Arc<Link>> {
         let arrived_at = Instant::now();
         loop {
-            let link = self.await_lane(volume).await?;
+            // While its lane is away, the state here would be stale by the commit.
+            let link = self.link(volume.shard()).await?;
             let Gate { wait, speed, share } = link.gate(volume);
             let left = wait.saturating_sub(arrived_at.elapsed());
             if left.is_zero() {
@@ -81,24 +77,13 @@ impl Routes {
                 return if is_drawn { Ok(link) } else { Err(overloaded()) };
             }
             // A silent sequencer may have failed, and then its successor will serve.
-            if arrived_at.elapsed() > WAIT_MAX + 5 * TICK && link.is_lively() {
+            if arrived_at.elapsed() > BURST_TIME_MAX + 5 * TICK && link.is_lively() {
                 return Err(overloaded());
             }
             // New terms come once in a tick.
-            let due_in = left.min(WAIT_MAX).div_f32(speed.max(0.01));
+            let due_in = left.min(BURST_TIME_MAX).div_f32(speed.max(0.01));
             sleep(due_in.clamp(Duration::from_millis(1), TICK)).await;
         }
-    }
-
-    /// Holds a start back while its lane is away, as the state here would be stale by the commit.
-    async fn await_lane(&self, volume: &VolumeName) -> Result<Arc<Link>> {
-        if let Some(link) = self.link_now(volume.shard()).filter(|link| link.is_trusted()) {
-            return Ok(link);
-        }
-        let place = self.join_backlog(volume.shard());
-        let link = self.link(volume.shard()).await?;
-        sleep(BACKLOG_GAP * (place % BACKLOG_PLACES)).await;
-        Ok(link)
     }
 }
 

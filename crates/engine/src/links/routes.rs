@@ -44,8 +44,6 @@ pub struct Routes {
     expected: Mutex<BTreeMap<Lane, Instant>>,
     /// Why a lane cannot be reached or taken.
     troubles: Mutex<BTreeMap<Lane, Error>>,
-    /// How many starts have waited for each lane since its last report.
-    backlogs: Mutex<BTreeMap<Lane, u32>>,
     changed: Notify,
     pub new_volumes: Mutex<NewVolumes>,
     pub members: Mutex<Members>,
@@ -65,7 +63,6 @@ impl Routes {
             links: Mutex::default(),
             expected: Mutex::default(),
             troubles: Mutex::default(),
-            backlogs: Mutex::default(),
             changed: Notify::new(),
             new_volumes: Mutex::default(),
             members: Mutex::default(),
@@ -104,14 +101,6 @@ impl Routes {
                 return found;
             }
         }
-    }
-
-    /// Counts one more start that waits for the shard's lane, and gives its place among them.
-    pub(super) fn join_backlog(&self, shard: Shard) -> u32 {
-        let lane = self.shards[shard.index()].lock().lane;
-        let mut backlogs = self.backlogs.lock();
-        let count = backlogs.entry(lane).or_default();
-        std::mem::replace(count, count.wrapping_add(1))
     }
 
     pub fn link_now(&self, shard: Shard) -> Option<Arc<Link>> {
@@ -190,7 +179,6 @@ impl Routes {
     pub(super) fn update(&self, link: &Arc<Link>, serving: &[Shard]) -> Vec<Shard> {
         self.links.lock().insert(link.lane, link.clone());
         self.set_trouble(link.lane, None);
-        self.backlogs.lock().remove(&link.lane);
         let mut new = Vec::new();
         for shard in Shard::all() {
             let mut route = self.shards[shard.index()].lock();

@@ -36,7 +36,7 @@ pub use rows::{RowOptions, RowPart, Snapshots};
 pub use streams::detached;
 
 use crate::access::Pass;
-use crate::bounds::{Budget, Budgets, Client, SMALL_BYTES_MAX, Ticket, check_name_part};
+use crate::bounds::{Budget, Budgets, Client, SMALL_BYTES_MAX, Starts, Ticket, check_name_part};
 use crate::observe::{Observer, Operation};
 
 /// The engine answers sooner than this. The rest of 10 s is for sending the answer.
@@ -63,6 +63,7 @@ pub struct Node {
     service: Arc<dyn Service>,
     consumers: Consumers,
     pub observer: Observer,
+    starts: Arc<Starts>,
     budget: Budget,
     large_reads: Budget,
     read_sets: Budget,
@@ -80,12 +81,14 @@ impl Node {
         service: Arc<dyn Service>,
         observer: Observer,
         budgets: &Budgets,
+        starts: Arc<Starts>,
         stopping: CancellationToken,
     ) -> Self {
         Self {
             service: service.clone(),
             consumers: observer.consumers.clone(),
             observer,
+            starts,
             budget: Budget::new(budgets.in_flight),
             large_reads: Budget::new(budgets.large_reads()),
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
@@ -161,6 +164,10 @@ impl Caller {
             self.admit(proposal.changes.weight_bytes())?,
             self.admit_reads(proposal.reads.as_ref())?,
         ))
+    }
+
+    pub fn starts(&self) -> &Starts {
+        &self.node().starts
     }
 
     pub fn client(&self) -> &Arc<Client> {

@@ -4,10 +4,13 @@
 //! empties is a burst, and all of it runs. One that stands is an overload, in which a long wait helps
 //! nobody: the same amount of work gets done, only later. So the wait is then kept short, by refusals.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
-/// A queue stands once it has not been empty for this long.
-const BURST_TIME_MAX: Duration = Duration::from_secs(2);
+use fencepost_core::limits::{BURST_TIME_MAX, WAIT_IN_OVERLOAD};
+
+/// The places of a request over HTTP. A start in a session takes one: it costs that much less, but
+/// only if a round has enough of them to share its reads and writes.
+pub const REQUEST_PLACES: usize = 8;
 
 /// Which work is refused last.
 #[derive(Clone, Copy)]
@@ -16,6 +19,8 @@ pub enum Priority {
     New,
     /// Another node has admitted it, and passed it here.
     PassedOn,
+    /// Its client holds further starts back until this one is admitted, so a refusal would bring more.
+    InSession,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +32,7 @@ pub enum Verdict {
 /// The queue. Its owner says when there is time for more work, by beginning a *round*.
 pub struct Admission<T> {
     waiting: VecDeque<Waiter<T>>,
-    /// The starts that are left in this round.
+    /// The places that are left in this round.
     places: usize,
     /// When it was last empty.
     empty_at: Duration,
@@ -35,6 +40,7 @@ pub struct Admission<T> {
 
 struct Waiter<T> {
     work: T,
+    places: usize,
     /// A queue that stands refuses it after this.
     late_at: Duration,
 }
@@ -43,9 +49,13 @@ impl Priority {
     /// New work that is refused keeps the queue's delay below the patience of the rest.
     fn patience(self) -> Duration {
         match self {
-            Self::New => Duration::from_millis(250),
-            Self::PassedOn => BURST_TIME_MAX,
+            Self::New => WAIT_IN_OVERLOAD,
+            Self::PassedOn | Self::InSession => BURST_TIME_MAX,
         }
+    }
+
+    fn places(self) -> usize {
+        if let Self::InSession = self { 1 } else { REQUEST_PLACES }
     }
 }
 
@@ -57,8 +67,9 @@ impl<T> Default for Admission<T> {
 
 impl<T> Admission<T> {
     /// Takes a place, if this round has one left.
-    pub fn try_start(&mut self) -> bool {
-        self.places.checked_sub(1).inspect(|left| self.places = *left).is_some()
+    pub fn try_start(&mut self, priority: Priority) -> bool {
+        let left = self.places.saturating_sub(priority.places());
+        mem::replace(&mut self.places, left) > 0
     }
 
     /// Has work that found no place wait for a later round.
@@ -66,7 +77,11 @@ impl<T> Admission<T> {
         if self.waiting.is_empty() {
             self.empty_at = now;
         }
-        self.waiting.push_back(Waiter { work, late_at: now + priority.patience() });
+        self.waiting.push_back(Waiter {
+            work,
+            places: priority.places(),
+            late_at: now + priority.patience(),
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -79,11 +94,11 @@ impl<T> Admission<T> {
         let mut verdicts = Vec::new();
         self.places = places;
         while self.places > 0
-            && let Some(Waiter { work, late_at }) = self.waiting.pop_front()
+            && let Some(Waiter { work, places, late_at }) = self.waiting.pop_front()
         {
             // No refusal leaves a place unused, or makes the queue seem to have ended.
-            let is_refused = stands && now > late_at && self.waiting.len() > self.places;
-            self.places -= usize::from(!is_refused);
+            let is_refused = stands && now > late_at && places * self.waiting.len() > self.places;
+            self.places = self.places.saturating_sub(if is_refused { 0 } else { places });
             verdicts.push((work, if is_refused { Verdict::Refuse } else { Verdict::Start }));
         }
         verdicts
@@ -109,10 +124,10 @@ mod tests {
         let (mut admission, mut fates) = (Admission::default(), Vec::new());
         for ms in (0..20_000).step_by(ROUND_MS as usize) {
             let (now, (new, passed_on)) = (Duration::from_millis(ms), load(ms));
-            let mut verdicts = admission.begin_round(now, PLACES);
+            let mut verdicts = admission.begin_round(now, PLACES * REQUEST_PLACES);
             for is_new in (0..new + passed_on).map(|place| place < new) {
                 let priority = if is_new { Priority::New } else { Priority::PassedOn };
-                match admission.try_start() {
+                match admission.try_start(priority) {
                     true => verdicts.push(((ms, is_new), Verdict::Start)),
                     false => admission.push(now, priority, (ms, is_new)),
                 }

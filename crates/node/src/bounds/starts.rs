@@ -1,4 +1,4 @@
-//! Has requests over HTTP start only as fast as the node finishes them, by the rule of
+//! Has transactions start only as fast as the node finishes them, by the rule of
 //! [admission](super::admission).
 //!
 //! Every connection is a task. With thousands of them ready, each step of a sale would wait for all
@@ -7,16 +7,18 @@
 
 use std::sync::Arc;
 
+use fencepost_bucket::Host;
 use fencepost_core::{Error, Result};
+use futures::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::{runtime::Handle, task, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::admission::{Admission, Priority, Verdict};
+use super::admission::{Admission, Priority, REQUEST_PLACES, Verdict};
 
-/// The starts in one round, for each of the node's threads.
-const PLACES: usize = 16;
+/// The places in one round, for each of the node's threads.
+const PLACES: usize = 16 * REQUEST_PLACES;
 
 pub struct Starts {
     queue: Arc<Queue>,
@@ -31,20 +33,27 @@ struct Queue {
 }
 
 impl Starts {
-    pub fn new() -> Arc<Self> {
+    pub fn new(host: Arc<dyn Host>) -> Arc<Self> {
         let (admission, has_waiters) = Default::default();
         let queue = Arc::new(Queue { admission, made_at: Instant::now(), has_waiters });
-        let _rounds = AbortOnDropHandle::new(tokio::spawn(queue.clone().run_rounds()));
+        let _rounds = AbortOnDropHandle::new(tokio::spawn(queue.clone().run_rounds(host)));
         Arc::new(Self { queue, _rounds })
     }
 
     /// Must come before any work on a request, unless that goes on with a transaction.
     pub async fn admit(&self, priority: Priority) -> Result<()> {
-        let Some(verdict) = self.queue.join(priority) else { return Ok(()) };
-        match verdict.await {
-            Ok(Verdict::Start) => Ok(()),
-            _ => Err(Error::Overloaded("this node is short of CPU; wait, then try again".into())),
-        }
+        OptionFuture::from(self.join(priority)).await.unwrap_or(Ok(()))
+    }
+
+    /// The same, but `None` if the request may start at once.
+    pub fn join(&self, priority: Priority) -> Option<impl Future<Output = Result<()>> + use<>> {
+        let verdict = self.queue.join(priority)?;
+        Some(async {
+            let why = "this node is short of CPU; wait, then try again";
+            (verdict.await == Ok(Verdict::Start))
+                .then_some(())
+                .ok_or_else(|| Error::Overloaded(why.into()))
+        })
     }
 }
 
@@ -52,7 +61,7 @@ impl Queue {
     /// `None` if the request may start at once.
     fn join(&self, priority: Priority) -> Option<oneshot::Receiver<Verdict>> {
         let mut admission = self.admission.lock();
-        if admission.try_start() {
+        if admission.try_start(priority) {
             return None;
         }
         let (waiter, verdict) = oneshot::channel();
@@ -61,9 +70,15 @@ impl Queue {
         Some(verdict)
     }
 
-    async fn run_rounds(self: Arc<Self>) {
+    async fn run_rounds(self: Arc<Self>, host: Arc<dyn Host>) {
         let places = PLACES * Handle::current().metrics().num_workers();
         loop {
+            // Commits pass the loop too. A node with time to spare does not wake it for this.
+            if !self.admission.lock().is_empty() {
+                let (passed, has_passed) = oneshot::channel();
+                host.spawn_on_loop(Box::pin(task::yield_now().map(|()| _ = passed.send(()))));
+                drop(has_passed.await);
+            }
             while self.admission.lock().is_empty() {
                 self.has_waiters.notified().await;
             }

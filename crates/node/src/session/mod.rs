@@ -17,6 +17,7 @@ mod work;
 use std::task::{Context, Poll};
 use std::{pin::Pin, sync::Arc, time::Duration};
 
+use fencepost_bucket::is_on_loop;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{Error, PAGE_BYTES, Result};
 use fencepost_proto::{self as proto, answer, call::Kind, finish};
@@ -25,7 +26,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::api::{Attempt, Caller, DEADLINE, new_id};
-use crate::bounds::{Budget, Hold, Ticket};
+use crate::bounds::{Budget, Hold, Priority, Ticket};
 use attempts::{Attempts, SWEEP_GAP};
 use running::Running;
 use unsent::Unsent;
@@ -34,9 +35,6 @@ use work::{Done, Waiting, Wanted, Work};
 
 /// The count of begun attempts goes with the next answers, unless it has risen by this much.
 const BEGUN_UNTOLD_MAX: u64 = 8;
-/// Starts past this many that wait for their pages do not count as reached. The client then holds
-/// further ones back, so a cold node fetches at its own pace.
-const FETCHING_MAX: usize = 4096;
 /// The session looks for overdue calls at most this often.
 const OVERDUE_GAP: Duration = Duration::from_millis(50);
 
@@ -69,8 +67,9 @@ pub struct Session {
     previewed: mpsc::Receiver<(u64, proto::Update)>,
     begun: u64,
     begun_told: u64,
-    /// Each start holds a clone while it waits for its pages.
-    fetching: Arc<()>,
+    /// Each start holds a clone until the node has admitted it. It does not count as reached before,
+    /// so the client holds further ones back, and refuses them itself in an overload.
+    unadmitted: Arc<()>,
     /// Set for the earliest time at which a call can be overdue.
     timer: Pin<Box<Sleep>>,
     sweep_at: Instant,
@@ -91,7 +90,7 @@ impl Session {
             previewed,
             begun: 0,
             begun_told: 0,
-            fetching: Arc::default(),
+            unadmitted: Arc::default(),
             timer: Box::pin(sleep_until(now + DEADLINE)),
             sweep_at: now + SWEEP_GAP,
             ended: Some(caller.ended().boxed()),
@@ -205,7 +204,13 @@ impl Session {
         let waiter = request.waiter.try_into().ok();
         let waiter = waiter.map(|waiter| (waiter, (self.previews.clone(), call.number)));
         waiter.iter().for_each(|_| self.running.upkeep.wake_by_ref());
-        self.run(call, work::begin(self.caller.clone(), volume, wanted, waiter));
+        // A session runs on the loop only while that has time to spare.
+        let queued = (!is_on_loop()).then(|| self.caller.starts().join(Priority::InSession));
+        let admitted = queued.flatten().map(|queued| {
+            let unadmitted = self.unadmitted.clone();
+            queued.inspect(move |_| drop(unadmitted))
+        });
+        self.run(call, work::begin(self.caller.clone(), volume, wanted, waiter, admitted));
         Ok(())
     }
 
@@ -216,7 +221,7 @@ impl Session {
         {
             self.conclude(call, Ok(work::offered(attempt, pages, None)));
         } else {
-            let work = work::offer(self.caller.clone(), attempt, wanted, self.fetching.clone());
+            let work = work::offer(self.caller.clone(), attempt, wanted);
             self.run(call, work);
         }
     }
@@ -258,8 +263,7 @@ impl Session {
     }
 
     fn reached(&self) -> u64 {
-        let held_back = Arc::strong_count(&self.fetching).saturating_sub(FETCHING_MAX);
-        self.begun_told.max(self.begun.saturating_sub(held_back as u64))
+        self.begun - (Arc::strong_count(&self.unadmitted) - 1) as u64
     }
 
     /// Looks at all that is not a call: previews, the caller's token and the clock.

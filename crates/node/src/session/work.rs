@@ -1,12 +1,11 @@
 //! What a session's call does when it cannot be answered at once.
 
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::{mem, num::NonZeroU64, pin::Pin, time::Duration};
 
 use fencepost_core::{CommitId, Error, Page, PageNo, PageSet, Proposal, Result, VolumeName};
 use fencepost_proto::{self as proto, answer, call};
-use futures::future::{BoxFuture, FutureExt};
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::time::Instant;
 
 use super::attempts::{Open, Shared, closed};
@@ -124,26 +123,30 @@ pub fn begin(
     volume: VolumeName,
     mut wanted: Wanted,
     waiter: Option<(NonZeroU64, (Previews, u64))>,
+    admitted: Option<impl Future<Output = Result<()>> + Send + 'static>,
 ) -> Work {
-    match wanted.turn.zip(waiter) {
-        None => Work::of(async move {
-            Ok(Done::Begun(caller.begin(volume, wanted.turn, &wanted.pages).await?, wanted))
-        }),
-        Some((hold, (waiter, to))) => Work::of(async move {
-            let turn = caller.wait_for_turn(volume.clone(), hold, waiter, &wanted.pages);
-            let attempt = match &mut wanted.updates {
-                Some(updates) => updates.preview_until(turn, (&caller, &volume), to).await?,
-                None => turn.await?,
-            };
-            Ok(Done::Begun(attempt, wanted))
-        }),
-    }
+    Work::of(async move {
+        OptionFuture::from(admitted).await.transpose()?;
+        let attempt = match wanted.turn.zip(waiter) {
+            None => caller.begin(volume, wanted.turn, &wanted.pages).await?,
+            Some((hold, (waiter, to))) => {
+                let turn =
+                    Box::pin(caller.wait_for_turn(volume.clone(), hold, waiter, &wanted.pages));
+                match &mut wanted.updates {
+                    Some(updates) => {
+                        Box::pin(updates.preview_until(turn, (&caller, &volume), to)).await?
+                    }
+                    None => turn.await?,
+                }
+            }
+        };
+        Ok(Done::Begun(attempt, wanted))
+    })
 }
 
-/// Reads an attempt's first pages, and what the client's cache needs. It holds `fetching` meanwhile.
-pub fn offer(caller: Caller, attempt: Attempt, wanted: Wanted, fetching: Arc<()>) -> Work {
+/// Reads an attempt's first pages, and what the client's cache needs.
+pub fn offer(caller: Caller, attempt: Attempt, Wanted { pages, updates, .. }: Wanted) -> Work {
     Work::of(async move {
-        let (_fetching, Wanted { pages, updates, .. }) = (fetching, wanted);
         let (update, cached) = match updates {
             Some(updates) => Some(updates.finish(&attempt, pages.len()).await?).unzip(),
             None => (None, None),

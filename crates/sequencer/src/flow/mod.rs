@@ -30,7 +30,6 @@ use std::time::Duration;
 
 pub use fencepost_wire::{Gate, Terms};
 pub use outflow::Inflow;
-pub use queue::WAIT_MAX;
 
 /// How often [`Sequencer::tick`](crate::Sequencer::tick) is to be called.
 pub const TICK: Duration = Duration::from_millis(100);

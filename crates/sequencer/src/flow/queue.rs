@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
+use fencepost_core::limits::{BURST_TIME_MAX, WAIT_IN_OVERLOAD};
+
 use super::{Gate, TICK};
 
-/// Starts wait for up to this long before any is refused. That outlasts a short shortage, and slows
-/// down writers who each wait for their last answer.
-pub const WAIT_MAX: Duration = Duration::from_secs(2);
-/// The wait once starts are being refused, so that the backlog clears at once when the load falls.
-const WAIT_SHEDDING: Duration = Duration::from_millis(200);
 /// A backlog is let in at up to this many times the rate at which it came.
 const SPEED_MAX: f64 = 4.0;
-/// How fast the clock runs from the one to the other.
+/// How fast the clock runs from the longest wait to that of an overload.
 const SPEED_SHEDDING: f64 = 2.0;
 
 #[derive(Clone, Copy)]
@@ -30,7 +27,7 @@ impl Default for Queue {
 impl Queue {
     /// Follows the nodes' clocks through a tick.
     pub fn advance(&mut self, time: Duration) {
-        let wait = self.gate.wait_after(time).min(WAIT_MAX);
+        let wait = self.gate.wait_after(time).min(BURST_TIME_MAX);
         // Whole milliseconds, so that rounding leaves no backlog behind.
         self.gate.wait = Duration::from_millis(wait.as_millis() as u64);
         self.is_shedding &= !self.gate.wait.is_zero();
@@ -43,9 +40,9 @@ impl Queue {
 
     /// Lets starts go on at this many times the rate at which they come.
     pub fn admit(&mut self, rate: f64) {
-        self.is_shedding |= rate < self.speed_to(WAIT_MAX);
+        self.is_shedding |= rate < self.speed_to(BURST_TIME_MAX);
         let speed = match self.is_shedding {
-            true => rate.max(self.speed_to(WAIT_SHEDDING).min(SPEED_SHEDDING)),
+            true => rate.max(self.speed_to(WAIT_IN_OVERLOAD).min(SPEED_SHEDDING)),
             false => rate,
         };
         self.gate.speed = speed as f32;

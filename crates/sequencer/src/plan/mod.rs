@@ -155,6 +155,10 @@ impl Planner {
         let idle = good.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
         let can_spare = count > fewest && !is_short(load, count - 1);
         let wanted = match (shrunk, misplaced, idle) {
+            // A move costs CPU, and only a hub without a lane may have any to give.
+            (None, ..) if are_most_late(hubs) && count >= grown.min(usable).max(fewest) => {
+                return None;
+            }
             _ if grown > count => grown,
             (Some(shrunk), ..) => shrunk,
             // The idle hubs may all be as slow. One lane fewer frees a hub that is not.
@@ -192,12 +196,15 @@ impl Planner {
 /// If over a quarter of the lanes are full, how many would leave those half full. A few full ones
 /// more likely have slow hubs.
 fn relief(lanes: &[LaneLoad], hubs: &[Hub]) -> Option<f64> {
-    median(hubs.iter().map(|hub| hub.late_share)).filter(|share| *share < LATE_SHARE)?;
     let rationing = lanes.iter().filter(|lane| lane.load.is_full);
     let full =
         Vec::from_iter(rationing.map(|lane| lane.load.shortfall()).filter(|by| *by > FULL_AT));
     let wanted = 2.0 * full.iter().sum::<f64>() + (lanes.len() - full.len()) as f64;
-    (full.len() * 4 > lanes.len()).then_some(wanted)
+    (full.len() * 4 > lanes.len() && !are_most_late(hubs)).then_some(wanted)
+}
+
+fn are_most_late(hubs: &[Hub]) -> bool {
+    median(hubs.iter().map(|hub| hub.late_share)) >= Some(LATE_SHARE)
 }
 
 /// The lanes that stay however low the load.

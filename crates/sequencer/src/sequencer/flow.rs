@@ -5,6 +5,7 @@ use std::time::Duration;
 use fencepost_core::VolumeName;
 
 use super::Sequencer;
+use crate::flow::TICK;
 use crate::flow::outflow::Outflow;
 use crate::{LinkId, Reply};
 
@@ -49,7 +50,7 @@ impl Sequencer {
     }
 
     /// Ends turns that have lapsed, and sets the terms for new transactions. Call it once in
-    /// each [`TICK`](crate::flow::TICK).
+    /// each [`TICK`].
     pub fn tick(&mut self) {
         self.lapse_turns();
         self.release_locates();
@@ -89,16 +90,19 @@ impl Sequencer {
         while let Some(link) = self.links_with_room.pop_first() {
             self.serve_backlogs(link);
         }
+        // A sequencer that comes late makes up for it, or replies would pile up where rationing
+        // does not see them.
+        let since = self.replies_due_at().unwrap_or_default().max(self.now.saturating_sub(TICK));
         while let Some(&(due_at, link)) = self.packets_due.first()
             && self.shaper.free_at().max(due_at) <= self.now
         {
             self.packets_due.pop_first();
-            self.send_packet(link);
+            self.send_packet(link, since);
         }
         self.replies.drain(..)
     }
 
-    fn send_packet(&mut self, link: LinkId) {
+    fn send_packet(&mut self, link: LinkId, since: Duration) {
         let Some(outflow) = self.outflows.get_mut(&link) else { return };
         // A connection that waits to retransmit would later send all that it was given in one burst.
         if self.shaper.is_active() && !outflow.has_room(SHAPED_WINDOW_BYTES_MIN) {
@@ -113,7 +117,7 @@ impl Sequencer {
         }
         let send = |reply| self.replies.push((link, reply));
         let bytes = outflow.flush(self.now, self.shaper.packet_bytes(), send);
-        self.shaper.sent(self.now, bytes);
+        self.shaper.sent(since, bytes);
         if outflow.batch_bytes() > 0 {
             self.packets_due.insert((self.now, link));
         }

@@ -164,6 +164,27 @@ fn a_link_that_has_become_longer_is_not_taken_for_a_full_one_for_ever() {
 }
 
 #[test]
+fn a_sequencer_that_comes_late_sends_as_much_as_one_that_is_on_time() {
+    let sent = |step_ms: u64| {
+        let mut rig = rationing();
+        for _ in 0..3 {
+            rig.request(Request::Offered(vec![(shop(), 1000)]));
+            rig.tick_with_delay(200);
+        }
+        rig.pass(Duration::from_millis(200));
+        rig.receive_all();
+        (0..1000).for_each(|_| _ = rig.ask(Question::Tenure(shop().shard())));
+        let step = |_| {
+            rig.pass(Duration::from_millis(step_ms));
+            rig.sequencer.poll_replies().count()
+        };
+        (0..100 / step_ms).map(step).sum::<usize>()
+    };
+    let (on_time, late) = (sent(1), sent(50));
+    assert!(on_time < 1000 && late >= on_time, "{on_time} and {late}");
+}
+
+#[test]
 fn starts_and_terms_make_no_packets_of_their_own() {
     let mut rig = rationing();
     for _ in 0..3 {

@@ -245,6 +245,13 @@ fn a_few_nodes_get_a_lane_for_each_rate() {
 }
 
 #[test]
+fn hubs_that_are_all_short_of_cpu_get_a_lane_each_and_no_further_move() {
+    let mut cluster = Cluster { lateness: Box::new(|_| 0.5), ..Cluster::new(4) };
+    cluster.changes(&trade(30_000.0));
+    assert_eq!((cluster.changes(&trade(60_000.0)), cluster.homes.len()), (0, 4));
+}
+
+#[test]
 fn weak_hubs_get_relief_up_to_all_of_them_and_keep_it() {
     // The trade is 150 MB a second, and a lane is planned for a third of 30 MB, or of 12.
     for (capacity, lanes) in [(3000.0, 15), (1200.0, 16)] {

@@ -2,14 +2,11 @@
 //! that it has reached.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use fencepost_client::policy::{Ending, Next, Starts};
 use fencepost_core::VolumeName;
 use tokio::{sync::oneshot, time::Instant};
-
-/// As in the gRPC face: starts past this many that wait for their pages do not count as reached.
-const FETCHING_MAX: u64 = 256;
 
 type Queued = (VolumeName, oneshot::Sender<(Start, InFlight)>);
 
@@ -17,7 +14,6 @@ type Queued = (VolumeName, oneshot::Sender<(Start, InFlight)>);
 pub struct Session {
     starts: RefCell<Starts<Queued>>,
     begun: Cell<u64>,
-    fetching: Cell<u64>,
 }
 
 /// A start on its way to the node, which reaches it when this is dropped.
@@ -28,11 +24,11 @@ pub struct InFlight {
     session: Rc<Session>,
     volume: VolumeName,
     since: Instant,
-    pub is_saved: bool,
+    pub ending: fn(Duration) -> Ending,
 }
 
-/// A start that waits for its pages, until this is dropped.
-pub struct Fetching<'a>(&'a Session);
+/// The same for an attempt that follows a conflict.
+pub struct Rerun(Rc<Session>, VolumeName);
 
 impl Session {
     /// Waits until a start may be sent. `None` if the client sheds it.
@@ -47,30 +43,27 @@ impl Session {
     }
 
     /// Takes back a start whose wait was given up.
-    pub fn withdraw(&self, volume: &VolumeName) {
+    pub fn withdraw(self: &Rc<Self>, volume: &VolumeName) {
         self.starts.borrow_mut().withdraw(volume, |(_, send)| send.is_closed());
+        self.heard();
     }
 
     pub fn committing(self: &Rc<Self>, volume: &VolumeName) -> InFlight {
         self.starts.borrow_mut().committing(volume);
-        self.in_flight(volume.clone())
+        let mut commit = self.in_flight(volume.clone());
+        commit.ending = |_| Ending::Failed;
+        commit
     }
 
     fn in_flight(self: &Rc<Self>, volume: VolumeName) -> InFlight {
-        InFlight { session: self.clone(), volume, since: Instant::now(), is_saved: false }
-    }
-
-    pub fn fetching(&self) -> Fetching<'_> {
-        self.fetching.update(|count| count + 1);
-        Fetching(self)
+        InFlight { session: self.clone(), volume, since: Instant::now(), ending: Ending::Started }
     }
 
     /// The client looks at its queue whenever the node has told it anything.
     pub fn heard(self: &Rc<Self>) {
-        let held_back = self.fetching.get().saturating_sub(FETCHING_MAX);
         let now = Instant::now();
-        self.starts.borrow_mut().reached(self.begun.get() - held_back, now);
-        let poll = || self.starts.borrow_mut().poll(now);
+        self.starts.borrow_mut().reached(self.begun.get(), now);
+        let poll = || self.starts.borrow_mut().poll(now, |(_, send)| send.is_closed());
         while let Some(next) = poll() {
             if let Next::Send((volume, send)) = next {
                 drop(send.send((Start(self.clone()), self.in_flight(volume))));
@@ -79,10 +72,24 @@ impl Session {
     }
 }
 
+impl InFlight {
+    /// Ends a commit that has brought another attempt, which keeps its place.
+    pub fn lose(mut self) -> Rerun {
+        self.ending = Ending::Lost;
+        Rerun(self.session.clone(), self.volume.clone())
+    }
+}
+
+impl Drop for Rerun {
+    fn drop(&mut self) {
+        self.0.starts.borrow_mut().leave_window(&self.1);
+        self.0.heard();
+    }
+}
+
 impl Drop for InFlight {
     fn drop(&mut self) {
-        let ending =
-            if self.is_saved { Ending::Saved } else { Ending::Unsaved(self.since.elapsed()) };
+        let ending = (self.ending)(self.since.elapsed());
         self.session.starts.borrow_mut().ended(&self.volume, ending);
         self.session.heard();
     }
@@ -92,11 +99,5 @@ impl Drop for Start {
     fn drop(&mut self) {
         self.0.begun.update(|count| count + 1);
         self.0.heard();
-    }
-}
-
-impl Drop for Fetching<'_> {
-    fn drop(&mut self) {
-        self.0.fetching.update(|count| count - 1);
     }
 }

@@ -7,13 +7,17 @@ use std::{rc::Rc, time::Duration};
 
 use fencepost_bench::traffic::{Content, Sale};
 use fencepost_check::Answer;
-use fencepost_client::policy::{Deadline, Probe, Retries, Tries};
+use fencepost_client::policy::{Deadline, Ending, Probe, Retries, Tries};
 use fencepost_core::{Changes, CommitId, Error, Page, Proposal, Resize, Result, VolumeName};
 use fencepost_engine::Engine;
 use fencepost_service::{At, Outcome, Service, Transaction};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Clients, session::Session, writes::told};
+use super::{
+    Clients,
+    session::{Rerun, Session},
+    writes::told,
+};
 use crate::Node;
 use crate::world::{Cost, dice, spawn, trace};
 
@@ -35,6 +39,7 @@ struct Attempt {
     node: Node,
     transaction: Box<dyn Transaction>,
     seen: Vec<Page>,
+    rerun: Option<Rerun>,
 }
 
 /// What is sold, and where.
@@ -112,9 +117,8 @@ impl Till {
                 let begin = async |engine: &Engine| {
                     drop(start);
                     let transaction = engine.begin(order.volume, turn, pages).await?;
-                    let _fetching = session.fetching();
                     let seen = transaction.read(pages).await?;
-                    Ok(Attempt { place, node: node.clone(), transaction, seen })
+                    Ok(Attempt { place, node: node.clone(), transaction, seen, rerun: None })
                 };
                 self.call(place, &node, by, begin).await
             };
@@ -132,7 +136,7 @@ impl Till {
     async fn commit(
         self: &Rc<Self>,
         order: Order<'_>,
-        Attempt { place, node, transaction, seen }: Attempt,
+        Attempt { place, node, transaction, seen, rerun }: Attempt,
         turn: Option<Duration>,
         deadline: Deadline,
     ) -> Result<Option<Attempt>> {
@@ -157,12 +161,18 @@ impl Till {
             answer = told(Some(&outcome));
             let Outcome::Again(transaction) = outcome? else { return Ok(None) };
             let seen = transaction.read(pages).await?;
-            Ok(Some(Attempt { place, node: node.clone(), transaction, seen }))
+            Ok(Some(Attempt { place, node: node.clone(), transaction, seen, rerun: None }))
         };
         let mut in_flight = self.route[place].1.committing(order.volume);
-        let outcome = self.call(place, &node, deadline.answer_by(), finish).await;
-        in_flight.is_saved = matches!(outcome, Some(Ok(None)));
-        drop(in_flight);
+        drop(rerun);
+        let mut outcome = self.call(place, &node, deadline.answer_by(), finish).await;
+        if let Some(Ok(None)) = outcome {
+            in_flight.ending = |_| Ending::Saved;
+        }
+        match &mut outcome {
+            Some(Ok(Some(again))) => again.rerun = Some(in_flight.lose()),
+            _ => drop(in_flight),
+        }
         clients.record_sending(began, &proposal, read, answer);
         match &outcome {
             Some(Ok(None)) => self.retries.saved(place, order.volume),
