@@ -40,6 +40,11 @@ impl Commit {
         (*found == hash(&self.head, rows)).then_some(rows)
     }
 
+    /// Whether anything is attached, which may have been meant for another commit.
+    pub fn has_attachment(&self) -> bool {
+        !self.attachment().is_empty()
+    }
+
     /// [`Commit::weight_bytes`] with the attachment. No verdict may depend on it.
     pub fn carried_bytes(&self) -> usize {
         self.weight_bytes() + self.attachment().len()

@@ -75,6 +75,10 @@ impl Images {
         self.pages.contains_key(&page)
     }
 
+    pub fn has_only(&self, page: PageNo) -> bool {
+        self.pages.len() == 1 && self.has(page)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }

@@ -41,7 +41,9 @@ impl Cache {
 
     /// Applies the next commit. With `adopt`, pages that need no earlier content enter memory.
     pub fn advance(&mut self, commit: &Commit, adopt: bool) {
-        self.images.advance(commit, adopt);
+        // A feed of rows reads the header as it starts, and then needs only the rows.
+        let serves_rows = commit.has_attachment() && self.images.has_only(0);
+        self.images.advance(commit, adopt && !serves_rows);
         self.stored.advance(commit, |page| self.images.has(page));
     }
 

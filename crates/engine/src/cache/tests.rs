@@ -320,3 +320,28 @@ fn an_index_serves_only_its_own_store_and_history() {
     assert!(volume.behind().unwrap().catch_up(&volume.commits[1..]).is_some());
     assert!(volume.behind().unwrap().catch_up(&other.commits[1..]).is_none());
 }
+
+#[test]
+fn a_node_that_has_read_only_the_header_keeps_no_new_page_of_a_commit_with_rows() {
+    let keeps = |read: &[PageNo], has_rows: bool| {
+        let before = Head { lsn: Lsn(1), page_count: COUNT, ..Head::default() };
+        let mut cache = Cache::new(&Budget::new(usize::MAX), Listing::default());
+        let read = read.iter().map(|page| (*page, zero_page())).collect();
+        cache.images.admit(&Stretch::new(before), before.lsn, read);
+        let mut sale = Proposal {
+            volume: "shop".parse().unwrap(),
+            id: CommitId::from_random(0),
+            base: before.into(),
+            reads: None,
+            changes: Changes::of(vec![Write::whole(COUNT, zero_page())]).unwrap(),
+            resize: Resize::Fit,
+            attributes: Default::default(),
+        };
+        if has_rows {
+            sale.attach_rows(&sale.clone().into_commit(&before, Timestamp(0)), b"rows");
+        }
+        cache.advance(&sale.into_commit(&before, Timestamp(0)), true);
+        cache.images.has(COUNT)
+    };
+    assert_eq!([keeps(&[0], true), keeps(&[0, 1], true), keeps(&[0], false)], [false, true, true]);
+}
