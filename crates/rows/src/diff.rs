@@ -187,7 +187,7 @@ impl<'a> Diff<'a> {
         let like = move |page| move |sibling: &_| !may_differ(page) || may_differ(*sibling);
         loop {
             if is_same_layout {
-                old.pass_same_cells(new, may_differ);
+                old.pass_same_cells(new, marks);
             }
             match (old.peek(pages)?, new.peek(pages)?) {
                 (Next::End, Next::End) => return Ok(None),

@@ -38,6 +38,8 @@ const SIEVE_SIZE: usize = 1 << 10;
 pub struct Hints {
     /// The root of the table in which a page was found.
     roots: FxHashMap<PageNo, PageNo>,
+    /// The same for the last page that had no hint.
+    last_root: PageNo,
     pub parents: Parents,
 }
 
@@ -63,9 +65,15 @@ impl Marks {
     pub fn has(&self, page: PageNo) -> bool {
         match self {
             Self::All => true,
-            Self::Some(marked, sieve) => {
-                sieve[page as usize % SIEVE_SIZE] && marked.contains(&page)
-            }
+            Self::Some(marked, _) => self.may_have(page) && marked.contains(&page),
+        }
+    }
+
+    #[inline]
+    pub fn may_have(&self, page: PageNo) -> bool {
+        match self {
+            Self::All => true,
+            Self::Some(_, sieve) => sieve[page as usize % SIEVE_SIZE],
         }
     }
 
@@ -76,7 +84,9 @@ impl Marks {
         if schema.tables.is_empty() || pages.written.len() > READ_PAGES_MAX.max(end as usize / 2) {
             return Ok(Self::All);
         }
-        let marked = pages.written.iter().collect();
+        let mut marked = FxHashSet::default();
+        marked.reserve(2 * pages.written.len());
+        marked.extend(pages.written.iter());
         let is_unknown = |page: &PageNo| {
             *page < end && !pages.old.outside.contains(page) && !schema.pages.contains(page)
         };
@@ -115,7 +125,9 @@ impl Marker<'_, '_> {
         };
         let hint = self.hints.roots.get(&page).copied();
         let tables = self.schema.tables.values();
-        let likely = tables.clone().find(|table| table.root == page || Some(table.root) == hint);
+        // A search of another table would read one of its leaves for nothing.
+        let guess = hint.unwrap_or(self.hints.last_root);
+        let likely = tables.clone().find(|table| table.root == page || table.root == guess);
         let (mut whole, mut cold) = (None, Ok(()));
         for table in likely.into_iter().chain(tables) {
             self.pages.pace().await;
@@ -127,6 +139,7 @@ impl Marker<'_, '_> {
                 self.marked.extend(self.path.iter().chain([&page]));
                 if hint != Some(table.root) {
                     self.hints.roots.insert(page, table.root);
+                    self.hints.last_root = table.root;
                 }
                 return Ok(true);
             }

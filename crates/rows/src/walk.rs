@@ -3,6 +3,7 @@
 use fencepost_core::{PAGE_BYTES, PageNo, Result};
 use fencepost_dbfile::btree::{Cell, Node, pointer};
 
+use crate::marks::Marks;
 use crate::pages::{Pages, Side};
 
 /// SQLite itself takes a deeper tree for a corrupt one.
@@ -13,6 +14,9 @@ const BLOCK_BYTES: usize = PAGE_BYTES / u64::BITS as usize;
 const SHORT_CELL_HEADER_BYTES: usize = 4 + 9;
 /// Such a cell ends at most this many blocks after the one in which it starts.
 const SHORT_CELL_BLOCKS: usize = (SHORT_CELL_HEADER_BYTES + 0x7F).div_ceil(BLOCK_BYTES);
+
+/// So many cells are looked at together, without a branch.
+const GROUP_CELLS: usize = 16;
 
 /// What a walk has reached.
 #[derive(Clone, Copy)]
@@ -155,10 +159,10 @@ impl Walk {
     }
 
     /// If both walks are at the start of a cell, passes the short cells that lie in the same bytes of
-    /// both pages, up to one whose child `may_differ`.
+    /// both pages, up to one whose child is marked. It may stop sooner.
     ///
     /// Most cells of a page are such, and this spares parsing them.
-    pub fn pass_same_cells(&mut self, other: &mut Self, may_differ: impl Fn(PageNo) -> bool) {
+    pub fn pass_same_cells(&mut self, other: &mut Self, marks: &Marks) {
         let (Some(ours), Some(theirs)) = (self.path.last_mut(), other.path.last_mut()) else {
             return;
         };
@@ -180,27 +184,62 @@ impl Walk {
                 && (near >> first & 1 == 0
                     || (differing >> first).trailing_zeros() as usize > last() - first)
         };
-        let is_clean = |start| pointer(bytes, start).is_some_and(|child| !may_differ(child));
+        let is_clean = |start| pointer(bytes, start).is_some_and(|child| !marks.has(child));
         let has_same =
             |start, size_at| bytes.get(size_at).is_some_and(|size: &u8| is_same(start, *size));
         let [a, b] = [&*ours, &*theirs]
             .map(|frame| frame.node.offsets().get(frame.index()..).unwrap_or_default());
-        let starts = a[..common_prefix(a, b)].iter().map(|it| usize::from(u16::from_be_bytes(*it)));
-        let same = match (node.is_leaf, node.has_rowids) {
-            (true, _) => starts.take_while(|&at| has_same(at, at)).count(),
-            (false, true) => starts.take_while(|&at| is_clean(at) && is_same(at, 0)).count(),
-            (false, false) => starts.take_while(|&at| is_clean(at) && has_same(at, at + 4)).count(),
+        let is_short = |page: &Whole, at: usize| page[at % PAGE_BYTES] < 0x80;
+        let is_unmarked = |page: &Whole, at: usize| {
+            let child = page[at.min(PAGE_BYTES - 4)..].first_chunk().expect("four are left");
+            let child = PageNo::from_be_bytes(*child);
+            (child != 0) & !marks.may_have(child.wrapping_sub(1))
         };
+        let far = match (node.is_leaf, node.has_rowids) {
+            (true, _) => far_cells([a, b], bytes, near, is_short),
+            (false, true) => far_cells([a, b], bytes, near, is_unmarked),
+            (false, false) => far_cells([a, b], bytes, near, |page, at| {
+                is_unmarked(page, at) & is_short(page, at + 4)
+            }),
+        };
+        let starts = a[far..].iter().zip(&b[far..]).take(GROUP_CELLS).take_while(|(a, b)| a == b);
+        let starts = starts.map(|(it, _)| usize::from(u16::from_be_bytes(*it)));
+        let same = far
+            + match (node.is_leaf, node.has_rowids) {
+                (true, _) => starts.take_while(|&at| has_same(at, at)).count(),
+                (false, true) => starts.take_while(|&at| is_clean(at) && is_same(at, 0)).count(),
+                (false, false) => {
+                    starts.take_while(|&at| is_clean(at) && has_same(at, at + 4)).count()
+                }
+            };
         ours.step += same * steps_each;
         theirs.step += same * steps_each;
     }
 }
 
-/// How many offsets both lists start with.
-fn common_prefix(a: &[[u8; 2]], b: &[[u8; 2]]) -> usize {
-    let chunks = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
-    let most = 8 * chunks.take_while(|(a, b)| a == b).count();
-    most + a[most..].iter().zip(&b[most..]).take_while(|(a, b)| a == b).count()
+type Whole = [u8; PAGE_BYTES];
+
+/// How many cells both lists of offsets start with, in whole groups, that all lie outside the span of
+/// the `near` blocks and pass the test.
+#[inline]
+fn far_cells(
+    offsets: [&[[u8; 2]]; 2],
+    page: &[u8],
+    near: u64,
+    passes: impl Fn(&Whole, usize) -> bool,
+) -> usize {
+    let Ok(page) = page.try_into() else { return 0 };
+    let [low, high] = [near.trailing_zeros(), u64::BITS - near.leading_zeros()]
+        .map(|blocks| blocks as u16 * BLOCK_BYTES as u16);
+    let [a, b] = offsets.map(|all| all.as_chunks::<GROUP_CELLS>().0);
+    let groups = a.iter().zip(b).take_while(|(a, b)| {
+        let starts = a.map(u16::from_be_bytes);
+        let is_far = |at: u16| ((at < low) | (at >= high)) & (at < PAGE_BYTES as u16 - 4);
+        a == b
+            && starts.iter().fold(true, |all, at| all & is_far(*at))
+            && starts.iter().fold(true, |all, at| all & passes(page, usize::from(*at)))
+    });
+    GROUP_CELLS * groups.count()
 }
 
 /// A bit for each block in which two pages differ.
