@@ -9,7 +9,7 @@ use fencepost_core::{
     Write,
 };
 use futures::{StreamExt, TryStreamExt};
-use reqwest::{RequestBuilder, Response, header};
+use reqwest::{RequestBuilder, Response, header, redirect, retry};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tokio_util::codec::{FramedRead, LinesCodec};
@@ -70,6 +70,8 @@ struct FeedPage {
 impl Http {
     pub fn new(access: &fencepost_client::Options) -> anyhow::Result<Self> {
         let mut builder = reqwest::Client::builder().no_proxy().read_timeout(SILENCE_MAX);
+        // Either would copy each request.
+        builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
         if let Some(token) = &access.token {
             let mut bearer = header::HeaderValue::try_from(format!("Bearer {}", token.trim()))?;
             bearer.set_sensitive(true);
