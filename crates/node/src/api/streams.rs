@@ -35,6 +35,22 @@ pub fn detached_on<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'st
         .map(|joined| joined.unwrap_or_else(|cause| Err(Error::Unavailable(cause.to_string()))))
 }
 
+/// The same, unless its first step, which runs here, is all that it needs.
+pub async fn now_or_on<T: Send + 'static>(
+    runtime: &Handle,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let mut work = Box::pin(work);
+    let done = {
+        let _context = runtime.enter();
+        (&mut work).now_or_never()
+    };
+    match done {
+        Some(done) => done,
+        None => detached_on(runtime, work).await,
+    }
+}
+
 /// A set's pages in order, at most `size` at a time.
 pub fn chunks(pages: PageSet, size: usize) -> impl Iterator<Item = Vec<PageNo>> {
     let mut pages = Vec::from(pages.runs()).into_iter().flatten();

@@ -41,7 +41,7 @@ impl Backlog {
         _ = AbortOnDropHandle::new(self.threads().spawn_blocking(work)).await;
     }
 
-    fn threads(&self) -> &Handle {
+    pub fn threads(&self) -> &Handle {
         self.0.as_ref().expect("it is taken only when dropped").handle()
     }
 }

@@ -25,7 +25,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::{runtime::Handle, time::sleep};
 
 use super::Caller;
-use super::streams::{detached_on, taken_by_client};
+use super::streams::{now_or_on, taken_by_client};
 use crate::bounds::Hold;
 pub use attaching::Attacher;
 pub use merge::Merge;
@@ -277,7 +277,7 @@ impl Source for Database {
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
         let (caller, volume, pages) = (self.caller.clone(), self.volume.clone(), pages.to_vec());
         let read = async move { Ok(caller.service().read(&volume, At::Lsn(lsn), &pages).await?.1) };
-        detached_on(&self.runtime, read).await
+        now_or_on(&self.runtime, read).await
     }
 
     async fn run_sqlite(&self, work: Box<dyn FnOnce() + Send>) {

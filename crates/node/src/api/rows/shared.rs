@@ -15,10 +15,10 @@ use fencepost_service::Service;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{Attacher, Database, RowPart, attached::Followed, backlog::Backlog, large_bytes};
-use crate::api::detached;
+use crate::api::{detached, streams::now_or_on};
 
 /// Decoders for the same tables of one volume. One more replaces the one that was idle longest.
 const DECODERS_MAX: usize = 4;
@@ -32,8 +32,6 @@ const RECENT_AGE_MAX: Duration = Duration::from_secs(2);
 const SHARED_BYTES_MAX: usize = 8 << 20;
 /// A feed gets about this much at a time.
 const RUN_BYTES: usize = 1 << 20;
-/// How long fresh commits may be decoded on the node's own threads.
-const PROMPT_TIME_MAX: Duration = Duration::from_millis(50);
 /// The [`Attacher`] has one in so many of the decoders' bytes.
 const ATTACHER_SHARE: usize = 8;
 
@@ -217,16 +215,12 @@ impl Database {
         }
     }
 
-    /// Starts on the node's own threads, and leaves them if it turns out to take long.
+    /// Fresh commits stay on the node's own threads until their reader first pauses or waits.
     async fn promptly(
         self,
         decode: impl Future<Output = Result<Vec<Parts>>> + Send + 'static,
     ) -> Result<Vec<Parts>> {
-        let mut decode = Box::pin(decode);
-        match timeout(PROMPT_TIME_MAX, &mut decode).await {
-            Ok(run) => run,
-            Err(_) => self.caller.node().decoders.backlog.run(decode).await,
-        }
+        now_or_on(self.caller.node().decoders.backlog.threads(), decode).await
     }
 
     /// Gives nothing if the decoder has left these commits behind in the meantime.
