@@ -13,8 +13,8 @@ pub const LANE_PUTS_DEFAULT: NonZeroU32 = NonZeroU32::new(500).unwrap();
 /// A lane with this many commits a second starts [`REACH`] slots in a put's time, which is as many
 /// as can carry one batch. A quieter one starts fewer in proportion, down to half as many.
 const BUSY_COMMITS_PER_S: f64 = 6500.0;
-/// Quietness alone lengthens the gap to no more than this.
-const QUIET_GAP_MAX: Duration = Duration::from_millis(13);
+/// Quietness alone lengthens the gap to no more than this, which is 75 slots a second.
+const QUIET_GAP_MAX: Duration = Duration::from_micros(13_333);
 /// Writers of a volume with this many commits a second are few, and each waits for its commit. So
 /// the time to durable bounds their rate, and a lane that is mostly theirs starts this many slots.
 const HOT_COMMITS_PER_S: f64 = 400.0;

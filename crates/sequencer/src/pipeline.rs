@@ -19,13 +19,15 @@ use crate::group_commit::GroupCommit;
 pub const LEASE: Duration = Duration::from_millis(300);
 /// An idle sequencer renews its lease this often.
 const PROBE_GAP: Duration = Duration::from_millis(110);
+/// A slot that starts later than this after its time has waited for a commit, and not for a timer.
+const TIMER_LATE_MAX: Duration = Duration::from_millis(2);
 /// A slot this full is sent without waiting for the gap.
 const SLOT_FULL_BYTES: usize = 2 << 20;
 /// With this many puts unacknowledged, the open slot waits.
 const DEPTH_MAX: usize = 64;
 /// A slot carries this much of earlier batches for each commit of its own, within these bounds. More
 /// would make its own put slow, so only a late batch passes them.
-const CARRIED_BYTES_PER_COMMIT: usize = 4 << 10;
+const CARRIED_BYTES_PER_COMMIT: usize = 10 << 10;
 const CARRIED_BYTES_MIN: usize = 48 << 10;
 const CARRIED_BYTES_MAX: usize = 1 << 20;
 /// At most this many slots pass a batch by, as any may hang. The others in its reach carry it, or
@@ -183,7 +185,11 @@ impl Pipeline {
         self.flying_bytes += weight_bytes;
         self.unanswered = self.unanswered << 1 | 1;
         let least_gap = if self.is_congested { GAP_CONGESTED } else { Duration::ZERO };
-        self.next_put_at = now + self.group_commit.gap().max(least_gap);
+        let gap = self.group_commit.gap().max(least_gap);
+        // A late timer must not lengthen every gap.
+        let timer_was_late_by =
+            now.checked_sub(self.next_put_at).filter(|late| *late < TIMER_LATE_MAX);
+        self.next_put_at = now + gap - timer_was_late_by.unwrap_or_default().min(gap / 2);
         (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
         let held = self.flying.range((first - self.durable) as usize..);
         let batches = held.map(|flying| flying.batch.clone()).collect();

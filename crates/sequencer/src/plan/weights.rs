@@ -78,7 +78,7 @@ impl Cost {
         let [commits, packets, bytes] = self.in_lanes(aim);
         let thinness = aim.commits * BYTES_PER_COMMIT / aim.bytes;
         let bytes = bytes.min(commits / RATE_SHARE_MIN_FOR_BYTES * thinness);
-        commits.max(bytes).max(packets.min(commits / RATE_SHARE_MIN))
+        commits.max(bytes).max(packets.min((commits / RATE_SHARE_MIN).round()))
     }
 }
 
