@@ -13,7 +13,6 @@
 use std::sync::{Arc, Weak};
 use std::{mem, pin::pin, time::Duration};
 
-use bytes::Bytes;
 use fencepost_bucket::Task;
 use fencepost_core::{Commit, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, Locate, Question, Request};
@@ -21,14 +20,17 @@ use fencepost_service::Connection;
 use futures::future::{Fuse, FusedFuture, ready};
 use futures::{FutureExt, SinkExt, Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
 
 use super::replica::{After, Replica};
 use super::{Replicas, alerts::Alerts};
-use crate::transport::{Bounded, Opening, ToLane, connect, encode, take};
+use crate::transport::{Bounded, Opening, ToLane, connect, decode, encode, take};
 
 /// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
 const FRAME_GAP: Duration = Duration::from_millis(40);
+/// The same for a follower on which no feed waits for them. Its writers get what they lack with a
+/// grant, and its readers pull it.
+const UNHURRIED_FRAME_GAP: Duration = FRAME_GAP.saturating_mul(3);
 /// What a relay sends before it waits for a receipt, so a thin link never has more waiting on it.
 const WINDOW_BYTES: usize = 64 << 10;
 /// A relay hangs up on a follower that it has sent nothing for this long, which then follows directly.
@@ -52,8 +54,14 @@ struct Frame {
     commits: Vec<Arc<Commit>>,
     /// Whether the relay has later ones already.
     has_more: bool,
-    /// Whether it sends no more until the follower has answered, with an empty frame.
+    /// Whether it sends no more until the follower has answered, with a [`Receipt`].
     wants_receipt: bool,
+}
+
+/// From a follower to its relay.
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    has_feeds: bool,
 }
 
 impl Bounded for Frame {
@@ -107,7 +115,7 @@ impl Replicas {
         let Some(replica) = self.get(volume) else { return };
         let alerts = Arc::new(Alerts::default());
         replica.watch(&alerts, 0);
-        let mut sent_bytes = 0;
+        let (mut sent_bytes, mut gap) = (0, FRAME_GAP);
         let mut send_frame = async || {
             let (commits, is_current) = loop {
                 match replica.after(cursor, usize::MAX, WINDOW_BYTES - sent_bytes) {
@@ -116,15 +124,18 @@ impl Replicas {
                     After::Gap(_) => return None,
                 };
             };
-            let next_at = self.env.ticks.next(FRAME_GAP);
+            let next_at = self.env.ticks.next(gap);
             cursor = commits.last()?.lsn();
-            sent_bytes += commits.iter().map(|commit| commit.carried_bytes()).sum::<usize>();
-            let wants_receipt = !is_current || sent_bytes > WINDOW_BYTES / 4 * 3;
+            let bytes: usize = commits.iter().map(|commit| commit.carried_bytes()).sum();
+            sent_bytes += bytes;
+            // The next frame must find room in the window.
+            let wants_receipt =
+                !is_current || sent_bytes + bytes.max(WINDOW_BYTES / 4) > WINDOW_BYTES;
             let frame = Frame { commits, has_more: !is_current, wants_receipt };
             follower.sink.send(encode(&frame)).await.ok()?;
             if wants_receipt {
-                follower.stream.next().await?;
-                sent_bytes = 0;
+                let Receipt { has_feeds } = decode(&follower.stream.next().await?)?;
+                (sent_bytes, gap) = (0, if has_feeds { FRAME_GAP } else { UNHURRIED_FRAME_GAP });
             }
             if is_current {
                 sleep_until(next_at).await;
@@ -160,13 +171,15 @@ impl Replicas {
         let opening = opening(replica.upgrade()?)?;
         let dial = async move { connect(&*network, &address, opening).await };
         let connection = stream::once(self.env.host.run(dial));
-        let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
+        let mut frames =
+            Box::pin(connection.filter_map(ready).flat_map(|relay| frames(relay, replica.clone())));
         let (mut due, mut relay_has_more, mut late_looks) = (Lsn::EMPTY, false, 0);
         // Whether the link to the sequencer has been slow since the relay was last on time.
         let mut was_slow = false;
         let mut has_sent = false;
         let (detector, mut suspected) = (&self.env.detector, pin!(Fuse::terminated()));
-        let mut looks = interval(self.env.config.tuning.relay_patience);
+        let patience = self.env.config.tuning.relay_patience;
+        let mut looks = interval_at(self.env.ticks.next(patience), patience);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
@@ -213,7 +226,7 @@ impl Replicas {
 }
 
 /// A relay's frames. It sends the receipts that they want.
-fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
+fn frames(mut relay: Connection, replica: Weak<Replica>) -> impl Stream<Item = Frame> {
     async_stream::stream! {
         let (mut is_behind, mut has_asked, mut quickest) = (false, true, Duration::MAX);
         loop {
@@ -229,7 +242,8 @@ fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
             if was_behind && is_behind {
                 sleep((took - quickest) * REST_FACTOR).await;
             }
-            if has_asked && relay.sink.send(Bytes::new()).await.is_err() {
+            let receipt = || Receipt { has_feeds: replica.upgrade().is_some_and(|it| it.is_watched()) };
+            if has_asked && relay.sink.send(encode(&receipt())).await.is_err() {
                 return;
             }
         }
