@@ -13,6 +13,7 @@
 use std::sync::{Arc, Weak};
 use std::{mem, pin::pin, time::Duration};
 
+use bytes::Bytes;
 use fencepost_bucket::Task;
 use fencepost_core::{Commit, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, Locate, Question, Request};
@@ -24,13 +25,10 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, 
 
 use super::replica::{After, Replica};
 use super::{Replicas, alerts::Alerts};
-use crate::transport::{Bounded, Opening, ToLane, connect, decode, encode, take};
+use crate::transport::{Bounded, Opening, ToLane, connect, encode, take};
 
 /// A relay sends a follower at most one frame in this time, as packets cost more than bytes.
 const FRAME_GAP: Duration = Duration::from_millis(40);
-/// The same for a follower on which no feed waits for them. Its writers get what they lack with a
-/// grant, and its readers pull it.
-const UNHURRIED_FRAME_GAP: Duration = FRAME_GAP.saturating_mul(3);
 /// What a relay sends before it waits for a receipt, so a thin link never has more waiting on it.
 const WINDOW_BYTES: usize = 64 << 10;
 /// A relay hangs up on a follower that it has sent nothing for this long, which then follows directly.
@@ -54,14 +52,8 @@ struct Frame {
     commits: Vec<Arc<Commit>>,
     /// Whether the relay has later ones already.
     has_more: bool,
-    /// Whether it sends no more until the follower has answered, with a [`Receipt`].
+    /// Whether it sends no more until the follower has answered, with an empty frame.
     wants_receipt: bool,
-}
-
-/// From a follower to its relay.
-#[derive(Serialize, Deserialize)]
-struct Receipt {
-    has_feeds: bool,
 }
 
 impl Bounded for Frame {
@@ -115,7 +107,7 @@ impl Replicas {
         let Some(replica) = self.get(volume) else { return };
         let alerts = Arc::new(Alerts::default());
         replica.watch(&alerts, 0);
-        let (mut sent_bytes, mut gap) = (0, FRAME_GAP);
+        let mut sent_bytes = 0;
         let mut send_frame = async || {
             let (commits, is_current) = loop {
                 match replica.after(cursor, usize::MAX, WINDOW_BYTES - sent_bytes) {
@@ -124,18 +116,15 @@ impl Replicas {
                     After::Gap(_) => return None,
                 };
             };
-            let next_at = self.env.ticks.next(gap);
+            let next_at = self.env.ticks.next(FRAME_GAP);
             cursor = commits.last()?.lsn();
-            let bytes: usize = commits.iter().map(|commit| commit.carried_bytes()).sum();
-            sent_bytes += bytes;
-            // The next frame must find room in the window.
-            let wants_receipt =
-                !is_current || sent_bytes + bytes.max(WINDOW_BYTES / 4) > WINDOW_BYTES;
+            sent_bytes += commits.iter().map(|commit| commit.carried_bytes()).sum::<usize>();
+            let wants_receipt = !is_current || sent_bytes > WINDOW_BYTES / 4 * 3;
             let frame = Frame { commits, has_more: !is_current, wants_receipt };
             follower.sink.send(encode(&frame)).await.ok()?;
             if wants_receipt {
-                let Receipt { has_feeds } = decode(&follower.stream.next().await?)?;
-                (sent_bytes, gap) = (0, if has_feeds { FRAME_GAP } else { UNHURRIED_FRAME_GAP });
+                follower.stream.next().await?;
+                sent_bytes = 0;
             }
             if is_current {
                 sleep_until(next_at).await;
@@ -171,8 +160,7 @@ impl Replicas {
         let opening = opening(replica.upgrade()?)?;
         let dial = async move { connect(&*network, &address, opening).await };
         let connection = stream::once(self.env.host.run(dial));
-        let mut frames =
-            Box::pin(connection.filter_map(ready).flat_map(|relay| frames(relay, replica.clone())));
+        let mut frames = Box::pin(connection.filter_map(ready).flat_map(frames));
         let (mut due, mut relay_has_more, mut late_looks) = (Lsn::EMPTY, false, 0);
         // Whether the link to the sequencer has been slow since the relay was last on time.
         let mut was_slow = false;
@@ -226,7 +214,7 @@ impl Replicas {
 }
 
 /// A relay's frames. It sends the receipts that they want.
-fn frames(mut relay: Connection, replica: Weak<Replica>) -> impl Stream<Item = Frame> {
+fn frames(mut relay: Connection) -> impl Stream<Item = Frame> {
     async_stream::stream! {
         let (mut is_behind, mut has_asked, mut quickest) = (false, true, Duration::MAX);
         loop {
@@ -242,8 +230,7 @@ fn frames(mut relay: Connection, replica: Weak<Replica>) -> impl Stream<Item = F
             if was_behind && is_behind {
                 sleep((took - quickest) * REST_FACTOR).await;
             }
-            let receipt = || Receipt { has_feeds: replica.upgrade().is_some_and(|it| it.is_watched()) };
-            if has_asked && relay.sink.send(encode(&receipt())).await.is_err() {
+            if has_asked && relay.sink.send(Bytes::new()).await.is_err() {
                 return;
             }
         }

@@ -275,10 +275,6 @@ impl Replica {
         self.state.lock().watchers.push((Arc::downgrade(alerts), number));
     }
 
-    pub fn is_watched(&self) -> bool {
-        !self.state.lock().watchers.is_empty()
-    }
-
     pub fn unwatch(&self, alerts: &Arc<Alerts>) {
         self.state.lock().watchers.retain(|(other, _)| other.as_ptr() != Arc::as_ptr(alerts));
     }
