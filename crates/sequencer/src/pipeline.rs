@@ -27,7 +27,7 @@ const SLOT_FULL_BYTES: usize = 2 << 20;
 const DEPTH_MAX: usize = 64;
 /// A slot carries this much of earlier batches for each commit of its own, within these bounds. More
 /// would make its own put slow, so only a late batch passes them.
-const CARRIED_BYTES_PER_COMMIT: usize = 4 << 10;
+const CARRIED_BYTES_PER_COMMIT: usize = 8 << 10;
 const CARRIED_BYTES_MIN: usize = 48 << 10;
 const CARRIED_BYTES_MAX: usize = 1 << 20;
 /// At most this many slots pass a batch by, as any may hang. The others in its reach carry it, or

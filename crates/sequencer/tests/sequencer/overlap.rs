@@ -160,7 +160,8 @@ fn a_large_commit_is_sent_once() {
 }
 
 #[test]
-fn heavy_commits_are_carried_only_by_the_last_slots_in_reach_and_no_slot_waits_for_them() {
+fn heavy_commits_are_carried_only_by_the_next_slot_and_the_last_in_reach_and_no_slot_waits_for_them()
+ {
     let mut rig = Rig::new();
     rig.sequencer.set_late_after(Some(LATE_AFTER * 10));
     let mut pages = 10..;
@@ -168,7 +169,7 @@ fn heavy_commits_are_carried_only_by_the_last_slots_in_reach_and_no_slot_waits_f
         sell_pages(&mut rig, pages.by_ref().take(commits));
         carried(&mut rig)
     });
-    assert_eq!(carries, [0, 0, 0, 0, 0, 0, 6, 7]);
+    assert_eq!(carries, [0, 0, 1, 1, 1, 1, 6, 7]);
 }
 
 #[test]
@@ -181,7 +182,7 @@ fn heavy_commits_are_carried_at_once_for_a_while_after_a_put_has_hung() {
             sell(&mut rig, page);
             rig.store();
         }
-        sell_pages(&mut rig, pages.by_ref().take(14));
+        sell_pages(&mut rig, pages.by_ref().take(28));
         let first = rig.put();
         sell_pages(&mut rig, pages.by_ref().take(14));
         let count = carried(&mut rig);
