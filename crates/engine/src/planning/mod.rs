@@ -101,10 +101,12 @@ async fn carry_out(first: Arc<Running>, routes: &Routes, loads: &[LaneLoad], pla
     let env = first.env.clone();
     let order = |lane, order| routes.link_of(lane).inspect(|link| link.send(ToLane::Order(order)));
     match plan {
-        Plan::HandOver(_, node) if !answers(&env, &node).await => return false,
-        Plan::HandOver(lane, node) => {
+        Plan::HandOver(homes) => {
+            if join_all(homes.values().map(|node| answers(&env, node))).await.contains(&false) {
+                return false;
+            }
             drop(first);
-            order(lane, Order::HandOver(node));
+            homes.into_iter().for_each(|(lane, node)| drop(order(lane, Order::HandOver(node))));
             sleep(env.config.tuning.plan_gap).await;
         }
         Plan::Move { open, moves } => {

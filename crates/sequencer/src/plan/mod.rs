@@ -84,8 +84,8 @@ pub enum Plan {
         /// For each giver, its shards with their receivers.
         moves: BTreeMap<Lane, Vec<(Shard, Lane)>>,
     },
-    /// Have a lane run on another node.
-    HandOver(Lane, String),
+    /// Have lanes run on other nodes.
+    HandOver(BTreeMap<Lane, String>),
 }
 
 /// What the planner is told to aim at.
@@ -166,7 +166,7 @@ impl Planner {
             (_, Some(lane), Some(idle)) => {
                 self.second_homes.push(idle.clone());
                 self.count.forget_trend();
-                return Some(Plan::HandOver(lane.lane, idle.clone()));
+                return Some(Plan::HandOver([(lane.lane, idle.clone())].into()));
             }
             // That frees a hub, unless the lane that goes is the misplaced one itself.
             (_, Some(_), None) if count > needed.max(usable) => count - 1,

@@ -63,15 +63,22 @@ pub(super) fn spread(
     (!moves.is_empty()).then_some(Plan::Move { open, moves })
 }
 
-/// Passes a lane on, if its node has two more than another hub.
+/// Passes lanes on until no node has two more than another hub. Each pauses its shards, so all go at once.
 pub(super) fn uncrowd(lanes: &[LaneLoad], hubs: &[String]) -> Option<Plan> {
-    let counts = lane_counts(lanes, hubs);
-    let (idlest, fewest) = counts.iter().min_by_key(|(_, count)| *count)?;
-    let held = |lane: &&LaneLoad| {
-        counts.iter().find(|(hub, _)| *hub == lane.node).map_or(0, |(_, count)| *count)
+    let mut homes = Vec::from_iter(lanes.iter().map(|lane| (lane.lane, &lane.node)));
+    homes.retain(|(_, node)| hubs.contains(node));
+    let pass_one = || {
+        let held = |hub: &String| homes.iter().filter(|(_, node)| *node == hub).count();
+        let idlest = hubs.iter().min_by_key(|hub| held(hub))?;
+        let crowded = (0..homes.len()).max_by_key(|place| held(homes[*place].1))?;
+        let (lane, node) = homes[crowded];
+        (held(node) > held(idlest) + 1).then(|| {
+            homes[crowded] = (lane, idlest);
+            (lane, idlest.clone())
+        })
     };
-    let crowded = lanes.iter().max_by_key(held).filter(|lane| held(lane) > fewest + 1)?;
-    Some(Plan::HandOver(crowded.lane, idlest.to_string()))
+    let passed = BTreeMap::from_iter(std::iter::from_fn(pass_one));
+    (!passed.is_empty()).then_some(Plan::HandOver(passed))
 }
 
 /// So many unused lanes, each on the first hub that has the fewest.

@@ -110,7 +110,7 @@ impl Cluster {
         let hubs = Vec::from_iter(self.hubs.iter().map(hub));
         match self.planner.look(self.now, self.aims, &self.loads(loads), &hubs) {
             None => return false,
-            Some(Plan::HandOver(lane, node)) => drop(self.homes.insert(lane, node)),
+            Some(Plan::HandOver(homes)) => self.homes.extend(homes),
             Some(Plan::Move { open, moves }) => {
                 for (lane, node) in &open {
                     assert_eq!(self.homes.insert(*lane, node.clone()), None, "it runs already");
@@ -336,6 +336,15 @@ fn late_round_trips_shun_a_hub_only_while_its_links_are_busy() {
         (0..10).for_each(|_| _ = cluster.planner.look(cluster.now, cluster.aims, &lanes, &hubs));
         assert_eq!(cluster.planner.shunned.len(), shunned, "at {commits}");
     }
+}
+
+#[test]
+fn lanes_that_one_hub_has_taken_spread_in_one_step() {
+    let (mut cluster, load) = (Cluster::new(8), trade(60_000.0));
+    cluster.changes(&load);
+    cluster.homes.values_mut().for_each(|home| *home = "n3".into());
+    assert_eq!(cluster.changes(&load), 1);
+    assert!(cluster.hubs.chunks(1).all(|hub| cluster.uses_any(hub)));
 }
 
 #[test]
