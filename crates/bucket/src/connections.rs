@@ -8,8 +8,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The most requests in flight to the store from one node.
 pub const CONNECTIONS_MAX: usize = 192;
+pub(crate) const BACKGROUND_MAX: usize = 64;
 /// The caps, in the order of [`Urgency`].
-const CAPS: [usize; 4] = [CONNECTIONS_MAX, 176, 160, 64];
+const CAPS: [usize; 4] = [CONNECTIONS_MAX, 176, 160, BACKGROUND_MAX];
 
 /// Who waits for a request. The most urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

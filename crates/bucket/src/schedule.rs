@@ -27,6 +27,11 @@ fn crawl(body_bytes: usize) -> Duration {
     Duration::from_secs_f64(body_bytes as f64 / FULL_LINK_BYTES_PER_S)
 }
 
+/// Whether even a full link moves so much before a request is overdue.
+pub(crate) fn is_small(bytes: usize) -> bool {
+    crawl(bytes) <= OVERDUE_AFTER
+}
+
 pub(crate) fn overdue_after(late_after: Duration, body_bytes: usize) -> Duration {
     OVERDUE_AFTER.max(late_after * 5) + crawl(body_bytes)
 }

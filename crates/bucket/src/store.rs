@@ -228,9 +228,18 @@ impl Store {
         self.shared.of(kind).lateness.lock().late_after(0)
     }
 
-    /// The time after which a put of this size has hung, even if the link is full.
-    pub fn overdue_after(&self, body_bytes: usize) -> Duration {
-        overdue_after(self.usual_time(RequestKind::Put), body_bytes)
+    /// Returns when a put that is sent now has hung, and another key is worth a try. As a repeat does,
+    /// each key gets more time than the last, none follows on a full link, and none once a call would
+    /// have given up since the `first` was tried.
+    pub async fn key_hangs(&self, body_bytes: usize, pace: Pace, first: Instant) {
+        let spent = first.elapsed();
+        let patience = overdue_after(self.usual_time(RequestKind::Put), body_bytes) + pace.time();
+        loop {
+            sleep(patience + spent).await;
+            if spent < PATIENCE && !self.is_link_full() {
+                return;
+            }
+        }
     }
 
     /// Whether the store is asking for fewer requests, which proves that the path to it works.

@@ -1,9 +1,10 @@
 //! Lets a request run on when nobody waits for it any more.
 //!
 //! Dropping it would close its connection, and the next request would open another. A server that
-//! is merely slow would then get a handshake with each request.
+//! is merely slow would then get a handshake with each request. So it keeps the patience that
+//! its call had, and as many may run on as background work has connections.
 
-use std::{ops::Range, sync::Arc, task::Poll, time::Duration};
+use std::{ops::Range, sync::Arc, task::Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,14 +12,9 @@ use futures::poll;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+use crate::connections::BACKGROUND_MAX;
+use crate::schedule::{PATIENCE, is_small};
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, Version};
-
-/// So many run on at once, beside the connections of the calls that are under way.
-const STRAGGLERS_MAX: usize = 64;
-/// After this long, the connection is taken to be dead.
-const TIME_MAX: Duration = Duration::from_secs(10);
-/// Finishing a larger transfer costs more than a new connection.
-const SIZE_BYTES_MAX: u64 = 1 << 20;
 
 /// A bucket whose small gets and puts are finished in the background if they are dropped.
 pub(crate) struct Stragglers {
@@ -29,7 +25,7 @@ pub(crate) struct Stragglers {
 
 impl Stragglers {
     pub fn new(bucket: Arc<dyn Bucket>, host: Arc<dyn Host>) -> Self {
-        Self { bucket, host, places: Arc::new(Semaphore::new(STRAGGLERS_MAX)) }
+        Self { bucket, host, places: Arc::new(Semaphore::new(BACKGROUND_MAX)) }
     }
 
     async fn send<T: Send + 'static>(
@@ -37,7 +33,7 @@ impl Stragglers {
         size_bytes: u64,
         request: impl Future<Output = Result<T, BucketError>> + Send + 'static,
     ) -> Result<T, BucketError> {
-        if size_bytes > SIZE_BYTES_MAX {
+        if !is_small(size_bytes as usize) {
             return request.await;
         }
         // It sets out now, and not when its task gets its turn.
@@ -51,7 +47,7 @@ impl Stragglers {
                 biased;
                 answer = &mut request => drop(caller.send(answer)),
                 () = caller.closed() => if let Ok(_place) = places.try_acquire() {
-                    drop(timeout(TIME_MAX, request).await);
+                    drop(timeout(PATIENCE, request).await);
                 },
             }
         });

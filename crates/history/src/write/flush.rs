@@ -9,14 +9,12 @@ use fencepost_core::{
 };
 use fencepost_wire::segments::{Change, Segment};
 use itertools::Itertools;
-use tokio::time::timeout;
+use tokio::time::Instant;
 
 use super::part::{Draft, PartWriter};
 use crate::format::{Cut, Cuts, Layout, LogBlock, Logged, ObjectId, Role, Row, Section};
 use crate::{Edit, History, ShardHistory, Tuning};
 
-/// A flush tries at most this many keys.
-const KEYS_MAX: u32 = 4;
 /// So few commits are packed at once. A move waits for them, and merges may hold every thread.
 const INLINE_BYTES_MAX: usize = 16 << 10;
 
@@ -59,9 +57,10 @@ impl History {
                 let (part, object) = (part.clone(), self.new_object(shard, tenure, Role::Young));
                 self.pack(is_small, move || (part.finish(object, &mut draft), draft)).await
             };
-            for tries in 1..=KEYS_MAX {
+            let first = Instant::now();
+            loop {
                 let ((bytes, segment), longer) = seal(draft.clone()).await;
-                match self.put_unless_hung(segment.id(), bytes, pace, tries).await {
+                match self.put_unless_hung(segment.id(), bytes, pace, first).await {
                     None => continue,
                     Some(Ok(())) => stored.push(segment),
                     Some(Err(error)) => {
@@ -92,17 +91,14 @@ impl History {
         object: ObjectId,
         bytes: Bytes,
         pace: Pace,
-        tries: u32,
+        first: Instant,
     ) -> Option<Result<()>> {
-        let patience = (self.store().overdue_after(bytes.len()) + pace.time()) * tries;
-        let history = self.clone();
+        let (hangs, history) = (self.store().key_hangs(bytes.len(), pace, first), self.clone());
         let mut put = Box::pin(async move { history.put(object, bytes, pace).await });
-        loop {
-            match timeout(patience, &mut put).await {
-                Ok(stored) => return Some(stored),
-                Err(_) if tries == KEYS_MAX || self.store().is_link_full() => {}
-                Err(_) => break,
-            }
+        tokio::select! {
+            biased;
+            stored = &mut put => return Some(stored),
+            () = hangs => {}
         }
         // A delete that went first could leave the object behind.
         let history = self.clone();
