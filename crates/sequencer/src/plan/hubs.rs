@@ -13,6 +13,8 @@ const SLOW_SHARE_MIN: f64 = 0.06;
 const SLOW_FACTOR: f64 = 3.0;
 /// It is shunned after so many more looks in which it did than in which it did not.
 const SLOW_LOOKS: u32 = 8;
+/// Each hub that is shunned already adds so many. Where slow spells go round, a move only adds its pause.
+const SLOW_LOOKS_PER_SHUNNED: u32 = 4;
 /// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
 const HUBS_PER_SHUNNED: usize = 3;
 /// On quieter links the round trips are mostly those of upkeep, which can be late on a sound hub.
@@ -38,6 +40,7 @@ impl Suspects {
         let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(trips(hub)))));
         let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
         let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
+        let looks_max = SLOW_LOOKS + SLOW_LOOKS_PER_SHUNNED * (slow.len() - good.len()) as u32;
         let mut suspects = BTreeMap::new();
         for (hub, share) in good {
             let others = || slow.iter().filter(|(other, _)| other.address != hub.address);
@@ -50,7 +53,7 @@ impl Suspects {
             match if stands_out { looks + 1 } else { looks.saturating_sub(1) } {
                 0 => {}
                 _ if room == 0 => {}
-                SLOW_LOOKS.. => {
+                looks if looks >= looks_max => {
                     shunned.push(hub.address.clone());
                     room -= 1;
                 }

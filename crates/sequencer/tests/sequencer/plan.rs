@@ -396,6 +396,17 @@ fn a_load_that_needs_every_hub_does_without_few_of_them() {
 }
 
 #[test]
+fn slow_spells_that_go_round_the_hubs_soon_move_no_lane() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let moves = (0..10).map(|lane| {
+        cluster.starve(&[cluster.homes[&Lane(lane)].clone()]);
+        (0..15).filter(|_| cluster.look(&peak)).count()
+    });
+    assert_eq!(Vec::from_iter(moves), [1, 1, 0, 0, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
 fn no_hub_is_left_for_a_short_stall_or_when_all_are_late() {
     let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
     cluster.changes(&peak);
