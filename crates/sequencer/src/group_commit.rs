@@ -13,8 +13,10 @@ pub const LANE_PUTS_DEFAULT: NonZeroU32 = NonZeroU32::new(500).unwrap();
 /// A lane with this many commits a second starts [`REACH`] slots in a put's time, which is as many
 /// as can carry one batch. A quieter one starts fewer in proportion, down to half as many.
 const BUSY_COMMITS_PER_S: f64 = 6500.0;
-/// Quietness alone lengthens the gap to no more than this, which is 75 slots a second.
-const QUIET_GAP_MAX: Duration = Duration::from_micros(13_333);
+/// A still busier one shortens its gap to this share. That makes up for timers, which are always late.
+const QUIETNESS_MIN: f64 = 0.93;
+/// Quietness alone lengthens the gap to no more than this.
+const QUIET_GAP_MAX: Duration = Duration::from_millis(13);
 /// Writers of a volume with this many commits a second are few, and each waits for its commit. So
 /// the time to durable bounds their rate, and a lane that is mostly theirs starts this many slots.
 const HOT_COMMITS_PER_S: f64 = 400.0;
@@ -31,7 +33,7 @@ pub(crate) struct GroupCommit {
     /// The budget.
     pub puts_per_s_max: NonZeroU32,
     put_time: Duration,
-    /// From 1 for a busy lane to 2.
+    /// From about 1 for a busy lane to 2.
     quietness: f64,
     is_hot: bool,
 }
@@ -58,7 +60,11 @@ impl GroupCommit {
     pub fn set_rates(&mut self, rates: impl Iterator<Item = f64> + Clone) {
         let all: f64 = rates.clone().sum();
         self.is_hot = rates.filter(|rate| *rate >= HOT_COMMITS_PER_S).sum::<f64>() > all / 2.0;
-        self.quietness = (BUSY_COMMITS_PER_S / all.max(1.0)).clamp(1.0, 2.0);
+        self.quietness = (BUSY_COMMITS_PER_S / all.max(1.0)).clamp(QUIETNESS_MIN, 2.0);
+    }
+
+    pub fn quietness(&self) -> f64 {
+        self.quietness
     }
 
     pub fn gap(&self) -> Duration {
@@ -67,7 +73,7 @@ impl GroupCommit {
             return least.max(self.put_time / HOT_SLOTS);
         }
         let busy = least.max(self.put_time / REACH as u32);
-        busy.mul_f64(self.quietness).min(QUIET_GAP_MAX).max(busy)
+        busy.mul_f64(self.quietness).clamp(least, QUIET_GAP_MAX.max(busy))
     }
 }
 
@@ -90,7 +96,7 @@ mod tests {
     #[test]
     fn the_gap_follows_the_puts_median_time_and_not_their_tail() {
         let times: [&[u64]; _] = [&[21], &[50], &[50, 50, 50, 50, 5000, 50], &[98], &[60_000]];
-        assert_eq!(times.map(|put_ms| gap_ms(lane(put_ms, 1000, 8.0))), [3, 7, 7, 14, 100]);
+        assert_eq!(times.map(|put_ms| gap_ms(lane(put_ms, 1000, 6.5))), [3, 7, 7, 14, 100]);
     }
 
     #[test]

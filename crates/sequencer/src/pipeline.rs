@@ -12,24 +12,26 @@ use fencepost_core::VolumeCommit;
 use fencepost_wire::Batch;
 use fencepost_wire::overlap::{REACH, is_stored};
 
-use crate::group_commit::GroupCommit;
+use crate::{group_commit::GroupCommit, plan::median};
 
 /// For this long after it sent a request that showed it unfenced, a sequencer may call its heads
 /// fresh. A successor waits it out, with a margin for clocks that run at different rates.
 pub const LEASE: Duration = Duration::from_millis(300);
 /// An idle sequencer renews its lease this often.
 const PROBE_GAP: Duration = Duration::from_millis(110);
-/// A slot that starts later than this after its time has waited for a commit, and not for a timer.
-const TIMER_LATE_MAX: Duration = Duration::from_millis(2);
 /// A slot this full is sent without waiting for the gap.
 const SLOT_FULL_BYTES: usize = 2 << 20;
 /// With this many puts unacknowledged, the open slot waits.
 const DEPTH_MAX: usize = 64;
 /// A slot carries this much of earlier batches for each commit of its own, within these bounds. More
-/// would make its own put slow, so only a late batch passes them.
+/// would make its own put slow, so only a late batch passes them. A quiet lane has half as many batches
+/// in flight, and carries half as much.
 const CARRIED_BYTES_PER_COMMIT: usize = 8 << 10;
 const CARRIED_BYTES_MIN: usize = 48 << 10;
 const CARRIED_BYTES_MAX: usize = 1 << 20;
+/// But it has room for so many commits of its usual weight, up to a busy lane's. Otherwise those of
+/// SQL, which are heavy, would have no hedge.
+const CARRIED_COMMITS_MIN: usize = 3;
 /// At most this many slots pass a batch by, as any may hang. The others in its reach carry it, or
 /// wait until it is durable or late.
 const PASSES_MAX: usize = REACH as usize - 2;
@@ -185,11 +187,7 @@ impl Pipeline {
         self.flying_bytes += weight_bytes;
         self.unanswered = self.unanswered << 1 | 1;
         let least_gap = if self.is_congested { GAP_CONGESTED } else { Duration::ZERO };
-        let gap = self.group_commit.gap().max(least_gap);
-        // A late timer must not lengthen every gap.
-        let timer_was_late_by =
-            now.checked_sub(self.next_put_at).filter(|late| *late < TIMER_LATE_MAX);
-        self.next_put_at = now + gap - timer_was_late_by.unwrap_or_default().min(gap / 2);
+        self.next_put_at = now + self.group_commit.gap().max(least_gap);
         (self.next_probe_at, self.probing_since) = (now + PROBE_GAP, None);
         let held = self.flying.range((first - self.durable) as usize..);
         let batches = held.map(|flying| flying.batch.clone()).collect();
@@ -201,7 +199,7 @@ impl Pipeline {
         let keys_hang = self.unanswered >> HUNG_AFTER_SLOTS != 0;
         let room = match keys_hang || self.flying.len() > PASSES_MAX {
             true => CARRIED_BYTES_MAX,
-            false => (CARRIED_BYTES_PER_COMMIT * self.open.len())
+            false => (self.carried_bytes_per_commit() * self.open.len())
                 .clamp(CARRIED_BYTES_MIN, CARRIED_BYTES_MAX),
         };
         let mut bytes = 0;
@@ -213,6 +211,13 @@ impl Pipeline {
             return 0;
         }
         self.flying.iter().rev().take(REACH as usize).take_while(fits).count()
+    }
+
+    fn carried_bytes_per_commit(&self) -> usize {
+        let weights = self.open.iter().map(|(_, commit)| commit.weight_bytes() as f64);
+        let least = CARRIED_COMMITS_MIN * median(weights).unwrap_or(0.0) as usize;
+        let usual = CARRIED_BYTES_PER_COMMIT as f64 / self.group_commit.quietness();
+        least.max(usual as usize).min(CARRIED_BYTES_PER_COMMIT)
     }
 
     /// A probe proves something only while every started batch is durable: otherwise the epoch

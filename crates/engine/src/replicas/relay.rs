@@ -21,7 +21,7 @@ use fencepost_service::Connection;
 use futures::future::{Fuse, FusedFuture, ready};
 use futures::{FutureExt, SinkExt, Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::replica::{After, Replica};
 use super::{Replicas, alerts::Alerts};
@@ -166,8 +166,7 @@ impl Replicas {
         let mut was_slow = false;
         let mut has_sent = false;
         let (detector, mut suspected) = (&self.env.detector, pin!(Fuse::terminated()));
-        let patience = self.env.config.tuning.relay_patience;
-        let mut looks = interval_at(self.env.ticks.next(patience), patience);
+        let mut looks = interval(self.env.config.tuning.relay_patience);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {

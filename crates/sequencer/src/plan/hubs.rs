@@ -13,8 +13,9 @@ const SLOW_SHARE_MIN: f64 = 0.06;
 const SLOW_FACTOR: f64 = 3.0;
 /// It is shunned after so many more looks in which it did than in which it did not.
 const SLOW_LOOKS: u32 = 8;
-/// Each hub that is shunned already adds so many. Where slow spells go round, a move only adds its pause.
-const SLOW_LOOKS_PER_SHUNNED: u32 = 4;
+/// Past this many shunned hubs, each further one takes as many looks more. Slow spells are then probably
+/// going round, and a move only adds its pause.
+const SHUNNED_READILY: usize = 3;
 /// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
 const HUBS_PER_SHUNNED: usize = 3;
 /// On quieter links the round trips are mostly those of upkeep, which can be late on a sound hub.
@@ -40,7 +41,8 @@ impl Suspects {
         let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(trips(hub)))));
         let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
         let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
-        let looks_max = SLOW_LOOKS + SLOW_LOOKS_PER_SHUNNED * (slow.len() - good.len()) as u32;
+        let looks_max =
+            SLOW_LOOKS * (1 + (slow.len() - good.len() + 1).saturating_sub(SHUNNED_READILY) as u32);
         let mut suspects = BTreeMap::new();
         for (hub, share) in good {
             let others = || slow.iter().filter(|(other, _)| other.address != hub.address);

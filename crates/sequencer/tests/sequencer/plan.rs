@@ -403,7 +403,7 @@ fn slow_spells_that_go_round_the_hubs_soon_move_no_lane() {
         cluster.starve(&[cluster.homes[&Lane(lane)].clone()]);
         (0..15).filter(|_| cluster.look(&peak)).count()
     });
-    assert_eq!(Vec::from_iter(moves), [1, 1, 0, 0, 0, 0, 0, 0, 0, 0]);
+    assert_eq!(Vec::from_iter(moves), [1, 1, 1, 0, 0, 0, 0, 0, 0, 0]);
 }
 
 #[test]
