@@ -26,7 +26,7 @@ Each is one run. Nodes' CPU is that of the median hub and the median edge, multi
 | each second's p99 without contended volumes, ms | 120-520 | 120-410 | 100 |
 | after the cut, on healthy nodes: the worst second's p99, s | 9.0 | 3.0 | |
 | seconds until the p99 was usual | 23 | 17 | 5 |
-| the longest sale, s | 25 | 10 | 3 |
+| the longest sale, s | 24 | 10 | 3 |
 | sales that failed, in the whole run | 8,945 | 570 | none |
 | sales of the zone's tills that failed | 7,801 | 5,734 | |
 | the most reads of the bucket, against the usual | 40 times | 25 times | 10 times |
@@ -45,3 +45,7 @@ It saved 58,310 of 59,989 sales a second, at about 2,450 µs each. Ordinary shop
 The nodes were still loading pages at the end, at 2 GB a second, and had twice the chain's size on their disks. In the warm-up, 381 sales failed in other ways, 95 of them because SQLite was interrupted.
 
 The audit was stopped after 60 s. It had found no wrong answer in 2,025 shops, and the other 11,975 are unchecked.
+
+## The second runs, of 5081400e
+
+The cures for the zone's second hump and for hot shops were found on one machine. Do they hold here? And is twice the peak held, now that pages pass the nodes' admission?
