@@ -49,6 +49,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md)
 - [Rotation, subjects and a till's token](keys.md)
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.
+- [Forks](forks.md), and [SQL in the past and over all shops](past-and-status.md)
 - [A restore uploads before its turn](bugs/stuck-restore-stops-a-shop.md)
 - [A restore's turn of 120 s](bugs/restore-outlasts-its-turn.md). **Replaced** by the entry above.
 - [Bounded memory for commits of tiny writes](tiny-writes.md)
@@ -109,6 +110,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [A feed of many volumes' rows](row-feeds-of-many-volumes.md)
 - [A replica and a sink that survive `kill -9`](replica-and-sink.md)
 - [Sinks as workers, hung workers, and skips](sink-workers.md)
+- [A sink to Kafka and web hooks](kafka.md)
 - [A replica that no reader holds up](replica-wal.md)
 
 ## Testing and measuring

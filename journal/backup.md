@@ -59,7 +59,9 @@ One machine of 32 cores, shared with builds and tests, so each figure has its lo
 |---|---|---|
 | `--follow` beside `bench --scale 0.25` on 8 nodes, 50 s, four runs | 59-135 | At most 8.9, 9.9, 10.1 and 11.0 s behind. 10-15 s of CPU in a run, and up to 1.2 GB of memory. About a third more reads of the source. |
 | The same at `--scale 0.02 --bulk 2` for 270 s, with a retention of 45 s and `--keep 40s` | 145 | At most 8.4 s behind, through merges, passes of retention and sweeps, with no warning. The recovered cluster had all 319,127 commits. |
-| Sales' p99 beside it | | **Not settled.** Above a load of 80 the cluster refused sales with or without a backup. One run without it had 132 ms at a load of 37. |
+| Sales' p99 at `--scale 0.25` on 4 nodes, 40 s. The cluster, its MinIO and the generator had 16 cores, and the backup others. | 105-120 | 91.0 ms without it, and 95.3 with it, at most 7.4 s behind. One pair. |
+| The same on 8 cores | 84-135 | Overloaded even without it. One pair lost sales both ways. The other had 269 ms without it and 10 s with it, so a store that has no CPU to spare for the backup's reads does cost sales. |
+| The same on 8 cores, with the stand-in in place of the cluster's MinIO | 80-112 | 92.2, 94.0 and 91.1 ms without it; 92.5, 91.3 and 95.4 with it. An earlier pair, while compilers still took those cores, had 115 and 563. |
 | 20 destructions after 20-50 s, four at a time, debug build | 80-100 | All passed. The oldest lost commit was 1.1 to 6.6 s old. Two backups ran, so one was nearly always up. |
 | A first backup of 10 GiB, which was 80 imports of random bytes | 127 | 13.1 s |
 | From `recover` to the first commit on those, twice | 103, 89 | 11.4 and 6.1 s. `rclone copy --transfers 32` took 11.3 and 6.5 s just before each. |

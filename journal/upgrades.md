@@ -40,3 +40,14 @@ Three debug nodes, two lanes, a bucket of 20-80 ms, and 18 tills on 9 shops: `tr
 
 Nodes of 0.4 that stop together took 8.3 s to exit, probably as their requests wait for a sequencer until their deadline. So the manual says to kill them.
 In one of two runs with the extension, a transaction got `database is locked`. One that is open when all nodes stop has lost its turn, and must run again.
+
+A second check used release builds on MinIO behind 20-80 ms, and a debug build as the next release. Runs with kills had only the tills that use `transact`.
+
+| | sales | failed | longest |
+|---|---|---|---|
+| The 12 restarts | 6,059 | 0 | 1.16 s |
+| The same, and four times a second node of the three is killed while one is down | 2,294 | 0 | 2.0-2.7 s at those, and otherwise 0.73 s |
+| A rotation and its retirement; the same with six kills | 3,666; 2,099 | 0 | 0.27 s; 0.77 s |
+| From 0.4, with `transact` and the extension, in two runs | | 0 | 3.5 s |
+
+A third run from 0.4 ended before the upgrade, as a transaction of the extension got `database is locked` from the old nodes.

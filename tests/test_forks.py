@@ -105,9 +105,11 @@ def test_a_fork_outlives_its_parent_in_the_bucket_and_the_backup_and_keeps_nothi
     start_cluster,
 ):
     cluster, (kept, erased) = start_cluster(nodes=1), (secrets.token_urlsafe() for _ in range(2))
-    cluster.run("sql", "shop", f"CREATE TABLE customers AS SELECT '{kept}' email")
+    # The search for a text misses the last bytes of a compressed block.
+    padding = "hex(zeroblob(99))"
+    cluster.run("sql", "shop", f"CREATE TABLE customers AS SELECT '{kept}' email, {padding}")
     cluster.run("fork", "shop", "copy")
-    cluster.run("sql", "shop", f"INSERT INTO customers VALUES ('{erased}')")
+    cluster.run("sql", "shop", f"INSERT INTO customers VALUES ('{erased}', {padding})")
     cluster.run("delete", "shop")
     cluster.run("verify")
     # A node that starts looks at the setting at once.
@@ -118,13 +120,14 @@ def test_a_fork_outlives_its_parent_in_the_bucket_and_the_backup_and_keeps_nothi
     while holders(cluster, cluster.store_url, erased):
         cluster.run("sql", "shop", f"PRAGMA user_version = {secrets.randbits(30)}")
         time.sleep(0.5)
+    assert holders(cluster, cluster.store_url, kept)
     cluster.run("backup", "--to", BACKUP)
     cluster.store_url = "s3://test/second"
     cluster.run("recover", "--from", BACKUP)
     cluster.run("verify", "--records")
     cluster.add_node()
     for url in cluster.urls:
-        assert values(cluster, "copy", "SELECT * FROM customers", "--node", url) == [kept]
+        assert values(cluster, "copy", "SELECT email FROM customers", "--node", url) == [kept]
 
 
 def test_a_backup_holds_a_fork_back_while_its_parents_shard_is_damaged(start_cluster):
