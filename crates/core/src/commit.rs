@@ -110,9 +110,9 @@ enum Encoded<'a> {
     Listed(Vec<(PageNo, u16, &'a [u8])>),
     Bulk(Cow<'a, Bulk>),
     Packed(Cow<'a, Writes>),
+    Fork(Cow<'a, Fork>),
     /// Writes' table, and their data with an [attachment](crate::attachment). This is never stored.
     Attached(Vec<ShortEntry>, #[serde(serialize_with = "at_once")] &'a [u8]),
-    Fork(Cow<'a, Fork>),
 }
 
 /// Serde would take a slice byte by byte.

@@ -24,6 +24,7 @@ const LAYERS: &[&str] = &[
     "feeds",
     "edge",
     "homes",
+    "forks",
     "engine",
     "peers",
 ];
