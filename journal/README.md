@@ -26,7 +26,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [The client's waits: an outage is not an overload](client-waits.md)
 - [Thin networks](congestion.md), and the valve that the next entry replaced
 - [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes
-- [Credits and cursors](flow-control.md), [admission without asking](admission.md), and [one queue for pages and SQL](one-queue.md)
+- [Credits and cursors](flow-control.md), [one credit and one pacing for a link](link-credit.md), [admission without asking](admission.md), and [one queue for pages and SQL](one-queue.md)
 - [Fewer mechanisms](fewer-mechanisms.md): what each gains by itself
 - [A failure that other volumes do not feel](failover.md)
 - [Slow is not dead: failure detection and takeovers](failure-detection.md)

@@ -113,3 +113,20 @@ The peak comes when the clients of the lost nodes arrive at others, where their 
 I took all reads by edges for lone ones, and let a reader fetch chunks as soon as two shards miss within a second, in place of after 128 misses (b2a15c6). That second then had 730 reads,
 506 of them in hot volumes' shards. The mean over the cut stayed at 344 a second, and readers fetch more bytes, so it was removed again. **The reads are not cut.** The next thing to try is a pass that copies from siblings.
 The real run's second peak, at the healing, did not appear in the simulator, which delivers no request to the bucket late.
+
+## One rule for peers, lanes and the bucket
+
+The hesitation before a takeover and the probe of the bucket each had four constants. Both now use the detector's: four times the longest recent delay, which halves in 4 s.
+
+- For the bucket, the delay is a probe's time. That gives the old rule's limit for a slow store, and its grace after an outage.
+- For a lane, it is the silence before a new epoch. Four freezes 3 s apart show whether the wait grows. With twice the last patience, sales paused for 1.0, 1.1, 1.2 and 1.2 s, as it faded as fast as it grew.
+  With four times that, they paused for 1.1, 1.5, 2.2 and 2.7 s, and no further, since a peer's delay counts as 1 s at most. So a lane's delay has no such bound, and only its patience has.
+- While most peers are slow, an heir waits half of the longest patience and then looks at the log. The look alone deposed four sequencers that paused together for 2.5 s.
+  A sequencer that has lost the bucket no longer waits for slow peers.
+
+A second failure just after a takeover now costs up to 1.2 s more, which fades in 8 s. It was 0.25 s for 30 s.
+
+Searches and mailboxes share one back-off. A tunnel that has overtaken a silent link is used at once, unless the lane rations: a node that can open one is not merely late.
+
+Two merges were not made. The pace of pings is a cost in packets, and no judgement of a peer. And a stalled lane must leave, as it can put no fence,
+while an ailing one must only offer itself, or a fault of all segments would send it round the cluster.

@@ -31,4 +31,3 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - `test_commits_that_a_takeover_loses_stay_out_of_the_cache[cold]` got `database is locked` once on a busy machine, and not in 32 more runs. Its node had probably left the lane by then.
 - `every_scenario_on_400_nodes` takes hours, and was [not finished](final-checks.md#the-slow-tests) for this release.
 - The fault tests in `network.rs` miss their 2 s when CPU is short. With main and d8fcd482 side by side on four cores of a busy machine, six failed in each, and main's `a_frozen_machine_of_the_store_fails_no_commit_and_deposes_nobody` saw its sequencer leave the lane. With CPU to spare, a cut edge's longest commit takes 1.2 s in both. `the_sequencer_loses_every_peer` has the least room, at 1.3 to 1.8 s.
-- An edge that needs a tunnel waits for its patience twice, and for a dial that grows with it, so slow pings count about three times. Without the second wait, those two tests took 0.8 s in one run. That was not kept, as the wait keeps late nodes off needless detours, and the simulator was not run on it.

@@ -95,3 +95,16 @@ interface, one full sender would so have held up all others' packets to that rec
 The first audit ran while the links were still limited, and could not read history back through hubs of 0.1 MB/s. The limits now end before it.
 
 Store requests were first counted where they were sent. Those of nodes that were cut off never arrive, and made 147 reads a second look like 536.
+
+## 1,000 nodes again, for 0.5
+
+`peak steady --layout huge`, with default settings and one run each. The trade rises in only 4 or 5 s, since the audit's records fill the memory.
+
+| `--scale` | memory; time | result |
+|---|---|---|
+| 0.2, `--warmup 15 --seconds 5` | 9 GiB; 2 min | None failed, at a p99 of 100 ms on six lanes. |
+| 0.7, `--warmup 15 --seconds 4` | 32 GiB; 7 min | 224 sales failed in the first four seconds. Hot volumes' p99 was then 0.8 to 3.5 s for eight more. After 18 s it was 99 ms, on 15 lanes. No wrong answer. |
+| 1, `--warmup 12 --seconds 3` | stopped at 38 GiB | It saved 49,000 to 54,000 a second on six lanes, and caught up on twelve. It was not audited. |
+
+**The hubs' packets still give way first**, while the planner is still adding lanes. The busiest took in 20,000 to 24,000 a second, of the 25,000 that its link carries, at 60% of its bytes and 30% of its cores.
+Next come the moves: the step from 8 lanes to 15 raised the p99 to about 1.5 s for three seconds.

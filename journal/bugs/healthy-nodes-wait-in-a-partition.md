@@ -38,4 +38,4 @@ Every grant, lapse and large reply was logged.
 | The first, with no slow start | Sales still failed on one seed of four, and the others did not change. |
 | A node that is over 512 KiB behind follows from the head | 2.3 s, 10.1 s and failed sales, on three seeds. |
 
-None was kept. Not tried: merging an excerpt's changes to each page, which would save the most bytes.
+None was kept. [Merging an excerpt's changes](../link-credit.md#excerpts-send-each-byte-once) came later, and ended the failures but not the waits.

@@ -17,8 +17,4 @@ A seed loses other nodes in each build, so the last row may have no such case. A
 
 Counting links would need no question, but a node that has just been cut off takes its idle links for sound for over a second. Naming zones was not built, as it needs a setting on every node.
 
-## Still open
-
-- One lost lane in 27 loses all three heirs, by arithmetic, and then still waits for the bucket.
-- From 5 s after the cut, the worst second's p99 is 256 to 313 ms on six seeds of eight, where 250 is wanted. In the rows that we read, that is when the zone's clients arrive elsewhere.
-- The real run's p99 stayed high for 23 s, with 40 times the reads. These runs are at a fiftieth of the peak, with about three times the reads, and say little of that.
+A lane could still lose all three heirs, and the zone's clients still slowed others. [The next run on 400 nodes](lost-zone-on-400-nodes.md) led to those fixes.

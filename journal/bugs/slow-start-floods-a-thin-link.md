@@ -18,3 +18,4 @@
 On seeds 80 to 199, which played no part in the choice, 9 failed before and none after.
 
 - **Cost:** After repeated takeovers, a lane whose nodes send few receipts gains speed more slowly, for the five seconds of its slow start. That is not measured, and all figures here are the simulator's.
+- **Since:** Backlogs [spend their link's credit](../link-credit.md#pacing), and the slow start is gone.
