@@ -1,6 +1,6 @@
 //! A reader's own copies of pages, of which those that it has not used for longest go first.
 
-use fencepost_core::{Page, PageNo};
+use fencepost_core::{Lsn, Page, PageNo};
 use rustc_hash::FxHashMap;
 
 /// Pages that are kept of each state: 16 MiB.
@@ -11,6 +11,8 @@ pub struct Images {
     /// Each with the number of its last use.
     pages: FxHashMap<PageNo, (Page, u64)>,
     uses: u64,
+    /// The commits up to here have been found to need no other page read ahead.
+    pub suffice_through: Lsn,
 }
 
 impl Images {
@@ -57,6 +59,7 @@ impl Images {
             let mut uses = Vec::from_iter(self.pages.values().map(|(_, used)| *used));
             let last_to_go = *uses.select_nth_unstable(self.len() - kept - 1).1;
             self.pages.retain(|_, (_, used)| *used > last_to_go);
+            self.suffice_through = Lsn::EMPTY;
         }
     }
 }

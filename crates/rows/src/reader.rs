@@ -146,11 +146,17 @@ impl Reader {
 
     /// Reads at once the pages that the next commits write, so that each need not wait for its own.
     pub async fn read_ahead(&mut self, source: &dyn Source, commits: &[Arc<Commit>]) -> Result<()> {
-        let [next, _, ..] = commits else { return Ok(()) };
+        let [next, .., last] = commits else { return Ok(()) };
         let Some(state) = self.state.as_mut().filter(|state| next.follows(&state.head)) else {
             return Ok(());
         };
+        if last.lsn() <= state.cache.images.suffice_through {
+            return Ok(());
+        }
         let mut lacking = state.cache.lacking(commits, state.head.page_count);
+        if lacking.is_empty() {
+            state.cache.images.suffice_through = last.lsn();
+        }
         // A survey is due once reading ahead has cost as much. It is made once.
         let share = state.head.page_count as usize / SURVEYED_SHARE;
         let was_due = state.cache.pages_read_ahead > share;

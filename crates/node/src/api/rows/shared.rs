@@ -179,13 +179,13 @@ impl Recent {
         found.collect()
     }
 
-    fn push(&mut self, decoded: Decoded) {
+    fn push(&mut self, decoded: Decoded, dropped: &mut Vec<Decoded>) {
         while let Some(oldest) = self.commits.front()
             && (self.bytes + decoded.bytes > RECENT_BYTES_MAX
                 || oldest.at + RECENT_AGE_MAX < decoded.at)
         {
             self.bytes -= oldest.bytes;
-            self.commits.pop_front();
+            dropped.extend(self.commits.pop_front());
         }
         (self.next, self.used_at) = (decoded.head.lsn.next(), decoded.at);
         self.bytes += decoded.bytes;
@@ -234,7 +234,7 @@ impl Database {
             drop(reader);
             return Ok(decoder.recent.lock().run(&commits));
         }
-        let (mut run, mut bytes, mut read) = (Vec::new(), 0, 0);
+        let (mut run, mut dropped, mut bytes, mut read) = (Vec::new(), Vec::new(), 0, 0);
         while run.len() < commits.len() && bytes < RUN_BYTES {
             tokio::task::consume_budget().await;
             let rest = &commits[run.len()..];
@@ -257,7 +257,11 @@ impl Database {
             };
             bytes += decoded.bytes;
             run.push(decoded.lend());
-            decoder.recent.lock().push(decoded);
+            decoder.recent.lock().push(decoded, &mut dropped);
+        }
+        if bytes >= RUN_BYTES {
+            // This thread sets the pace of a feed that is behind, so another frees the old rows.
+            self.runtime.spawn(async move { drop(dropped) });
         }
         decoder.recent.lock().reader_bytes = reader.weight_bytes();
         self.caller.node().decoders.weigh_again((self.volume.clone(), self.tables.clone()));
