@@ -68,3 +68,17 @@ I expected the second line to fill the thread. A trace showed a gap of 1 ms afte
 The last build delivers about 17,000 a second after a start of 0.9 s, which was 0.6 s in the run before. The aim of 20,000 is missed. The profile is flat, so it takes a second decoder.
 
 With a shop of 300 MiB on four starved cores, both builds fell behind their tills, and the runs were stopped. Rows began to flow only after some seconds there, probably because a new reader's first reads of old pages come one after another.
+
+## 200,000 sales behind
+
+`--scenario late --sql-over-http --nodes 3 --seconds 2 --warmup 2` leaves one shop of 300 MiB about 229,000 sales behind. A release build on a quiet machine of 32 cores caught up at **17,962, 17,790 and 14,868** commits a second, start included.
+The aim of 20,000 is missed. The tills' p99 was 90-92 ms meanwhile, and 88-93 before. No answer was wrong.
+
+| step | what it gained, by profiles on a crowded machine |
+|---|---|
+| Unchanged cells are passed 16 at a time, without a branch | That loop's share of the decoder fell only from 23% to 20%. I had expected it to halve. It probably waits for memory. |
+| A decoder leaves the node's threads at its first wait, not after 50 ms | A timer and a constant less. It was not timed. |
+| A portion is looked through once, and another thread frees old rows | The decoder's thread took 47 µs a sale against 50, and the feed made 13,300 a second against 13,000, in one pair from 62,000 behind. This came after the three runs. |
+
+A second decoder was designed, and not built. It would have to skip the first one's commits, but a reader learns only by walking a commit that a page of an index has joined a table.
+It could run on a copy of the first one's state, and be thrown away if that happened. That needs about 100 lines in the code on which right rows depend.

@@ -15,7 +15,20 @@ With [pages split alone](split-pages-alone.md), half of a sale's 1,970 changed b
 
 The late feeds are `fencepost follow --json` on a cold node, 20,000 commits behind, with a bucket of 20-80 ms. Each commit adds six rows to a table with one random index. All are single runs, side by side, on a machine with a load of about 90, so trust the bytes and the CPU more than the rates.
 
-**Shifts are kept.** Every sale pays for bytes, for ever, and a chain's subscribers take rows. The price is that a late feed of changes costs the node 14 to 34 times as much. On a large shop it is then only three times as fast as a hot shop sells, and with a longer history it will be slower.
+**Shifts are kept.** Every sale pays for bytes, for ever, and a chain's subscribers take rows. The price was that a late feed of changes cost the node 14 to 34 times as much.
+
+## Keeping the pages
+
+That feed read its 512 pages anew for every 80 commits, and so unpacked most of the index each time. Now a run leaves its pages for the next. It keeps only their starts, up to twice the end of the last shift, since a shift moves bytes only towards the page's end.
+They lie in one cache for the node, under the LSN that needs them next. So a stalled feed holds nothing, and a dropped entry costs one read.
+
+| the late feed on 2.5 million rows, side by side at a load of 100 | commits a second | the node's µs for each | reads |
+|---|---|---|---|
+| 0.4, without shifts | 13,400 | 24 | 46 |
+| With shifts and kept pages | 8,100 | 83 | 182 |
+
+The benchmark's audit is such a feed. For a shop with 80,000 sales it fell from 98 s to 8.
+If the starts outgrow a quarter of the decoders' budget, they are dropped and read again. That case was not timed. Sending shifts as they are would cost nothing at any size, but would help no program that exists.
 
 ## The form
 
@@ -27,11 +40,11 @@ Among rows a shift is a move and then bytes. All moves go towards the page's end
 
 | reader | gets |
 |---|---|
-| A feed of changes | The plain writes. The node reads the shifted pages once for a run of commits, up to 512 of them, and rolls them forward. |
+| A feed of changes | The plain writes. The node reads the shifted pages once, and rolls them forward. |
 | A client's cache of pages | Those pages as dropped. So a till with the extension reads them again after each sale over HTTP in its shop. That cost is not measured. |
 | The checker | Plain writes. It finds the shifts again from its own pages, and so still computes each checksum. |
 
-The replica and the client's cache have the pages, and could take shifts as they are. That is not built. Nor does a feed keep its pages from one run to the next.
+The replica and the client's cache have the pages, and could take shifts as they are. That is not built.
 
 ## A shift must not apply twice
 

@@ -52,6 +52,22 @@ Each run checked 1.5 million answers. None had a failed sale, a wrong answer or 
 A sale needs 42% less CPU, a seventh of the bytes in the bucket, and two fifths of the puts. It waits 7 ms longer at p99, and its rows 5 ms longer.
 Runs of 35 s do not reach the later levels of merges, so a day's bytes will be higher.
 
+### With attached rows
+
+The same command on 6e03f52d's code for rows and feeds, under its own generator. The backlog for [a late feed](late-row-feeds.md#200000-sales-behind) was being made on the machine at the same time, so it was less quiet.
+
+| | three runs | target |
+|---|---|---|
+| nodes' CPU a sale, µs | 1,172, 1,188, 1,152 | 550: missed |
+| the generator's, µs | 201, 209, 202 | 200: missed |
+| KB a sale between nodes | 10.6, 10.4, 10.4 | 5: [missed](attached-rows.md#where-the-bytes-between-nodes-go) |
+| KB a sale put in the bucket | 2.7, 3.1, 2.6 | 5: met |
+| p99, ms | 96.4, 95.7, 95.2 | 91: missed |
+| feeds' p99, ms | 9.2, 8.1, 7.2 | |
+| nodes' peak memory, MiB | 11,767, 12,247, 11,304 | |
+
+None had a failed sale, a wrong answer or an unchecked volume. The build has other work too, so the gains are not those of rows alone.
+
 ## A tenth of the peak
 
 `fencepost bench --scale 0.1 --warmup 8 --seconds 8`, each build under its own generator. These runs are short, so the number of lanes may not have settled.
