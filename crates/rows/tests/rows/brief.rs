@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Lsn, Page, PageNo, Result};
+use fencepost_core::{Commit, Error, Lsn, Page, PageNo, Result};
 use fencepost_rows::{Reader, Source, Tables};
 use futures::executor::block_on;
 
-use crate::rig::Volume;
+use crate::rig::{Rig, Volume};
 
 /// As a commit's own node has it: only the state before, and no time for SQLite.
 struct Base<'a>(&'a [Page]);
@@ -47,4 +47,37 @@ pub fn compare(
         count += 1;
     }
     count
+}
+
+/// The same with one page that is not in memory.
+struct Cold<'a>(Base<'a>, PageNo);
+
+#[async_trait::async_trait]
+impl Source for Cold<'_> {
+    async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>> {
+        match pages.contains(&self.1) {
+            true => Err(Error::Unavailable("it is cold".into())),
+            false => self.0.read(lsn, pages).await,
+        }
+    }
+
+    fn is_in_memory(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_cold_page_costs_the_rows_only_if_it_is_their_tables_and_never_hides_one() {
+    let mut rig = Rig::new("");
+    let fill = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 40)
+        SELECT n, zeroblob(500) FROM r";
+    let items = 1..rig.commit(&format!("CREATE TABLE items AS {fill}")).head.page_count;
+    rig.commit(&format!("CREATE TABLE stock AS {fill}"));
+    let sale = rig.commit("UPDATE stock SET n = 99 WHERE n = 20");
+    let base = &rig.volume.states[sale.lsn().previous().0 as usize];
+    let needed = Vec::from_iter((0..sale.page_count_before).filter(|page| {
+        let rows = Reader::new(Tables::default()).brief_rows(&Cold(Base(base), *page), &sale);
+        rows.inspect(|rows| assert_eq!(rows.rows.len(), 1)).is_none()
+    }));
+    assert!(needed.len() == 3 && !needed.iter().any(|page| items.contains(page)), "{needed:?}");
 }
