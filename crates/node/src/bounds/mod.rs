@@ -9,7 +9,7 @@
 //!
 //! The node decides how long step 2 lasts, so a full budget simply refuses. The client decides how
 //! long steps 1 and 3 last, so a full pool first takes memory back from the slowest clients.
-//! Feeds and sessions stay open for as long as their clients like, so they have a [budget](standing)
+//! Feeds and sessions stay open for as long as their clients like, so they have a budget
 //! in which the largest client gives way. All of these are [sized](sizes) by the node's memory.
 //!
 //! The node's time is shared by one queue, in which requests wait before they [start](starts).
@@ -20,9 +20,7 @@ mod fields;
 mod incoming;
 mod outgoing;
 mod pool;
-mod shares;
 mod sizes;
-mod standing;
 mod starts;
 
 use std::{future::poll_fn, net::SocketAddr, pin::pin, sync::Arc, task::ready, time::Duration};
@@ -32,6 +30,7 @@ use tokio::task::yield_now;
 use tokio_util::sync::CancellationToken;
 
 pub use admission::Priority;
+use budget::ConnectionId;
 pub use budget::{Budget, Ticket};
 pub use fields::{Schema, check_json, check_name_part, check_reads, method_at};
 use incoming::ReadBuffer;
@@ -39,9 +38,7 @@ pub use incoming::{Intake, SMALL_BYTES_MAX};
 pub use outgoing::Outgoing;
 pub use pool::Hold;
 use pool::Pool;
-pub use shares::Shares;
 pub use sizes::Budgets;
-use standing::{Standing, Tenant};
 pub use starts::Starts;
 
 const BUFFERS_PATIENCE: Duration = Duration::from_secs(1);
@@ -52,7 +49,7 @@ const TRANSFERS_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Pools {
     buffers: Arc<Pool>,
     transfers: Arc<Pool>,
-    streams: Arc<Standing>,
+    streams: Budget,
     pub budgets: Budgets,
 }
 
@@ -62,7 +59,7 @@ impl Pools {
             // Past its limit, large reads are refused. At twice that, the slowest clients go.
             buffers: Pool::new(budgets.buffers / 2, BUFFERS_PATIENCE),
             transfers: Pool::new(budgets.transfers, TRANSFERS_PATIENCE),
-            streams: Standing::new(budgets.streams),
+            streams: Budget::new(budgets.streams),
             budgets,
         }
     }
@@ -73,7 +70,7 @@ pub struct Client {
     pub address: SocketAddr,
     pub encrypted: bool,
     pools: Pools,
-    streams: Arc<Tenant>,
+    id: ConnectionId,
     pub read_buffer: ReadBuffer,
     /// Cancelled in order to close the connection, which frees all that is buffered for it.
     evicted: CancellationToken,
@@ -83,8 +80,8 @@ impl Client {
     pub fn new(address: SocketAddr, encrypted: bool, pools: Pools) -> Arc<Self> {
         let evicted = CancellationToken::new();
         let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &evicted));
-        let streams = Arc::new(pools.streams.tenant(address, &evicted));
-        Arc::new(Self { address, encrypted, pools, streams, read_buffer, evicted })
+        let id = ConnectionId::new(address);
+        Arc::new(Self { address, encrypted, pools, id, read_buffer, evicted })
     }
 
     pub fn budgets(&self) -> &Budgets {
@@ -93,7 +90,7 @@ impl Client {
 
     /// Admits a feed or a session.
     pub fn stream(&self, bytes: usize) -> Result<Ticket> {
-        Ticket::new(self.streams.clone(), bytes)
+        self.pools.streams.admit_from(self.id, &self.evicted, bytes)
     }
 
     /// Runs this client's connection until it ends or is evicted. It lets evicted ones go first.

@@ -35,7 +35,7 @@ use super::LSN_HEADER;
 use super::request::{self, Params};
 use crate::access::Keys;
 use crate::api::Caller;
-use crate::bounds::{Budgets, Hold, Priority, SMALL_BYTES_MAX, Shares, Starts, Ticket};
+use crate::bounds::{Budget, Budgets, Hold, Priority, SMALL_BYTES_MAX, Starts, Ticket};
 use crate::{Parts, PeerNetwork};
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
@@ -51,7 +51,7 @@ pub struct Sql {
     runner: Arc<Runner>,
     service: Arc<dyn Service>,
     starts: Arc<Starts>,
-    requests: Shares,
+    requests: Budget,
     address: String,
     keys: Keys,
     network: PeerNetwork,
@@ -141,7 +141,7 @@ impl Sql {
             runner: Runner::new(service.clone(), attach).into(),
             service: service.clone(),
             starts,
-            requests: Shares::new(budgets.sql_requests),
+            requests: Budget::new(budgets.sql_requests),
             address: address.clone(),
             keys: keys.clone(),
             is_draining: false.into(),
@@ -285,7 +285,7 @@ impl Sql {
             }
             let (body, is_large) = (call.body.clone(), call.body.len() > SMALL_BYTES_MAX);
             let bytes = off_thread_if(is_large, move || requests::decoded_bytes(&body)).await?;
-            self.requests.admit(&call.volume, bytes)
+            self.requests.admit_on(&call.volume, bytes)
         };
         admit.await.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
     }
