@@ -150,8 +150,9 @@ mod tests {
     fn an_overload_uses_every_place_with_short_waits_and_leaves_no_trace() {
         let fates = run(|ms| if ms < 15_000 { (3 * PLACES, PLACES / 2) } else { (PLACES / 2, 0) });
         let during = || fates.iter().filter(|fate| (3000..13_000).contains(&fate.came_ms));
-        let started = during().filter(|fate| fate.verdict == Verdict::Start).count();
-        assert!(started.abs_diff(1000 * PLACES) <= PLACES, "{started}");
+        let starts = fates.iter().filter(|fate| fate.verdict == Verdict::Start);
+        let is_in_overload = |fate: &&Fate| (1..=15_000).contains(&(fate.came_ms + fate.waited_ms));
+        assert_eq!(starts.filter(is_in_overload).count(), 1500 * PLACES);
         assert!(during().all(|fate| fate.waited_ms < 300));
         assert!(fates.iter().all(|fate| fate.is_new || fate.verdict == Verdict::Start));
         let mut after = fates.iter().filter(|fate| fate.came_ms > 16_000);
