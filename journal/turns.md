@@ -78,3 +78,17 @@ The last two rows give two p99s. The contended volume did not change: about 235,
 Foresight was switched off on trial. No p99 got worse, as a refusal brings the same peek in the same round trip. But attempts for a commit rose from 1.20 to 1.44, so it stays.
 
 What is left is arithmetic. The most popular page is wanted 85 times a second, so from a round trip of 12 ms its nodes must queue, and a round is one round trip for each of them.
+
+## Foresight, tried again
+
+On the new path for commits we hoped to delete it. Five pairs ran side by side, with and without it, on four cores each of a busy machine.
+
+| nodes; scale | attempts a commit | nodes' CPU a commit, µs | contended p99, ms |
+|---|---|---|---|
+| 4; 0.16 | 1.11; 1.28 | 198; 194 | 295; 470 |
+| 4; 0.1 | 1.11; 1.28 | 225; 214 | 102; 117 |
+| the same, with the cores swapped | 1.10; 1.29 | 216; 232 | 94; 109 |
+| 20; 0.03 | 1.13; 1.39 | 735; 804 | 411; 458 |
+| the same, with the cores swapped | 1.13; 1.39 | 766; 790 | 642; 773 |
+
+It saves little CPU. But the contended p99 was worse without it in every pair, so it stays.
