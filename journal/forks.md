@@ -46,7 +46,7 @@ Three nodes on eight cores, the stand-in at 20-80 ms, a release build without li
 | Its export on cold nodes, and its parent's | 6.0 and 5.7 s, both equal to the imported file |
 | 200 forks of a template of 15 MiB | 0.84 s |
 | 30 s of sales on six forks and six imported shops side by side, from cold nodes | p99 142 and 156 ms. The first sales took 235-310 and 208-312 ms. |
-| One page on cold nodes, through 1, 8 and 30 generations | 0.25, 0.74 and 1.69 s. So there is no limit on the depth, but past about 150 a cold read needs a second try. |
+| One page on cold nodes, through 1, 8 and 30 generations | 0.25, 0.74 and 1.69 s. So the depth has no limit. By that rate, a cold read through about 150 would run out of time. |
 | `backup --follow` beside sales, dry runs and about 3,000 forks of busy heads, on three lanes, debug build | At most 6.6 s behind. Four recoveries meanwhile passed `verify`. |
 
 Not built: a fork does not share its parent's cached pages, so 200 forks on one node cache a template 200 times. And a fork's first commit in a feed of rows is as large as an import.

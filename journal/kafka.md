@@ -11,7 +11,7 @@ The feed reached only programs in Rust and Python, and Parquet files. A chain's 
 
 Neither was timed against the other. An idempotent producer would not end repeats, as a killed sink starts from its saved cursors anyway.
 
-`rskafka` sends one request for each partition, and a broker answers a connection's requests in turn. So hundreds of partitions on one broker should make a batch slow. More workers are the remedy; that is not measured.
+`rskafka` takes a connection and a request for each partition. A topic of hundreds was not measured.
 
 ## One batch at a time
 
@@ -28,13 +28,16 @@ The broker is librdkafka's mock cluster, read by librdkafka's consumer. A proxy 
 
 ## Measured
 
-Three nodes, the stand-in at 20-80 ms, one sink, and a mock of three brokers with four partitions. The load is `bench --scenario stores --sql-over-http` on shops of about 1 MiB, with 14 rows a sale.
+The stand-in at 20-80 ms, one sink, and a mock of three brokers with four partitions. The load is `bench --scenario stores --sql-over-http` on shops of about 1 MiB, with 14 rows a sale.
 In each run the sink was killed, the brokers were frozen for 2 s, and the sink's node was killed. A consumer checked that every LSN and every row came, in order. Delays run from a commit's time, which is before its put, to its last row at that consumer.
 
-| shops | cores | rows; repeats; gaps | delay between faults |
-|---|---|---|---|
-| 400, at 1,600 sales a second | 8 | 1,464,851; 2,504; 0 | p50 127-134 ms, p99 183-192. The sink used 0.1 cores. |
-| 1,500 | 8 | 5,801,137; 102,104; 0 | Tens of seconds. The nodes were overloaded, and one consumer in Python could not keep up. |
-KROW
+| shops; sales a second | nodes; cores | loopback's MTU | rows; repeats; gaps | delay between faults |
+|---|---|---|---|---|
+| 400; 1,600 | 3; 8 | 65,536 | 1,464,851; 2,504; 0 | p99 183-192 ms |
+| 1,500; 6,300 | 3; 8 | 65,536 | 5,801,137; 102,104; 0 | Over a minute. The nodes were overloaded too. |
+| 1,500; 6,300 | 3; 16 | 65,536 | 5,852,173; 62,941; 0 | Over a minute, with healthy nodes |
+| 1,500; 6,300 | 3; 16 | 1,500 | 5,759,012; 75,750; 0 | p99 223-865 ms. The nodes never recovered from a warm-up of only 8 s. |
+| 1,500; 6,300 | 6; 16 | 1,500 | 6,734,632; 77,791; 0 | **p50 77 ms, p99 119-129**, on 0.4 cores. Up to 7.9 s after the node's kill. |
 
-Sales took 67 ms at the median, so the way through Kafka adds about 60. Probably 40 of those are a delayed acknowledgement, as `rskafka` leaves Nagle's algorithm on and has no option for it.
+**A wrong guess** was that one consumer in Python could not keep up, but four did no better. `strace` showed 40 ms for each request. `rskafka` writes a request's length and its body apart, leaves Nagle's algorithm on, and has no option for it.
+So a body of under two packets waits for a delayed acknowledgement. On loopback that is nearly every request, and with packets of 1,500 bytes none, since up to 8 KiB go in one write.
