@@ -53,7 +53,13 @@ The till's CPU in ms, in release builds side by side on a busy machine. Each is 
 SQLite maps no page for a cursor that writes, so updates may well be slower, though this noise hides it. In 250 random scripts on an attached volume that began empty, with SQLite 3.40 and 3.54,
 old and new differed only where the old had failed in or after `serialize`.
 
-**Still open, by reading.** Two cases have only the authorizer and the first fix, which covers every table but a schema on the first page: a SQLite whose connections share one page cache,
-as with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, and an `ATTACH` whose lock outlives it because two cursors are open.
+**An independent test of the fifth fix** ran 300 random scripts beside an attached file, with open cursors, blobs, savepoints and spills. No mapped page was wrong. It found three other faults:
+
+- An `ATTACH` beside two open cursors keeps its lock, before the extension can set any pragma. In exclusive mode even tables then stayed stale for good, and not only the schema as we had thought.
+  Any lock that SQLite would keep while it has a cache is now refused. That also fails such an `ATTACH` in programs that never use that mode, since nothing tells them apart in time.
+- The blank page lacked the flag for `auto_vacuum=INCREMENTAL`. After one read of the empty volume that setting made a `FULL` database, which 30 of the scripts showed. The page has the flag now, and SQLite reads it again when the setting changes.
+- **Still open.** In a SQLite whose connections share one pool of pages, `cache_size` does not drop the first page. That is a build with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, or one thread with `SQLITE_CONFIG_PAGECACHE`.
+  It has only our authorizer and the first fix. A lock without a read of the first page would show such a SQLite, but the only remedy then is to refuse it every attached volume.
 
 **Tests.** Those on exclusive mode and on an attached volume in `crates/sqlite/tests/test_sqlite_other_databases.py`. `test_exclusive_mode_never_leaves_a_schema_stale` fails without the fifth fix.
+`test_no_lock_outlives_an_attach` and `test_auto_vacuum_may_be_set_after_a_read` fail without theirs.

@@ -27,9 +27,23 @@ pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
     }
 }
 
-/// SQLite takes any other value of `PRAGMA auto_vacuum` for `none`.
-pub fn is_auto_vacuum(mode: &str) -> bool {
-    ["1", "2", "full", "incremental"].contains(&mode.to_lowercase().as_str())
+/// The values of `PRAGMA auto_vacuum`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum AutoVacuum {
+    None,
+    Full,
+    Incremental,
+}
+
+impl AutoVacuum {
+    /// SQLite takes any other value for `none`.
+    pub fn of(mode: &str) -> Self {
+        match mode.to_lowercase().trim_start_matches('0') {
+            "1" | "full" => Self::Full,
+            "2" | "incremental" => Self::Incremental,
+            _ => Self::None,
+        }
+    }
 }
 
 pub fn without_journal() -> Fault {

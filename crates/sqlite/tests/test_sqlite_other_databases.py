@@ -216,6 +216,29 @@ def test_exclusive_mode_never_leaves_a_schema_stale(
         assert one(db, read) == before + 1
 
 
+def test_no_lock_outlives_an_attach(cluster, volume, shop):
+    """SQLite would keep it for two cursors, and then for good in exclusive mode."""
+    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
+        db.execute("CREATE TABLE numbers AS VALUES (1), (2), (3)")
+        first, second = (db.execute("SELECT * FROM numbers") for _ in range(2))
+        attach = "ATTACH ? AS shop", [uri(volume, cluster.urls[0])]
+        with fails("SQLITE_ERROR"):
+            db.execute(*attach)
+        second.close()
+        db.execute(*attach)
+        assert tea(db) == 10
+        first.close()
+
+
+@pytest.mark.parametrize(("mode", "number"), [("Full", 1), ("incremental", 2), ("02", 2)])
+def test_auto_vacuum_may_be_set_after_a_read(connect, attached_alone, mode, number):
+    attached_alone.executescript(
+        f"SELECT * FROM shop.sqlite_schema; PRAGMA shop.auto_vacuum = {mode};"
+        "CREATE TABLE shop.t(x)"
+    )
+    assert one(connect(), "PRAGMA auto_vacuum") == number
+
+
 @pytest.mark.parametrize("auto_vacuum", [0, 1, 2])
 def test_a_transaction_makes_an_attached_volume(connect, attached_alone, auto_vacuum):
     db = attached_alone
@@ -268,10 +291,23 @@ def test_an_attached_volume_reads_as_a_local_database_does(
         assert_sound(db)
 
 
-@pytest.mark.parametrize("read", READS)
-@pytest.mark.parametrize("afterwards", ["", "PRAGMA locking_mode = NORMAL"])
+# All connections then share one pool of pages, as with SQLITE_ENABLE_MEMORY_MANAGEMENT.
+ONE_POOL = ["-threadsafe", "0", "-pagecache", "4400", "100", "-cmd", "ATTACH 'a.db' AS a"]
+KEEPS_THE_FIRST_PAGE = pytest.mark.xfail(strict=True, reason="SQLite does not read it again")
+NORMAL = "PRAGMA locking_mode = NORMAL"
+
+
+@pytest.mark.parametrize(
+    ("options", "afterwards", "read"),
+    [
+        *(([], afterwards, read) for afterwards in ("", NORMAL) for read in READS),
+        (ONE_POOL, "", READS[0]),
+        pytest.param(ONE_POOL, NORMAL, READS[0], marks=KEEPS_THE_FIRST_PAGE),
+        pytest.param(ONE_POOL, "", READS[2], marks=KEEPS_THE_FIRST_PAGE),
+    ],
+)
 def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension(
-    binary, extension, cluster, volume, shop, tmp_path, read, afterwards
+    binary, extension, cluster, volume, shop, tmp_path, read, options, afterwards
 ):
     (tmp_path / "change.sql").write_text("UPDATE stock SET count = 9; CREATE TABLE jobs(x)")
     script = [
@@ -283,7 +319,7 @@ def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_exten
     ]
     for shell in "sqlite3", OLD_SHELL:
         shop.executescript("UPDATE stock SET count = 10; DROP TABLE IF EXISTS jobs")
-        command = [shell, ":memory:", *script]
+        command = [shell, *options, ":memory:", *script]
         done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
         assert tea(shop) == 9 and "exclusive locking" in done.stderr
 

@@ -75,7 +75,7 @@ pub struct Database {
     sqlite_is_stale: bool,
     cache: Cache,
     pub mapped: Mapped,
-    wants_auto_vacuum: bool,
+    auto_vacuum: pragma::AutoVacuum,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
     /// Whether SQLite found a database when it last looked, or has made one since. Unknown while
@@ -128,7 +128,7 @@ impl Database {
             sqlite_is_stale: false,
             cache: Cache::default(),
             mapped: Mapped::default(),
-            wants_auto_vacuum: false,
+            auto_vacuum: pragma::AutoVacuum::None,
             has_locked: false,
             sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,

@@ -36,16 +36,19 @@ impl Database {
     pub fn start_uncaching(&mut self) -> Option<Connection> {
         let connection = &self.connection;
         // Other locks end within their call, and SQLite takes no schema's name while it loads one.
-        let is_due = self.cache == Cache::On
-            && self.may_go_stale()
-            && !connection.main_is_a_volume()
-            && !connection.is_idle()
-            && !connection.is_running(Kind::Vacuum)
-            && !connection.is_loading_schema();
+        let is_due =
+            self.needs_uncaching() && !connection.is_idle() && !connection.is_loading_schema();
         is_due.then(|| {
             self.cache = Cache::TurningOff;
             self.connection.clone()
         })
+    }
+
+    fn needs_uncaching(&self) -> bool {
+        self.cache == Cache::On
+            && self.may_go_stale()
+            && !self.connection.main_is_a_volume()
+            && !self.connection.is_running(Kind::Vacuum)
     }
 
     pub fn end_uncaching(&mut self, outcome: Result<()>) -> Result<()> {
@@ -60,23 +63,26 @@ impl Database {
     /// The page that SQLite is shown in the place of an empty volume, where it needs one.
     pub(super) fn blank(&self) -> Option<Page> {
         let is_needed = self.serialized.is_blank || self.is_uncached();
-        (is_needed && self.shown.first.is_none()).then(|| lens::blank(self.wants_auto_vacuum))
+        (is_needed && self.shown.first.is_none()).then(|| lens::blank(self.auto_vacuum))
     }
 
     /// SQLite takes that setting from the first page if there is one, so the blank page must have it.
     pub fn set_auto_vacuum(&mut self, mode: &str) {
-        self.wants_auto_vacuum = pragma::is_auto_vacuum(mode);
+        self.auto_vacuum = pragma::AutoVacuum::of(mode);
+        self.sqlite_is_stale |= self.blank().is_some();
     }
 
-    /// SQLite is taking a lock. One inside another's call must end there, and SQLite would keep it
-    /// for a second running statement.
+    /// SQLite is taking a lock. While it has a cache, the lock must end within its call, and SQLite
+    /// would keep it for two statements that read any database.
     pub(super) fn start_counting_reads(&mut self) -> Result<()> {
-        match &mut self.cache {
-            Cache::Off { has_read_first } => *has_read_first = false,
-            Cache::TurningOff if self.connection.runs_several() => {
-                return Err(Fault::refused("close other cursors before a volume's first read"));
-            }
-            Cache::On | Cache::TurningOff => {}
+        if let Cache::Off { has_read_first } = &mut self.cache {
+            *has_read_first = false;
+        } else if (self.cache == Cache::TurningOff || self.needs_uncaching())
+            && self.connection.reads_in_several()
+        {
+            return Err(Fault::refused(
+                "close other cursors before a volume is attached and first read",
+            ));
         }
         Ok(())
     }

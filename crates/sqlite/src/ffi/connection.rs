@@ -69,8 +69,9 @@ impl Connection {
         self.running().next().is_none()
     }
 
-    pub fn runs_several(&self) -> bool {
-        self.running().nth(1).is_some()
+    /// Whether several running statements may hold locks. `ATTACH` holds none.
+    pub fn reads_in_several(&self) -> bool {
+        self.running().filter(|it| has_columns(*it) || writes(*it)).nth(1).is_some()
     }
 
     /// Whether the transaction is a single running statement.
@@ -204,7 +205,7 @@ impl Connection {
 
     /// Fails every statement until all have ended, if any outlasts the one that is ending.
     pub fn stop_other_statements(&self) {
-        if self.runs_several() {
+        if self.running().nth(1).is_some() {
             unsafe { (api().sqlite3_interrupt)(self.db()) }
         }
     }
