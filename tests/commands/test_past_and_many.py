@@ -54,13 +54,17 @@ def test_one_query_goes_to_every_volume_and_those_that_fail_are_named(cluster, c
     text = commands.run("sql", "--prefix", volume, typed="SELECT 'a' n FROM t WHERE volume = 3;")
     assert text == (0, f"volume\tn\n{volume}-3\ta\n")
 
-    _, [last] = lines(commands, "log", f"{volume}-7")
+    cluster.run("sql", f"{volume}-closed", "CREATE TABLE t(n)")
+    cluster.run("delete", f"{volume}-closed")
+    _, [_, last] = lines(commands, "log", f"{volume}-closed")
     cluster.run("sql", f"{volume}-0", "DELETE FROM t")
     cluster.run("sql", f"{volume}-new", "CREATE TABLE other(n)")
     assert ask("SELECT * FROM t", "--time", last["time"]) == (0, rows)
     code, printed = ask("SELECT * FROM t")
     assert code == 1 and [it for it in printed if "error" not in it] == rows[1:]
     assert {it.get("volume") for it in printed if "error" in it} == {f"{volume}-new", None}
+    cluster.run("delete", f"{volume}-1")
+    assert ask("SELECT * FROM t", "--time", last["time"]) == (0, rows)
 
 
 def test_a_dry_run_finds_the_shop_that_would_fail_and_changes_none(cluster, commands, volume):

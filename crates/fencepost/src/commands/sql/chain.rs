@@ -1,10 +1,10 @@
 //! `fencepost sql --prefix`: puts one query to many volumes.
 
 use std::time::{Duration, Instant};
-use std::{io, iter::once, sync::Arc};
+use std::{collections::BTreeSet, io, iter::once, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
-use fencepost::{At, Client, VolumeName};
+use fencepost::{At, Client, Follow, Head, VolumeName};
 use fencepost_sql::hrana::{Stmt, StmtResult};
 use futures::{FutureExt, StreamExt, stream};
 use serde_json::json;
@@ -30,11 +30,14 @@ pub async fn ask(
     let statements = [splitter.push(sql), Vec::from_iter(splitter.finish()?)].concat();
     let [sql] = &statements[..] else { bail!("with --prefix, give exactly one query") };
     let (mut volumes, damage) = client.list_partly(prefix).await?;
+    if at != At::Head && damage.is_none() {
+        volumes.extend(deleted_since(client, (prefix, at), &volumes).await?);
+    }
     ensure!(!volumes.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
     // A shard's volumes lie side by side in the bucket, so one node reads them at one time.
     volumes.sort_by_key(|(volume, _)| volume.shard());
     let (nodes, count) = (Nodes::new(connect)?.each_first(), volumes.len());
-    let ask = |(volume, head): (VolumeName, fencepost::Head)| {
+    let ask = |(volume, head): (VolumeName, Head)| {
         // An LSN makes it read-only, whatever the token may do.
         let at = if at == At::Head { At::Lsn(head.lsn) } else { at };
         let nodes = Arc::clone(&nodes[volume.shard().index() % nodes.len()]);
@@ -62,6 +65,25 @@ pub async fn ask(
     }
     let message = format!("{failed} of {count} volumes gave no answer");
     if failed > 0 { Err(Refusal { code: "incomplete".into(), message }.into()) } else { Ok(()) }
+}
+
+/// The volumes that existed at a time, and are not `listed`. Only a feed names deleted ones.
+async fn deleted_since(
+    client: &Client,
+    (prefix, at): (&str, At),
+    listed: &[(VolumeName, Head)],
+) -> Result<Vec<(VolumeName, Head)>> {
+    let feed = client.follow(Follow::new().prefix_from_now(prefix)).await?;
+    let mut deleted = BTreeSet::from_iter(feed.cursors().map(|(volume, _)| volume.clone()));
+    drop(feed);
+    listed.iter().for_each(|(volume, _)| _ = deleted.remove(volume));
+    let look = async |volume: VolumeName| match client.snapshot(volume.as_str(), at).await {
+        Ok(then) if !then.head().exists() => None,
+        // If that is unknown, its query says why.
+        _ => Some((volume, Head::default())),
+    };
+    let looks = stream::iter(deleted).map(look).buffer_unordered(AT_ONCE_PER_NODE);
+    Ok(looks.flat_map(stream::iter).collect().await)
 }
 
 async fn query(mut stream: Stream, sql: String, timeout_s: u64) -> Result<StmtResult> {
