@@ -310,6 +310,7 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 A cursor may move only past whole commits that were handled, and must then not move back.
 
 - [A snapshot that was cut short moved the HTTP cursor past itself](aborted-snapshot-moves-the-cursor.md)
+- [A snapshot's rows passed for repeats](snapshot-passes-for-a-repeat.md)
 - [The sink and `follow` gave rows twice after a trouble](commands-repeat-parts-after-a-trouble.md)
 - [One volume's commit came between the parts of another's](commit-between-the-parts-of-another.md)
 - [`follow --consumer` did not save when its feed failed](follow-does-not-save-on-failure.md)
@@ -350,6 +351,7 @@ SQLite allows more names, types and schema changes than any other format, so com
 Real names, scripts, stores and folders are odder than a test's, and each must work or get an error that names the cause.
 
 - [An erased customer stayed in the bucket](erased-customer-stays-in-bucket.md)
+- [A query of the past left out shops that had closed since](past-query-leaves-out-closed-shops.md)
 - [A backup deleted a cluster that lay under its target](backup-sweeps-foreign-objects.md)
 - [A bulk delete's reply aborted a node](bulk-delete-reply-aborts-node.md)
 - [`fencepost.connect` dropped a keyword, or opened no volume](connect-opens-no-volume.md)
