@@ -68,7 +68,7 @@ def test_one_query_goes_to_every_volume_and_those_that_fail_are_named(cluster, c
 
 
 def test_a_dry_run_finds_the_shop_that_would_fail_and_changes_none(cluster, commands, volume):
-    for name, rows in (("a", "(1), (2)"), ("b", "(1), (1)")):
+    for name, rows in (("a", "(1), (2)"), ("b".rjust(127 - len(volume), "x"), "(1), (1)")):
         cluster.run("sql", f"{volume}-{name}", f"CREATE TABLE t AS VALUES {rows}")
     script = commands.folder / "1.sql"
     script.write_text("CREATE UNIQUE INDEX i ON t(column1)")
@@ -79,6 +79,8 @@ def test_a_dry_run_finds_the_shop_that_would_fail_and_changes_none(cluster, comm
     with fencepost.Client(cluster.urls) as client:
         assert [state.lsn for _, state in client.volumes(volume)] == [1, 1]
         assert not list(client.volumes("fencepost-dry-run"))
+        # Retention tells the fork's shop by this name.
+        assert list(client.log(f"fencepost-dry-run.{volume}-a"))
 
 
 def test_a_volumes_status_names_its_turn_and_its_slow_statement_without_values(

@@ -233,8 +233,7 @@ def test_no_lock_outlives_an_attach(cluster, volume, shop):
 @pytest.mark.parametrize(("mode", "number"), [("Full", 1), ("incremental", 2), ("02", 2)])
 def test_auto_vacuum_may_be_set_after_a_read(connect, attached_alone, mode, number):
     attached_alone.executescript(
-        f"SELECT * FROM shop.sqlite_schema; PRAGMA shop.auto_vacuum = {mode};"
-        "CREATE TABLE shop.t(x)"
+        f"SELECT * FROM shop.sqlite_schema; PRAGMA shop.auto_vacuum = {mode};CREATE TABLE shop.t(x)"
     )
     assert one(connect(), "PRAGMA auto_vacuum") == number
 

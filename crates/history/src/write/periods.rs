@@ -17,15 +17,34 @@ pub struct Periods {
 }
 
 impl Periods {
+    /// A dry run's fork has this before its parent's name. It gets that parent's period, as it would
+    /// otherwise keep a state that the operator means to erase.
+    pub const DRY_RUN_PREFIX: &str = "fencepost-dry-run.";
+
     /// That of one volume.
     pub fn of(&self, volume: &VolumeName) -> Period {
-        let name = volume.as_str();
-        let own = (1..=name.len()).rev().find_map(|end| self.by_prefix.get(name.get(..end)?));
-        *own.unwrap_or(&self.usual)
+        let set_for = |name: &str| {
+            (1..=name.len()).rev().find_map(|end| self.by_prefix.get(name.get(..end)?))
+        };
+        let parents = volume.as_str().strip_prefix(Self::DRY_RUN_PREFIX).and_then(set_for);
+        *parents.or_else(|| set_for(volume.as_str())).unwrap_or(&self.usual)
     }
 
     /// The shortest that any volume can have.
     pub fn shortest(&self) -> Period {
         self.by_prefix.values().chain([&self.usual]).flatten().min().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dry_runs_fork_has_its_parents_period() {
+        let minute = Some(Duration::from_secs(60));
+        let periods = Periods { usual: None, by_prefix: [("shop-7".into(), minute)].into() };
+        let of_fork = |shop| periods.of(&format!("fencepost-dry-run.{shop}").parse().unwrap());
+        assert_eq!(["shop-7", "shop-8"].map(of_fork), [minute, None]);
     }
 }
