@@ -271,7 +271,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 A timeout should measure the lack of progress, and another path must be tried while the first is silent.
 
 - [A choked link passed for a lost store](choked-link-passes-for-a-lost-store.md)
-- [Backlogs passed a thin edge's window, and grew without end (partly open)](backlog-floods-a-thin-edge.md)
+- [Backlogs passed a thin edge's window, and grew without end](backlog-floods-a-thin-edge.md)
 - [A slow start flooded a thin link, and the lane never settled](slow-start-floods-a-thin-link.md)
 - [A node that failed as a turn started gave an I/O error](failure-as-a-turn-starts.md)
 - [A node that had just been fenced took its lane back at once](fenced-node-takes-its-lane-back.md)
@@ -279,6 +279,8 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [One frozen node failed most shops of a migration](frozen-node-fails-migration.md)
 - [A frozen relay held its followers' feeds for 30 s after a rise in latency](frozen-relay-after-slower-link.md)
 - [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
+- [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
+- [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
 - [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Sales on healthy nodes wait for seconds in a partition (open)](healthy-nodes-wait-in-a-partition.md)
 - [Python's large commits never got through a slow link](large-commit-on-a-slow-link.md)
