@@ -319,6 +319,11 @@ fn attached() -> String {
     format!("Changes::Attached {}", hex(&encode(&sale.changes)))
 }
 
+fn fork() -> String {
+    let fork = Changes::Fork(Box::new((shop(), head(4)).into()));
+    format!("Changes::Fork {}", hex(&encode(&fork)))
+}
+
 #[test]
 fn each_kind_of_message_keeps_its_bytes() {
     let testimonies = [Testimony::Hears(EPOCH, "a".into()), Testimony::Taking, Testimony::Deaf];
@@ -333,7 +338,7 @@ fn each_kind_of_message_keeps_its_bytes() {
         lines("Request", &requests()),
         lines("Question", &questions()),
         lines("Resize", &[Resize::Fit, Resize::To(9), Resize::Delete]),
-        vec![attached()],
+        vec![attached(), fork()],
         lines("Answer", &answers()),
         lines("Reply", &replies()),
         lines("Error", &errors()),
