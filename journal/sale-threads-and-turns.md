@@ -25,7 +25,7 @@ No function of ours has 2% of it. So the gap to the plain loop's 243 µs is the 
 |---|---|---|
 | One thread for the loop and all requests | In a pair 1,227 µs for 1,536, and 2.4 sleeps a sale for 6.8. With 1,500 shops on a quiet machine the p99 was 109 ms for 97. | No. Lanes wait behind clients' SQL, which can hold a thread for 0.2 s. It would pay on nodes without a lane that use under half a core. |
 | That, in rounds of 2 ms; two threads in rounds of 1 ms | p99 110; 108 | No. By a mistake in the command, these runs on the quiet machine printed no CPU. |
-| `--threads 1` | 926 µs, at the same p99 (below) | As an option only, since it carries about 1,400 sales a second. Tokio wakes a second worker whenever the loop wakes one, and cannot vary their number. A pool that can is the largest gain that is left. |
+| `--threads 1` | 926 µs, at the same p99 (below) | As an option only, since it carries about 1,400 sales a second. Tokio wakes a second worker whenever the loop wakes one, and cannot vary their number. [Threads that stand by](cpu.md#threads-and-ticks) did that once, and went with the ticks. They are the largest gain that is left. |
 | The program's code in huge pages | 1,606 for 1,683, while the generator fell as much | No |
 | 1,064 pages in a resting connection, for 64 | 1,549 for 1,482 | No. A page is as cold in SQLite's cache as in the replica. |
 
