@@ -72,3 +72,5 @@ Two nodes with 2,000 shops each had never caught up on the crowded machine. In a
 mimalloc asks for them, and by default Linux then compacts in the faulting thread. [Doing without costs 8%](cpu.md), so that is left to the host: `defer` in `/sys/kernel/mm/transparent_hugepage/defrag` should avoid it, and was not tried.
 
 With free memory, one node took 5 s over 2,000 cold shops, and then 857 µs a sale at 3,850 a second. 400 shops took 786 at that rate.
+
+Two nodes that filled eight cores saved 8,500 a second, at 774 µs, with none failed. The generator and the store took 126 more. So 32 cores cannot pass about 35,000 a second at any latency.
