@@ -62,6 +62,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md). **Replaced in part** by the next entry: chunks are loaded by shard.
 - [Loading a cold node by shard](cold-loads.md)
+- [The stampede: who refuses, and what is left](stampede.md)
 - [What an idle volume costs](idle-volumes.md)
 - [Cold shops: rehearsals, and when to warm](cold-shops.md)
 - [A disk cache that stays current](disk-cache.md). **Replaced in part:** memory and disk now [make room by one rule](cold-loads.md#the-design).
