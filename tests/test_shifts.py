@@ -110,6 +110,9 @@ def test_a_late_feed_keeps_its_pages_right_from_one_run_of_commits_to_the_next(
     cluster.run("sql", volume, schema)
     rounds = [[*inserts(seed, 500), "DELETE FROM t WHERE key % 3 > 0"] for seed in range(4)]
     rounds[1].append("VACUUM")
+    cluster.run("sql", volume, "CREATE TABLE rare(key); CREATE INDEX by_key ON rare(key)")
+    rare = [sql.replace(" t ", " rare ") for sql in inserts(4, 90)]
+    rounds[2][:0], rounds[3][-1:-1] = rare[:10], rare[10:]
     url = f"{cluster.urls[0]}/v1/volumes/{volume}/sql/v3/pipeline"
 
     def run(sql):

@@ -167,6 +167,7 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [One damaged shard failed every listing, and every feed by prefix](damaged-shard-fails-listings.md)
 - [One malformed shop crashed `migrate`](damaged-shop-stops-migrate.md)
 - [One deleted volume stopped a feed of several, `sink --once` and `skip --sink`](deleted-volume-stops-named-feeds.md)
+- [An `EventSource` stopped for good at a large commit](event-source-stops-at-a-large-commit.md)
 - [A feed of several volumes ended with `expired`, and did not say of which](expired-feed-names-no-volume.md)
 - [A save of several cursors did not say which had expired](expired-save-names-no-volume.md)
 - [A feed ended though one of its volumes existed](feed-ends-on-a-live-volume.md)
