@@ -8,7 +8,7 @@ No sale is refused as `overloaded` now, but sales of hot volumes run out of time
 | found | how we knew | change |
 |---|---|---|
 | The node that was up first got every client. They went back over 13 s, and each volume was loaded again. | Of four nodes, one loaded 3,201 chunks and the others about 1,550. | Once all nodes have failed, calls wait for a probe. When a spare serves it, it asks the first node again (`client/src/retries.rs`). |
-| The client took a cold node for an overloaded one, and shed its whole backlog. | 78,000 refusals began in one second, five after the queue began to grow. | A queue may grow for 20 s after an outage (`client/src/starts.rs`). To excuse only a rising rate left 35,000 to 270,000 refusals. |
+| The client took a cold node for an overloaded one, and shed its whole backlog. | At a quarter of the peak, 78,000 refusals came within four seconds, as sales were recovering. | A queue may grow for 20 s after an outage (`client/src/starts.rs`). To excuse only a rising rate left 35,000 to 270,000 refusals. |
 | Each node read a hot volume's first misses alone. | 3,000 lone reads, and 9,300 reads of uploads. | Two misses at once load a volume of few chunks. That left 1,150 and 4,200. |
 | A chunk searched each recent commit once for each of its pages. | A profile. | Each list leaps to the other's next page. |
 | Loads waited for the flush of the inherited log, which waited a second after the takeover. | Their question took 1.1 to 1.6 s. | That flush starts when it is awaited. Large loads still wait 0.6 s. |
@@ -32,7 +32,8 @@ That is harder on the nodes, but a backlog over 250,000 used to count as failure
 | 1,500 shops in SQL, with subscribers of rows, 60 s behind | 19.3 | 0 | 21,000 | 6.4 | 41 |
 
 Nearly all of those failures were starts that the client had not sent by their deadline. A hot volume has 24 places in the client's line, which is seconds long,
-so it probably gets little until the other volumes' backlog is gone. The planner also handed a lane over every 3 s. With the full history, 12,500 reads were of slices that the readers' copies had lost.
+so it probably gets little until the other volumes' backlog is gone. Ordering that line by age gained nothing in one pair at `--scale 0.3` on 8 cores, where no sale failed either way:
+hot volumes' p99.9 was 7.3 s in both, and level took 7.5 and 8.3 s. The planner also handed a lane over every 3 s. With the full history, 12,500 reads were of slices that the readers' copies had lost.
 In SQL the target is 15 s. There 35,000 reads of pages went to the bucket alone, probably for the old states that rows are decoded from.
 
 Six earlier runs had the second row's options, the old generator, a draft of the client's rule, and the first, fourth and last changes above.
@@ -51,7 +52,7 @@ In the two rows with over 8 reads, nodes read 20,000 more small ranges for thems
 
 ## The roofline
 
-Lanes run 2.5 to 4.3 s after the kill, of which over a second is the old processes' exit. Loading 21 GB of replicas then takes about 130 CPU seconds with 50 s of history.
+Lanes run 2.5 to 4.3 s after the kill, of which about 1.7 s is the old processes' exit and the new ones' start. Loading 21 GB of replicas then takes about 130 CPU seconds with 50 s of history.
 In a profile at a quarter of the peak, a third of that is clearing new memory, a quarter decoding, and the rest is flat: sockets, copies and tasks.
 Clearing costs 1.0 s a GB where the virtual machine's host must supply the memory, and 0.04 where it need not.
 
