@@ -27,6 +27,24 @@ A second run of the fourth row saved only 14,200, and the last row began as badl
 
 The changes were measured in three builds, not singly. The planner also moves nothing now while most hubs are late, except to give an idle hub a lane. Pinned hubs were not late enough for that, so it is not measured.
 
+## Three times capacity
+
+The three nodes of the first row were then offered more, for longer. We take the second row's 30,000 for their capacity.
+Hot volumes did badly, as their starts were thinned out twice: by their windows, and then by the common queue. We tried two cures.
+
+| a start that has waited for its window | offered; for | saved a second | the slowest hot volume: uncontended; contended |
+|---|---|---|---|
+| Joins the queue at its end | 91,000; 40 s | 26,300, and 28,700 from the ninth second | 83; 65 |
+| The same, but is not refused there, for up to half of the starts | 91,000; 30 s | 22,100, and 28,600 from the ninth second | 158; 65 |
+| | 64,000; 18 s | 26,900 | 164; 74 |
+| **Joins at the head, oldest first, for every other start** | 64,000; 18 s | 26,100 | 238; 80 |
+| | 91,000; 25 s | 16,100 | 151; 20 |
+
+- Each run at 91,000 lost four to seven seconds at first. The generator's three threads were full while its backlog grew, and the nodes idled. So a client that is itself short of CPU pays for the 5 s that it waits before it refuses.
+- In the last run it saved almost nothing in those seconds, and most sales then failed at their deadlines. We infer that it took its own stall for [an outage](#an-outage). Recovery took 11 s.
+- In the other runs the p99 was usual a second after the surge, although two had slower seconds later. Feeds' p99 was 15 to 26 ms.
+- **A miss:** hot volumes make less than their usual 300 a second. We infer that a contended page is held to its round trips on a full node.
+
 ## Tried, and not kept
 
 | | result |

@@ -10,7 +10,8 @@
 //! Starts wait until their callers' deadlines, unless the node keeps saving commits and the queue still
 //! grows. That is a lasting overload, in which waiting would not help.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use fencepost_core::{Shard, limits::WAIT_IN_OVERLOAD};
 use rustc_hash::FxHashMap;
@@ -65,7 +66,12 @@ pub struct Starts<T> {
     opened: Vec<VolumeName>,
     /// The starts that have their places in their volumes' windows.
     line: VecDeque<Waiter<T>>,
-    /// Those that have come to the head of that line while their shards had no room.
+    /// Those that have had to wait for such a place, oldest first. At the line's end a busy volume would
+    /// get one window for each pass through it. So they join at its head, for every other start.
+    busy: BTreeMap<(Instant, u64), Waiter<T>>,
+    busy_count: u64,
+    is_busy_next: bool,
+    /// Those that have come to the head of the line while their shards had no room.
     aside: FxHashMap<Shard, VecDeque<Waiter<T>>>,
     /// Each shard's unanswered starts. No volume counts for more than [`WINDOW`].
     unanswered: [usize; Shard::COUNT],
@@ -82,6 +88,7 @@ pub struct Starts<T> {
 struct Waiter<T> {
     volume: VolumeName,
     since: Instant,
+    has_waited_for_window: bool,
     start: T,
 }
 
@@ -112,6 +119,7 @@ impl<T> Default for Starts<T> {
     fn default() -> Self {
         let (volumes, opened, line, aside, ahead, ahead_cut, reached, quickest, trend) =
             Default::default();
+        let (busy, busy_count, is_busy_next) = Default::default();
         let (unanswered, ahead_max) = ([0; Shard::COUNT], AHEAD);
         Self {
             volumes,
@@ -122,6 +130,9 @@ impl<T> Default for Starts<T> {
             ahead,
             ahead_max,
             ahead_cut,
+            busy,
+            busy_count,
+            is_busy_next,
             reached,
             quickest,
             trend,
@@ -149,7 +160,12 @@ impl<T> Starts<T> {
         } else {
             &mut volume.waiting
         };
-        queue.push_back(Waiter { volume: name.clone(), since: now, start });
+        queue.push_back(Waiter {
+            volume: name.clone(),
+            since: now,
+            has_waited_for_window: false,
+            start,
+        });
         None
     }
 
@@ -226,17 +242,20 @@ impl<T> Starts<T> {
             return Some(Next::Refuse(refused));
         }
         self.aside.retain(|_, queue| !queue.is_empty());
-        while let Some(shard) = self.line.front().map(|first| first.volume.shard())
-            && !self.has_room_in(shard)
-        {
+        while let Some(shard) = self.head_of_line().filter(|shard| !self.has_room_in(*shard)) {
             self.aside.entry(shard).or_default().extend(self.line.pop_front());
         }
         let shard = self.aside.keys().copied().find(|shard| self.has_room_in(*shard));
         let has_room = self.has_room();
         let queue = shard.and_then(|it| self.aside.get_mut(&it)).unwrap_or(&mut self.line);
         let first = queue.front()?;
-        let is_refused = self.trend.refuses(now - first.since) || is_gone(&first.start);
+        let is_busy = first.has_waited_for_window;
+        // Each of its two waits may take that long.
+        let waited = (now - first.since).saturating_sub(WAIT_IN_OVERLOAD * is_busy.into());
+        let is_refused = self.trend.refuses(waited) || is_gone(&first.start);
         let Waiter { volume, start, .. } = queue.pop_front_if(|_| is_refused || has_room)?;
+        // A refusal does not use up a go.
+        self.is_busy_next = if is_refused { self.is_busy_next || is_busy } else { !is_busy };
         if is_refused {
             self.leave_window(&volume);
             return Some(Next::Refuse(start));
@@ -245,8 +264,18 @@ impl<T> Starts<T> {
         Some(Next::Send(start))
     }
 
-    /// Moves starts into the line, until one is to be refused. It never looks at a volume whose calls
-    /// are stuck, so that volume's starts are not refused for the others' overload.
+    fn head_of_line(&mut self) -> Option<Shard> {
+        if (self.is_busy_next || self.line.is_empty())
+            && let Some((_, oldest)) = self.busy.pop_first()
+        {
+            self.line.push_front(oldest);
+            self.is_busy_next = false;
+        }
+        self.line.front().map(|first| first.volume.shard())
+    }
+
+    /// Gives starts the free places in their windows, until one is to be refused. It never looks at a
+    /// volume whose calls are stuck, so its starts are not refused for the others' overload.
     fn fill_windows(&mut self, now: Instant) -> Option<T> {
         while let Some(name) = self.opened.last() {
             if let Some(volume) = self.volumes.get_mut(name)
@@ -260,7 +289,9 @@ impl<T> Starts<T> {
                     self.leave_window(&waiter.volume);
                     return Some(waiter.start);
                 }
-                self.line.push_back(Waiter { since: now, ..waiter });
+                self.busy_count += 1;
+                let key = (waiter.since, self.busy_count);
+                self.busy.insert(key, Waiter { has_waited_for_window: true, ..waiter });
             } else {
                 self.opened.pop();
             }
@@ -452,6 +483,40 @@ mod tests {
         assert_eq!(poll(&mut starts, now).0, "");
         starts.reached(33, now);
         assert_eq!(poll(&mut starts, now).0, "c".repeat(8) + &"d".repeat(24) + "e");
+    }
+
+    /// The share of a node's 2,000 starts a second that busy volumes get, beside 6,000 of quiet ones.
+    fn share_in_overload(busy_volumes: usize) -> f64 {
+        let (mut starts, mut now, mut sent) = (Starts::default(), Instant::now(), Vec::new());
+        let mut answered = 0;
+        for step in 0..100 * (RECOVERY_PERIODS + 15) {
+            now += Duration::from_millis(10);
+            let busy = (0..10 * busy_volumes).map(|sale| format!("busy-{}", sale / 10));
+            for shop in (0..60).map(|sale| format!("quiet-{step}-{sale}")).chain(busy) {
+                let shop = shop.parse::<VolumeName>().unwrap();
+                sent.extend(starts.offer(&shop, shop.clone(), now));
+            }
+            for shop in &sent[answered..answered + 20] {
+                starts.committing(shop);
+                starts.ended(shop, Ending::Started(TICK));
+                starts.ended(shop, Ending::Saved);
+            }
+            answered += 20;
+            starts.reached(answered as u64, now);
+            while let Some(next) = starts.poll(now, |_| false) {
+                if let Next::Send(shop) = next {
+                    sent.push(shop);
+                }
+            }
+        }
+        let last = sent.iter().rev().take(10_000);
+        last.filter(|shop| shop.as_str().starts_with("busy")).count() as f64 / 10_000.0
+    }
+
+    #[test]
+    fn in_an_overload_busy_volumes_get_their_windows_but_no_more_than_half() {
+        let shares = [2, 40].map(share_in_overload);
+        assert!(shares.iter().all(|share| (0.3..0.51).contains(share)), "{shares:?}");
     }
 
     #[test]
