@@ -66,6 +66,8 @@ The first 24 seeds had no miss before, so we blamed the single signal for two, a
 A trace of two misses shows their cause. Once puts stall, unsaved commits pile up, every peek brings them, and peeks then fill the link that the puts need.
 With no starts while a commit is 0.5 s old, 2 of 48 seeds missed, and as many with excerpts for all on a full link. With both, none of 72 did, but waits of over 6 s were as frequent. Neither was kept.
 
+On four more seeds with half the packets, a later build kept 0.70 to 0.83, against 0.57 to 0.68 before. It saved at least 0.999 of quiet sales there, against 0.844 to 1, but 0.926 on seed 0.
+
 The slow start was for successors on links of 0.1 MB/s. Without it, no subscriber failed to catch up on 120 seeds of its own scenario, though hardly any of those still has a takeover.
 So we added `power-loss --hub-mb-s 0.3` and two longer runs, of 16 seeds each. They had 34 takeovers without it and 32 with it, and no subscriber was left behind.
 
