@@ -49,3 +49,52 @@ The audit was stopped after 60 s. It had found no wrong answer in 2,025 shops, a
 ## The second runs, of 5081400e
 
 The cures for the zone's second hump and for hot shops were found on one machine. Do they hold here? And is twice the peak held, now that pages pass the nodes' admission?
+
+The zone failed more sales than before, on busier hosts. Does the earlier build do as badly on these same machines?
+
+All four runs had the same machines, and it was a bad day: some edges lost over half of their two cores to their hosts. None had a wrong answer or an unchecked volume.
+
+### The zone again
+
+The two runs had one seed, and 105 timed seconds. The earlier build ran last, when the hosts were busier still, so this overstates the gain.
+
+| | f9af61ce | 5081400e | target |
+|---|---|---|---|
+| CPU that the hosts withheld; from the worst machine | 10.9%; 61% | 8.3%; 56% | under 2% |
+| puts' p99, ms | 81 | 81 | |
+| nodes' CPU a commit, µs | 1,000 | 930 | 300 |
+| sales that failed | 48,454 | 16,841 | |
+| on healthy nodes | 21,470 | 3,464 | none |
+| on ordinary, hot and contended volumes | 4,501; 10,981; 32,972 | 777; 12,143; 3,921 | |
+| contended volumes' p50, ms | 2,867 | 320 | |
+| healthy nodes' p99 over the whole run, ms | 5,198 | 1,109 | |
+
+With 5081400e the zone's tills sold again after 3 s, and the second hump was gone: healthy nodes' p99 fell from 3.2 s to 1.1 s in 5 s. But it never came back to the 0.3-0.5 s from before the cut, and the longest sales took their whole 10 s.
+The healing still brought 25 times the usual reads, for a second.
+
+Healthy nodes failed nothing before the cut, but the remote tills already lost 10 to 170 sales a second. Five parts of the generator had over half of all failures. Each owns a hot volume, and their hosts withheld 14 to 42%.
+We first took the rise from the first run's 6,304 failures for a fault of the new turns or of admission. The run of the earlier build does not bear that out.
+
+### The chain in SQL again
+
+It ran for 60 s after 60 s of warming, and the hosts withheld 8.1%. The audit took 74 s, and checked 49 million answers.
+
+| | f9af61ce, on other machines | 5081400e | target |
+|---|---|---|---|
+| sales saved a second | 58,310 | 59,089 | 60,000 |
+| nodes' CPU a sale, µs | 2,450 | 1,770 | |
+| ordinary shops' p50; p99, ms | 91; 814 | 80; 2,038 | p99 120 |
+| hot shops' p50, ms | 6,943 | 173 | |
+| sales that failed a second | 1,505 | 1,164 | none |
+| the slowest hot shop's sales a second | 127 | 153 | 300 |
+| rows' p99 after the acknowledgement, ms | 96 | 896 | 100 |
+
+Followers decoded only 0.3% of their commits' rows from pages. Most hot shops now keep up, but not all. A shop's 40 tills each wait for their sale, so it falls behind as soon as a sale takes 133 ms on average.
+A commit alone averaged 105 ms at its node. A home is the node that needed the shop first, and it stays the home however short of CPU it is. That is the likely cause, and it was not traced.
+
+### Twice the peak
+
+`--scale 2` rose from idle in 30 s, and ran for 45 s more. The hosts withheld 9.8%. It reached 120,000 commits a second on 29 lanes, where 0.4 collapsed at 77,000. It held that for 33 s, with a p99 of 0.4 to 1.8 s, while up to 155 sales a second failed.
+Then one hub's lane began to ration, and refused about 3,000 a second until the end. 28,467 sales failed in all.
+
+The planner shunned that hub only 28 s later. It was the fifth, and each past the third needs more evidence. That rule had been added to end the first runs' needless moves, so it has this cost.
