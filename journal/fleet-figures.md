@@ -93,8 +93,11 @@ After the run at 630 ms we suspected 8485050, and ran the pair. It does not bear
 the planner shunned three hubs although none was idle. Over five runs on 16 or 13 lanes, the p99 rose with the CPU that the hosts withheld: 124, 224, 390, 630 and 874 ms at
 0.8, 1.3, 1.4, 1.6 and 2.2%. The builds differ too, so a regression since 36103820 is not ruled out.
 
+After five idle minutes with 16 lanes, and then the peak within 20 s, e672a46 had 3 failed sales and a second with a p99 of 1.25 s.
+
 ## Twice the peak
 
+9832281 saved 77,112 commits a second of 119,239, and fell from 93,000 to 69,000 within 30 s. The hosts withheld 14%. One machine was lost, so 3,812 volumes were unchecked.
 The edges' median CPU was 1.54 busy and 0.36 withheld, of 2 cores. Their links to sequencers were late, and 263 detours were logged. An edge received 18 MB/s
 where it had received 5, and the bucket was read 12,300 times a second where it had been read 190. So **a shortage of CPU at the edges still makes more work**:
 admission watches the lanes' links, and not the edges' processors. `--scale 4` was not run, as this had already failed.

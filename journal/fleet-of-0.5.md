@@ -98,3 +98,7 @@ A commit alone averaged 105 ms at its node. A home is the node that needed the s
 Then one hub's lane began to ration, and refused about 3,000 a second until the end. 28,467 sales failed in all.
 
 The planner shunned that hub only 28 s later. It was the fifth, and each past the third needs more evidence. That rule had been added to end the first runs' needless moves, so it has this cost.
+
+## Five minutes at the peak
+
+Every run so far was short, and had a fault or remote tills. Does the plain peak run for five minutes, through its merges, without a failed sale?
