@@ -128,6 +128,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [One command for a benchmark on hundreds of machines](fleet.md)
 - [The chain in SQL, on separate machines](chain-in-sql.md)
 - [The runs on 400 nodes](fleet-figures.md)
+- [Winning the p99 back, and what is left of the CPU](p99-and-wake-ups.md)
 - [Measuring 0.5 against 0.4 on a quiet machine](speed-of-0.5.md)
 - [0.5 on 400 nodes](fleet-of-0.5.md)
 - [Measuring release 0.2 against 0.1](round-figures.md), and [the figures of 0.1](figures-0.1.md)

@@ -96,7 +96,7 @@ It reads the links and the replicas through the trait `World`, and changes them 
 
 **A node has one edge.** It began with one for each shard, to spread the lock. But the pages that a node sends flush a core's 1 MiB of cache about every 15 commits, so each shard's five tables were cold at every step, and each had a task and a timer.
 
-**Admission, opening a replica and misses did not become states**, as was planned. `Service::begin_now` and `Transaction::read_now` do the cached case in one step, and give `None` if they would wait. The caller then uses `begin` or `read`, which share those steps. So the machine did not grow, and waits stay plain `await`s. Every start passes `Routes::admits` or `Routes::admit`, which is where a rule of admission goes.
+**Admission, opening a replica and misses did not become states**, as was planned. `Service::begin_now` and `Transaction::read_now` do the cached case in one step, and give `None` if they would wait. The caller then uses `begin` or `read`, which share those steps. (`begin_now` was [deleted later](p99-and-wake-ups.md#less-code).) So the machine did not grow, and waits stay plain `await`s. Every start passes `Routes::admits` or `Routes::admit`, which is where a rule of admission goes.
 
 ## The loop
 
@@ -112,7 +112,7 @@ So each machine has one lock and one driver, as in quinn. That future was not bu
 
 **Clients' connections run near the loop.** Such a task runs on the loop while its last run was brief and the loop has time, and otherwise on the pool. So a quiet node wakes one thread for a commit and its feeds, and a feed that catches up holds no commit back.
 
-**A busy loop pauses**, so that its rounds begin at least 400 µs apart. More messages then share each sleep, read and write. A commit passes about five rounds, so it should wait about 1 ms longer. The pause follows only a round of 100 µs or more, since one client that reads page by page also keeps the loop busy.
+**A busy loop paused**, [until that proved to cost the p99](p99-and-wake-ups.md), so that its rounds began at least 400 µs apart. More messages then share each sleep, read and write. A commit passes about five rounds, so it should wait about 1 ms longer. The pause follows only a round of 100 µs or more, since one client that reads page by page also keeps the loop busy.
 
 **Replicas keep their lock.** Snapshots without one would make each commit copy every page that it patches while a reader is open, which on a busy shop is always.
 
