@@ -20,7 +20,7 @@ A second run of the fourth row saved only 14,200, and the last row began as badl
 | cause | how it showed | change |
 |---|---|---|
 | Each session could send 64 starts in a round, however many sessions there were. | The third row. | Sessions' starts join the node's queue, and count as reached only once they are admitted. A session that runs on the loop skips the queue, as the loop then has time to spare. |
-| A commit that lost gave up its place in the client's window. Each batch of conflicts so let as many new rivals in. | By reading, after a flat profile of attempts on hot volumes. | The next attempt keeps the place. Long waits shrink a window to 8, not 24. |
+| A commit that lost gave up its place in the client's window. Each batch of conflicts so let as many new rivals in. | By reading, after a flat profile of attempts on hot volumes. | The next attempt keeps the place. |
 | A start that had spent its time in the client's queue timed out at the node. The client blamed the node, and took its backlog to cold ones. | `unavailable`, and reads of the bucket, rose ten seconds into each surge. | It blames nobody. |
 | The client served volumes in rotation, so a hot one got no more than a quiet one. | The slowest hot volume made 212 a second over the whole first run, of which 200 came from outside the surge. | Starts that have a place in their volume's window go in order. That figure is now 250. |
 | A lane that rations spaces its packets, and a late loop never made up for lost time. | When a surge ended, twice the nodes' capacity was answered in one second, with a median of 7 s. | It may catch up by one tick. |
@@ -51,6 +51,7 @@ Hot volumes did badly, as their starts were thinned out twice: by their windows,
 |---|---|
 | A place for each start in a session, as for SQL: 16 a round | 13,800 a second with 20 sessions a node. Each write then carries about one answer. The generator's stalls may explain part of it. Eight starts now share such a place. |
 | Refuse a session's start after 0.25 s, like a request | Each refusal returns the client's credit, so it sends its whole backlog to be refused. They may now wait 2 s, and the client sends fewer ahead once they wait 0.1 s. |
+| Let long waits shrink a volume's window to 8 | Most runs above had it. By arithmetic it [starves a stalled till](bugs/far-tills-stop-a-page.md). Without it, and with longer slices, the fourth row saved 18,700 in one run. |
 | Add the sequencer's own lateness to the links' delay | Its ticks were up to 0.7 s late while the links showed 80 ms. Rationing then began sooner, and saved no more. |
 | Ration by each link's round trip, without the lane's terms | Not built. On 400 nodes a link has [too few starts](admission.md) to steer by. |
 

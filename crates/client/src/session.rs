@@ -343,7 +343,7 @@ impl Router {
                     Ok(Reply::Commit(_)) => Ending::Saved,
                     Ok(Reply::Attempt(ticket, _)) => {
                         ticket.place = Some((self.waiting.clone(), volume.clone()));
-                        Ending::Lost(since.elapsed())
+                        Ending::Lost
                     }
                     _ => Ending::Failed,
                 };

@@ -24,12 +24,11 @@ const AHEAD: usize = 64;
 const AHEAD_TIME: Duration = Duration::from_millis(4);
 /// Fewer are sent while they wait longer than this, so that the node need refuse none.
 const AHEAD_WAIT_MAX: Duration = WAIT_IN_OVERLOAD.checked_div(2).unwrap();
+/// So many may always be, as a node need not report fewer.
+const AHEAD_MIN: usize = 8;
 /// The calls that a volume may have in flight at first. Its window grows with each commit that is saved
-/// while only that window holds starts back, and returns to this size with conflicts.
+/// while only that window holds starts back, and returns to this size with conflicts and long waits.
 const WINDOW: usize = 24;
-/// Long waits at the node shrink it further, down to this. So many may always be sent ahead too,
-/// as a node need not report fewer.
-const WINDOW_MIN: usize = 8;
 /// The queue is judged over periods of this length.
 const PERIOD: Duration = Duration::from_secs(1);
 /// A queue that loses so many in a row is overloaded.
@@ -52,9 +51,9 @@ pub enum Ending {
     Started(Duration),
     /// It was a commit, and has an LSN.
     Saved,
-    /// It was a commit, and has brought another attempt after this long. That keeps the call's place until it
+    /// It was a commit, and has brought another attempt. That keeps the call's place until it
     /// [leaves the window](Starts::leave_window), or each batch of conflicts would let more rivals in.
-    Lost(Duration),
+    Lost,
     /// It was a commit, and has failed.
     Failed,
 }
@@ -186,20 +185,17 @@ impl<T> Starts<T> {
             self.unanswered[name.shard().index()] -= usize::from(volume.unanswered <= WINDOW);
             volume.unanswered -= 1;
         }
-        let shrunk = |floor: usize| volume.window.min(floor.max(volume.window - 2));
+        let shrunk = WINDOW.max(volume.window - 2);
         volume.window = match ending {
-            Ending::Started(took) | Ending::Lost(took) if took > WAIT_IN_OVERLOAD => {
-                shrunk(WINDOW_MIN)
-            }
-            Ending::Lost(_) => shrunk(WINDOW),
-            Ending::Saved if volume.window < WINDOW => volume.window + 1,
+            Ending::Started(took) if took > WAIT_IN_OVERLOAD => shrunk,
+            Ending::Lost => shrunk,
             Ending::Saved if !volume.waiting.is_empty() && self.line.is_empty() => {
                 volume.window + 1
             }
             Ending::Started(_) | Ending::Saved | Ending::Failed => volume.window,
         };
         self.trend.saved += u32::from(matches!(ending, Ending::Saved));
-        if !matches!(ending, Ending::Lost(_)) {
+        if !matches!(ending, Ending::Lost) {
             self.leave_window(name);
         }
     }
@@ -227,9 +223,9 @@ impl<T> Starts<T> {
         self.ahead_max = AHEAD + (AHEAD as f64 * round_trip) as usize;
         if let Some((took, quickest)) = took.zip(self.quickest) {
             self.ahead_cut = match took - quickest > AHEAD_WAIT_MAX {
-                true => (self.ahead_cut + news as usize).min(self.ahead_max - WINDOW_MIN),
+                true => (self.ahead_cut + news as usize).min(self.ahead_max - AHEAD_MIN),
                 false => {
-                    self.ahead_cut.min(self.ahead_max - WINDOW_MIN).saturating_sub(news as usize)
+                    self.ahead_cut.min(self.ahead_max - AHEAD_MIN).saturating_sub(news as usize)
                 }
             };
         }
@@ -470,7 +466,7 @@ mod tests {
             poll(&mut starts, now).0.len()
         };
         assert_eq!(end(WINDOW, Ending::Saved), 2 * WINDOW);
-        assert_eq!(end(2 * WINDOW, Ending::Lost(TICK)), 0);
+        assert_eq!(end(2 * WINDOW, Ending::Lost), 0);
         (0..2 * WINDOW).for_each(|_| starts.leave_window(&name('a')));
         assert_eq!(poll(&mut starts, now).0.len(), WINDOW);
     }

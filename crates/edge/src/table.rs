@@ -4,8 +4,8 @@
 //! that do not clash run side by side. A seat is filled in the very step in which it is left, since
 //! one page is serial at the length of that step.
 //!
-//! A turn is a slice of time. Nobody is seated who would run past its end, so a node with slow writers
-//! holds the others up for one of their runs, however many wait.
+//! A turn is a slice of time. Nobody is seated after its end, so a node with slow writers holds the
+//! others up for few of their runs, however many wait.
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
@@ -104,13 +104,12 @@ impl Table {
         self.seated.retain(|seat| now < overdue_at(seat));
     }
 
-    /// Seats the first who has the time, and clashes with nobody who is running.
-    pub fn seat_next(&mut self, now: Duration, pace: Pace) -> Option<(Holder, View)> {
-        let may_sit = |next: &Waiter| {
-            now + pace.of(next) <= self.ends_at
-                && !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request))
-        };
-        let waiter = self.standing.remove(self.standing.iter().position(may_sit)?);
+    /// Seats the first who clashes with nobody who is running.
+    pub fn seat_next(&mut self, now: Duration) -> Option<(Holder, View)> {
+        let is_free =
+            |next: &Waiter| !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request));
+        let place = self.standing.iter().position(is_free).filter(|_| now < self.ends_at)?;
+        let waiter = self.standing.remove(place);
         let holder = waiter.holder;
         self.seated.push((waiter, now));
         Some((holder, self.view()))

@@ -2,7 +2,7 @@
 //! trip to the sequencer however many it serves. Those that come later wait for the next turn, so that
 //! other nodes get theirs.
 //!
-//! Turns are shared by time. Writers wait in proportion to how long they run, here and in the
+//! Turns are shared by time. Writers that run longer also wait longer, here and in the
 //! sequencer's queue, so a till that is far from its node is slow alone.
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, num::NonZeroU64, sync::Arc, time::Duration};
@@ -17,10 +17,12 @@ use crate::step::{ASK_AGAIN, Owner, Step};
 use crate::table::{Holder, LeaseRequest, Pace, Table, Waiter};
 use crate::{AttemptId, Link, Output, QuestionId, View};
 
-/// How long a turn lasts beyond its first run. Asking for the next costs a round trip, so it lasts at
-/// least so many of those.
+/// For how long a turn seats writers. Asking for the next costs a round trip, so that is at least so
+/// many of those.
 const SLICE: Duration = Duration::from_millis(20);
 const SLICE_ROUND_TRIPS: u32 = 4;
+/// Nor is it less than one part in so many of the wait for the turn, as writers have piled up meanwhile.
+const SLICE_WAIT_PARTS: u32 = 4;
 /// The transactions of one turn, which holds the pages of them all.
 const RUNNERS_MAX: usize = 48;
 /// With this many waiting on a volume, new transactions on it are refused.
@@ -84,6 +86,7 @@ enum Phase {
 struct Turn {
     id: u64,
     link: Link,
+    asked_at: Duration,
     renew_gap: Duration,
     renew_at: Duration,
     /// Whether its commits are not what this node chained, so that nobody may build on them.
@@ -293,7 +296,14 @@ impl Turns {
             TurnTerms { id, lapse, run: self.quickest(), excerpt },
         );
         let renew_gap = LAPSE.min(lapse) / RENEWALS;
-        let turn = Turn { id, link, renew_gap, renew_at: step.now + renew_gap, is_spoiled: false };
+        let turn = Turn {
+            id,
+            link,
+            asked_at: step.now,
+            renew_gap,
+            renew_at: step.now + renew_gap,
+            is_spoiled: false,
+        };
         self.phase =
             Phase::Asking { question: step.ask(owner, question), turn: Some(turn), look_at };
     }
@@ -347,7 +357,7 @@ impl Turns {
             _ if turn.link.path == Path::Inbox => INBOX_LAPSE,
             round_trip => SLICE.max(SLICE_ROUND_TRIPS * round_trip.unwrap_or_default()),
         };
-        let ends_at = step.now + standing.first().map_or(slice, |it| self.pace.of(it) + slice);
+        let ends_at = step.now + slice.max((step.now - turn.asked_at) / SLICE_WAIT_PARTS);
         if *held == PageSet::all() && grant.excerpt.is_none() {
             step.output(Output::Preview(self.volume.clone(), grant.queued.clone()));
         }
@@ -361,7 +371,7 @@ impl Turns {
     fn fill_seats(&mut self, step: &mut Step) {
         let Phase::Holding(turn, table) = &mut self.phase else { unreachable!("it holds a turn") };
         let is_sound = !turn.is_spoiled && turn.has_its_link(step);
-        while is_sound && let Some((holder, view)) = table.seat_next(step.now, self.pace) {
+        while is_sound && let Some((holder, view)) = table.seat_next(step.now) {
             offer(holder, Ok(view), &mut self.kept, step);
         }
         if !table.is_vacant() {

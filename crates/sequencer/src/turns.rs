@@ -17,6 +17,10 @@ const PARKED_MAX: Duration = Duration::from_secs(6);
 /// After this it goes ahead of all who wait for turns. Each try at the end of a long queue would fail.
 const PARKED_IN_LINE_MAX: Duration = Duration::from_secs(3);
 
+/// A slow node waits at most this much longer than a quick one. With many nodes a queue is long for its
+/// round trips alone, and a multiple of that wait would starve writers for whom the page has time.
+const EXTRA_WAIT_MAX: Duration = Duration::from_millis(100);
+
 /// With this many waiting for a turn on some pages, whoever only peeks at them would lose.
 const WAITERS_CONTENDED: usize = 3;
 
@@ -188,7 +192,8 @@ impl Waiter {
     fn rank(&self, now: Duration) -> u128 {
         let waited = now.saturating_sub(self.asker().asked_at);
         match self {
-            Self::Node(_, terms) => rank_in_queue(waited, terms.run),
+            Self::Node(_, terms) => rank_in_queue(waited, terms.run)
+                .max(rank_in_queue(waited.saturating_sub(EXTRA_WAIT_MAX), Duration::ZERO)),
             Self::Commit(_) if waited >= PARKED_IN_LINE_MAX => u128::MAX,
             Self::Commit(_) => rank_in_queue(waited, Duration::ZERO),
         }

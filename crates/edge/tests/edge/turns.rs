@@ -79,6 +79,17 @@ fn a_turn_has_time_for_one_slow_writer() {
 }
 
 #[test]
+fn a_turn_that_was_long_in_coming_has_time_for_more() {
+    let mut rig = queued_after(ms(40), &[7, 7, 7]);
+    rig.pass(ms(300));
+    rig.answer(granted());
+    rig.pass(ms(40));
+    assert_eq!(rig.sell(0, 7, ms(40)), "commit 0 of the turn; 1 runs on the tip and 1 more");
+    rig.pass(ms(40));
+    assert_eq!(rig.sell(1, 7, ms(40)), "commit 1 of the turn; release; ask for a turn");
+}
+
+#[test]
 fn a_quick_writer_passes_a_slow_one_until_that_has_waited_in_proportion() {
     for (slow_wait, first) in [(80, 1), (100, 0)] {
         let mut rig = queued_after(ms(40), &[7]);

@@ -29,13 +29,16 @@ fn a_turn_that_is_widened_keeps_its_place_and_holds_the_new_pages() {
 
 #[test]
 fn a_slow_writer_waits_longer_than_a_quick_one_but_not_for_ever() {
-    for (slow_wait_ms, expected) in [(14, ["waits", "turn"]), (16, ["turn", "waits"])] {
+    let (quick, slow) = (["waits", "turn"], ["turn", "waits"]);
+    for (slow_wait_ms, both_wait_ms, expected) in
+        [(14, 1, quick), (16, 1, slow), (99, 50, quick), (101, 50, slow)]
+    {
         let mut rig = Rig::new();
         rig.turn(1, &[0]);
         let slow = rig.turn_to_run(Duration::from_secs(3), 2, &[0]);
         rig.pass(Duration::from_millis(slow_wait_ms));
         let quick = rig.turn(3, &[0]);
-        rig.pass(Duration::from_millis(1));
+        rig.pass(Duration::from_millis(both_wait_ms));
         rig.request(Request::Release(shop(), 1));
         assert_eq!(rig.answers([slow, quick]), expected);
     }

@@ -75,7 +75,7 @@ impl Session {
 impl InFlight {
     /// Ends a commit that has brought another attempt, which keeps its place.
     pub fn lose(mut self) -> Rerun {
-        self.ending = Ending::Lost;
+        self.ending = |_| Ending::Lost;
         Rerun(self.session.clone(), self.volume.clone())
     }
 }
