@@ -30,6 +30,7 @@ A missing answer says nothing about a commit, and a refusal speaks only for the 
 - [A full temporary disk made a saved commit look failed](full-temporary-disk-hides-a-commit.md)
 - [A gateway's error was taken for a node's refusal](gateway-error-called-failed.md)
 - [An id applied twice when another commit had a lost one's bytes](id-applies-twice-on-a-twin-state.md)
+- [A lost sale's resend was told that it was saved](resend-called-saved-on-a-twin-state.md)
 - [An id sent again with a later base was `invalid`, against the manual](id-with-a-later-base.md)
 - [An import that was sent again replaced other commits](import-retry-wipes-commits.md)
 - [An id that has lapsed applies again](lapsed-id.md)

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use fencepost_core::{Attributes, Commit, Error, Have, Head, Lsn, Result};
 use fencepost_service::Transaction;
-use futures::{FutureExt, TryStreamExt, future::ready, stream::FuturesOrdered};
+use futures::{TryStreamExt, future::ready, stream::FuturesOrdered};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
@@ -93,11 +93,8 @@ impl Ids {
         let (durable, provisional) = since.commits.split_at(count);
         let has_it = |it: &&Arc<Commit>| it.attributes.transaction() == Some(id.text.as_str());
         if let Some(commit) = provisional.iter().find(has_it) {
-            // It may have been saved since the turn was granted.
-            return Ok(match history.has(commit.head).now_or_never() {
-                Some(Ok(true)) => Found::Durable(commit.lsn()),
-                _ => Found::Provisional(commit.lsn()),
-            });
+            // The history may have its state by now, but from an equal sale with another id.
+            return Ok(Found::Provisional(commit.lsn()));
         }
         // Usually the search is only a few commits behind, and the turn has brought those.
         if let Some(cached) = cached.filter(|_| since.from.is_same(&state)) {

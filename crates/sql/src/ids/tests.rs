@@ -1,11 +1,13 @@
 //! Searches in made-up histories, which are too long for a test to commit.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
-use fencepost_core::{Checksum, VolumeName};
+use fencepost_core::{Base, Checksum, Page, PageNo, PageSet, Proposal, VolumeName};
+use fencepost_service::{CommitsSince, Outcome};
 use futures::future::join_all;
 
 use super::*;
@@ -132,4 +134,57 @@ async fn a_search_of_another_history_gives_no_answer() {
     let put_back = Shop { version: 1, ..shop };
     assert_eq!(put_back.insist(&ids, last, HEAD).await, Found::Nothing);
     assert_eq!(put_back.insist(&ids, last, 2 * HEAD).await, Found::Durable(Lsn(HEAD)));
+}
+
+/// A turn on a tip whose one commit was unsaved when it was granted. A search asks it for nothing else.
+struct TurnOn(Arc<Commit>);
+
+#[async_trait]
+impl Transaction for TurnOn {
+    async fn commits_since(&self, _: Have) -> Result<CommitsSince> {
+        Ok(CommitsSince { commits: vec![self.0.clone()], ..Default::default() })
+    }
+
+    fn base(&self) -> Base {
+        unreachable!()
+    }
+
+    fn page_count(&self) -> u32 {
+        unreachable!()
+    }
+
+    async fn wait_for_turn(
+        self: Box<Self>,
+        _: Duration,
+        _: NonZeroU64,
+    ) -> Result<Box<dyn Transaction>> {
+        unreachable!()
+    }
+
+    async fn read(&self, _: &[PageNo]) -> Result<Vec<Page>> {
+        unreachable!()
+    }
+
+    async fn commit(self: Box<Self>, _: Proposal, _: Option<Duration>) -> Result<Outcome> {
+        unreachable!()
+    }
+
+    async fn confirm(self: Box<Self>, _: PageSet, _: Option<Duration>) -> Result<Outcome> {
+        unreachable!()
+    }
+}
+
+#[tokio::test]
+async fn an_unsaved_id_does_not_count_as_saved_because_another_sale_reached_its_state() {
+    let (shop, lost) = (Shop::default(), id(0, 7));
+    let turn = TurnOn(Arc::new(Commit {
+        head: shop.state(1),
+        page_count_before: 0,
+        id: "lost".parse().unwrap(),
+        digest: 0,
+        attributes: Attributes::default().and_transaction(&lost.text),
+        changes: Default::default(),
+    }));
+    let found = Ids::start().find(&shop, &turn, &lost, u64::MAX).await.unwrap();
+    assert_eq!(found, Found::Provisional(Lsn(1)));
 }
