@@ -62,6 +62,7 @@ The first trials showed waits of 20 to 30 ms whatever the delay, which was Nagle
 | 1,500 with `--threads 16`; with 1 | 1,077; 926 | 95.0; 95.4 | |
 | 400 on two nodes of 16 threads, none hot | 1,213 | 98.9 | |
 | 4,000 likewise | 1,907 | failures | 5,200 of 12,900 a second. The host withheld half of the CPU. |
+| 4,000 with 12 threads, on another machine, after 30 s | 978 | 135 | All 12,850 a second, and none failed. The cold start took about 10 s. |
 | 4,500 | 1,397 | 23,700 | 10,300 of 19,300 a second. The host withheld two fifths. |
 
 Beside PostgreSQL, on 100 shops of 4 MiB with a feed, one node took 717 µs against 855 at 2,000 sales a second, and 1,334 against 1,004 at 320. The targets were half, and no more.
