@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             }
         }
         for event in FeedBatch::decode(message.clone()).unwrap_or_default().events {
-            if let Ok(FeedEvent::Part(part)) = FeedEvent::decode(event) {
+            if let Ok(FeedEvent::Part(part)) = FeedEvent::decode(&event) {
                 part.writes.iter().for_each(|write| write.apply(&mut [0; PAGE_BYTES]));
             }
         }
