@@ -14,3 +14,6 @@
 | The first, and all of a node's mailboxes share 40 polls a second | 5,500 reads a second in place of 9,300. | A sale on a healthy node took 4.3 s. |
 
 The edges' slow steps are what lets hubs ring first. A cure needs an inbox of their own for edges, or entries that need no race, which changes the format.
+
+**Skipping the taken entries then kept hubs out.** 388 edges raced at the inbox's end, and a hub judged a silent sequencer only once it had won an entry. One lane was still free after 30 s, in `a_crowd_that_reaches_no_watcher_hears_of_the_successor_from_another_lane`.
+A live sequencer notes the crowd's rings in its manifest, so a hub that finds the inbox crowded now looks for that beside its own ring. We first used a timer for it: 1 s added a dial to every slow ring, and 8 s came too late.

@@ -11,6 +11,7 @@ use fencepost_core::{Error, Lane, Result, limits::REQUEST_TIME_MAX};
 use fencepost_log::{Epoch, Manifest};
 use fencepost_service::OTHER_PROTOCOL;
 use futures::future::join;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::dial::{DialError, Opened, greet};
@@ -247,8 +248,18 @@ impl Search<'_> {
         let (from, path) = (self.env.config.address.clone(), Path::Inbox);
         let hello = Hello { versions: Versions::SPOKEN, lane: self.lane, from, path };
         let pause = CROWDED_PAUSE * if self.env.may_sequence() { 1 } else { THIN_PAUSES };
-        let Rung { connection, put_time, read_after } =
-            mailbox::ring(&self.env.store, &self.env.mailboxes, manifest, hello, pause).await?;
+        let (env, crowded) = (self.env, Notify::new());
+        let ring = mailbox::ring(&env.store, &env.mailboxes, manifest, hello, pause, &crowded);
+        // A crowd can keep a hub from ever winning an entry. The crowd's rings must then do for its own.
+        let crowded_out = async {
+            crowded.notified().await;
+            self.look_for_life(manifest, INBOX_PATIENCE_MAX).await
+        };
+        let Rung { connection, put_time, read_after } = tokio::select! {
+            biased;
+            rung = ring => rung?,
+            verdict = crowded_out, if self.env.may_sequence() => return verdict,
+        };
         let patience = (put_time * INBOX_PATIENCE_RINGS).clamp(INBOX_PATIENCE, INBOX_PATIENCE_MAX);
         let mut verdict = pin!(self.look_for_life(manifest, read_after + patience));
         tokio::select! {

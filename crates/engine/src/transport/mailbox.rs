@@ -15,6 +15,7 @@ use fencepost_wire::encoding::Added;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, future::BoxFuture};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::backoff::{crowd, pause};
@@ -105,13 +106,15 @@ impl Stored for Letter {
     const KIND: [u8; 4] = *b"FPML";
 }
 
-/// Announces a new connection to the sequencer that the manifest names.
+/// Announces a new connection to the sequencer that the manifest names. It tells `crowded` if many
+/// others have rung first.
 pub async fn ring(
     store: &Store,
     mailboxes: &Mailboxes,
     manifest: &Manifest,
     hello: Hello,
     crowded_pause: Duration,
+    crowded: &Notify,
 ) -> Result<Rung> {
     let (lane, epoch, mailbox) = (manifest.lane, manifest.epoch, store.host().random());
     let ring = Ring::new(mailbox, &hello).seal();
@@ -121,6 +124,7 @@ pub async fn ring(
         entry += 1;
         // When many nodes ring at once, racing for each entry costs the square of their number.
         if entry > manifest.inbox + RACES_UNPAUSED {
+            crowded.notify_one();
             sleep(store.host().jitter(crowded_pause)).await;
             entry = end_of_run(store, entry, |entry| inbox_key(lane, epoch, entry)).await?;
         }
