@@ -436,8 +436,9 @@ def test_refused_targets(bucket, binary, volume, tmp_path):
         assert done.returncode != 0 and not list(tmp_path.iterdir())
         return done.stderr
 
-    for target in ["gs://lake/sales", "s3:/lake/sales", "s3://", "https://lake/sales"]:
+    for target in ["gs://lake/sales", "s3:/lake/sales", "s3://", "abfs://lake/sales"]:
         assert "s3://BUCKET/PREFIX" in refusal(target)
+    assert "--consumer" in refusal("https://lake/sales")
     assert "choose an empty folder" in refusal(bucket.cluster.store_url.replace("s3", "S3"))
     bucket.cluster.set_store_faults({"kind": "ignore_conditions", "path": "lakes"})
     assert "conditional puts" in refusal(f"s3://{bucket.prefix}")
