@@ -1,5 +1,6 @@
 """The promise of forks."""
 
+import math
 from collections import Counter
 
 from .model import Findings, Model
@@ -15,20 +16,35 @@ def after(plan: Entry, state: bytes) -> bytes:
     return bytes(pages[:size].ljust(size, b"\0"))
 
 
+def may_have_expired(model: Model, entry: Entry, sent: dict[tuple[str, int], float]) -> bool:
+    """Whether it starts from a state before the oldest, whose commit is past the retention."""
+    plan, retention = entry.get("plan"), model.run["retention"]
+    if not plan or not retention:
+        return False
+    (volume, lsn), oldest = start_of(entry), entry["answer"]["oldest"]
+    return bool(lsn < oldest and sent.get((volume, oldest), math.inf) <= entry["t1"] - retention)
+
+
+def start_of(commit: Entry) -> tuple[str, int]:
+    plan = commit["plan"]
+    return plan.get("parent", commit["volume"]), plan.get("lsn", plan["base"])
+
+
 def forks_are_exact(model: Model) -> Findings:
     states: dict[tuple[str, int], bytes] = {}
+    sent: dict[tuple[str, int], float] = {}
     acknowledged, forks = Counter[str](), 0
     entries = model.of("family_commit") + model.of("family_export")
     for entry in sorted(entries, key=lambda entry: entry["t0"]):
         volume, status, answer = entry["volume"], entry["status"], entry["answer"]
-        if status in (400, 409, 500) or (status == 410 and not model.run["retention"]):
+        if status in (400, 409, 500) or (
+            status == 410 and not may_have_expired(model, entry, sent)
+        ):
             yield "it got an error that nothing explains", entry
         elif plan := entry.get("plan"):
-            lsn, start = (
-                plan["base"] + 1,
-                (plan.get("parent", volume), plan.get("lsn", plan["base"])),
-            )
-            states[volume, lsn] = after(plan, states.get(start, b""))
+            lsn = plan["base"] + 1
+            states[volume, lsn] = after(plan, states.get(start_of(entry), b""))
+            sent.setdefault((volume, lsn), entry["t0"])
             if status == 404 or (status == 200 and answer["lsn"] != lsn):
                 yield "a commit does not follow its base", entry
             elif status == 200:
