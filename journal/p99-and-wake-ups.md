@@ -86,7 +86,8 @@ So the peak's 80.2 ms is not confirmed for the code as it stands. No run in the 
 | 1,500 shops in SQL, at 3.5 KB a sale to the bucket | 60.2; 95.2 | 19.3 | 4 | 1,336 | 142 |
 
 `--scale 2.5 --pages 64 --warmup 24` collapsed in its ramp, and was stopped by its time limit. It saved 86,000 a second at most, and over 360,000 sales failed.
-It made 100 to 300 writes a second, so it was probably still on its first lane or two. Why the planner added none in time was not traced.
+It made 100 to 300 writes a second, so it was probably still on its first lane or two. Why the planner added none in time was not traced: that ramp lasts 8 s at most.
+With the default warm-up [the lanes come in time, and the load is still not held](speed-of-0.5.md#two-and-a-half-times-the-peak).
 
 ## Fewer moves
 

@@ -27,6 +27,46 @@ Every run had 8 lanes, and none had a failed sale, a wrong answer or an unchecke
 By the medians, the nodes need 38% less CPU, which is still twice the target. Waits are steadier, but longer: by 4 ms at p99, and by 14 ms on contended volumes.
 The new build makes 5% fewer puts, which may be part of the cause. That was not traced.
 
+### The final code
+
+The same command on 97deb773, after [the loop's pause was deleted](p99-and-wake-ups.md). **The host was busy**, and spoiled the later pairs for both builds. Only the first pair is near to quiet.
+
+| | add47d6f | 97deb773 | target |
+|---|---|---|---|
+| seconds for which the cores waited for the host | 9, 134, 116 | 40, 383, 279 | |
+| sales that failed | 0, 0, 11 | 0, 0, 366 | none: missed once by each |
+| nodes' CPU a commit, µs | 271, 265, 262 | 192, 207, 222 | 80: missed |
+| the generator's, µs | 105, 106, 102 | 80, 86, 88 | 55: missed |
+| p50, ms | 51.6, 62.8, 57.6 | 51.2, 54.2, 64.0 | |
+| p99, ms | 85.6, 1,804, 1,009 | 81.5, 88.3, 749 | 81: missed |
+| p99.9, ms | 130, 2,947, 3,840 | 96, 118, 2,920 | |
+| p99 on contended volumes, ms | 214, 3,338, 4,313 | 91, 144, not given | |
+| commits a write | 52.3, 53.3, 53.5 | 51.6, 52.3, 53.8 | 50: met |
+| seconds to load the volumes | 26.7, 25.5, 27.2 | 77.6, 68.3, 77.4 | |
+
+The new build's last two waits each include a run of the next section. Every run had 8 lanes, and none had a wrong answer or an unchecked volume. The reasons of the failed sales were not kept.
+By the medians the nodes need 22% less CPU than 0.4. How much of the rise from 166 µs is the deleted pause, and how much the host, is not known.
+
+**Loading is three times slower than in 0.4.** It stays on one lane, which rations, since [bytes call for no lane with few commits](group-commit.md). With eight lanes from the start, the load below took 27 s in place of 105.
+
+An earlier attempt, with d935afe5, allowed each run 120 s. That cut off all three of the new build's, which gave no figure. Beside them 0.4 had p99s of 860, 83.8 and 81.3 ms at 274-276 µs, and no failed sale.
+
+### Two and a half times the peak
+
+`--scale 2.5 --pages 64` on 97deb773, once each on that busy host. The target is 150,000 commits a second with none failed and a p99 of 90 ms. It is **missed**.
+
+| | defaults | `--node-arg=--min-lanes=8` |
+|---|---|---|
+| commits a second at the full load, in sampled seconds | 45,000-72,000, falling | 58,000-90,000 |
+| sales that failed, with the warm-up | 6.4 million | 5.4 million |
+| cores of the nodes; of the generator | 12-18; 6-7 | 16-17; 6-8 |
+| the audit | stopped by the time limit | none wrong of 49.6 million answers |
+
+We had guessed that the planner added lanes too late. With the default warm-up it did not: it went from one lane to four at 23,000 commits a second, and to eight 5 s later, before any sale failed. It ended on ten.
+Waits pass half a second at about 70,000 a second, however early the lanes are there. A run of d935afe5, cut off in its ramp, had eight lanes and a p99 of 1 s at 75,000.
+
+The likely limit is each node's one loop, which is [80% busy at the peak](p99-and-wake-ups.md#finding-the-cause). That was not profiled. At 272 µs for nodes and generator, the target would also need 41 cores of these 32.
+
 ## Shops in SQL
 
 `fencepost bench --scenario stores --sql-over-http --rows --median-mib 2 --largest-mib 16 --hot-mib 32 --stores 1500 --seconds 15 --network`.
@@ -100,4 +140,4 @@ Each run checked over 17 million answers. None had a wrong answer or an unchecke
 
 ## Not run
 
-`--scale 2.5 --pages 64`, `--nodes 200 --scale 0.25` and `--scale 0.5 --latency 3-8` have targets too, and no figure from this machine.
+`--nodes 200 --scale 0.25` and `--scale 0.5 --latency 3-8` have targets too. They have [single runs](p99-and-wake-ups.md), and none beside 0.4.
