@@ -57,6 +57,7 @@ old and new differed only where the old had failed in or after `serialize`.
 
 - An `ATTACH` beside two open cursors keeps its lock, before the extension can set any pragma. In exclusive mode even tables then stayed stale for good, and not only the schema as we had thought.
   Any lock that SQLite would keep while it has a cache is now refused. That also fails such an `ATTACH` in programs that never use that mode, since nothing tells them apart in time.
+  That fix counted statements that write or have columns. A second review found that an open read-only blob does neither and keeps the lock all the same: 6 of 36 mixes of cursors and blobs read stale tables. Blobs now count too, and none does.
 - The blank page lacked the flag for `auto_vacuum=INCREMENTAL`. After one read of the empty volume that setting made a `FULL` database, which 30 of the scripts showed. The page has the flag now, and SQLite reads it again when the setting changes.
 - **Still open.** In a SQLite whose connections share one pool of pages, `cache_size` does not drop the first page. That is a build with `SQLITE_ENABLE_MEMORY_MANAGEMENT`, or one thread with `SQLITE_CONFIG_PAGECACHE`.
   It has only our authorizer and the first fix. A lock without a read of the first page would show such a SQLite, but the only remedy then is to refuse it every attached volume.

@@ -216,11 +216,14 @@ def test_exclusive_mode_never_leaves_a_schema_stale(
         assert one(db, read) == before + 1
 
 
-def test_no_lock_outlives_an_attach(cluster, volume, shop):
-    """SQLite would keep it for two cursors, and then for good in exclusive mode."""
+@pytest.mark.parametrize("is_blob", [False, True])
+def test_no_lock_outlives_an_attach(cluster, volume, shop, is_blob):
+    """SQLite would keep it for two cursors or blobs, and then for good in exclusive mode."""
     with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
-        db.execute("CREATE TABLE numbers AS VALUES (1), (2), (3)")
-        first, second = (db.execute("SELECT * FROM numbers") for _ in range(2))
+        db.execute("CREATE TABLE numbers AS VALUES ('1'), ('2'), ('3')")
+        read = "SELECT * FROM numbers"
+        first = db.blobopen("numbers", "column1", 1, readonly=True) if is_blob else db.execute(read)
+        second = db.execute(read)
         attach = "ATTACH ? AS shop", [uri(volume, cluster.urls[0])]
         with fails("SQLITE_ERROR"):
             db.execute(*attach)

@@ -71,7 +71,8 @@ impl Connection {
 
     /// Whether several running statements may hold locks. `ATTACH` holds none.
     pub fn reads_in_several(&self) -> bool {
-        self.running().filter(|it| has_columns(*it) || writes(*it)).nth(1).is_some()
+        let may_lock = |&it: &_| has_columns(it) || writes(it) || kind(it) == Kind::Blob;
+        self.running().filter(may_lock).nth(1).is_some()
     }
 
     /// Whether the transaction is a single running statement.
