@@ -1,6 +1,6 @@
 # Fewer mechanisms
 
-The table [What steers load](../docs/architecture.md#what-steers-load) had grown from 50 rows to 66. We switched candidates off one at a time, to delete each
+The table [What steers load](../docs/load.md#what-steers-load) had grown from 50 rows to 66. We switched candidates off one at a time, to delete each
 that gains nothing by itself. We expected that relays and the shaper had made several needless. That was mostly wrong: one row went, and one half of another.
 
 All new figures are from the simulator. Times are in ms, and a list has one figure for each seed from 0 on.

@@ -44,3 +44,12 @@ manifest's optional history became a choice of three, whose first two have the b
   makes one. It is now a damaged slot, which stops the takeover as a corrupt one does.
 
 The scripts are in `crates/sim/tests/sim/damage.rs`. All three fail with the keeper of 0.1.
+
+## What a takeover cannot read
+
+Before it takes a lane, a node [checks](../docs/format.md#checking-a-bucket) that the bucket holds nothing later than the manifest leads to. In 0.5, what it cannot read holds up only what depends on it:
+
+| unread | then |
+|---|---|
+| a shard's folder, or its heads | The manifest puts the shard *in doubt*. Whoever carries it serves and merges it only once the folder has passed the check. So does a lane that adopts a shard without word from the giver. |
+| another lane's manifest | The node waits if `given/` shows a transfer to that lane that is later than its own manifest, or if its own is of an earlier format. It also reads that lane's slots, and waits if any has a commit of its own shards. Otherwise it leaves a note under `passed/`, and that lane is not taken without the manifest of this one. If that manifest is damaged or missing, the same signs keep the lane away until it is put back. |

@@ -42,3 +42,46 @@ only empty their memory. A throttling store counts as reachable, or a balancer w
 The library renews them inside a request, under a lock, five minutes before they expire, and fails the request if that fails. It
 does not tell their expiry. But whatever it returns from its cache has five minutes left, so a wrapper asks it every 5 s in the
 background and trusts the last answer for four. Credentials that are issued for less than that can lapse while their service is down.
+
+## How a node of 0.5 reads the answers
+
+| the bucket answers | the node takes it as |
+|---|---|
+| 404 with the code `NoSuchKey`, to a get | The key is missing. No other answer means that, so the keys need [permission to list](../docs/bucket.md#amazon-s3). |
+| 412, 409 or `NoSuchKey`, to a conditional put | This request stored nothing. The node reads the key to learn who holds it. |
+| 416 | The range begins past the object's end. |
+| 401, 403, 413, 501, any other 404, a wrong region, expired keys, an unknown checksum | A wrong setting. The message says which to check. A node that is starting exits, and one that runs fails the request. |
+| 503 with an S3 error code such as `SlowDown`, or 429 | The bucket is reachable, but throttling. The node sends the request again. |
+| anything else, or nothing | Unknown. A put may still land, and is sent again. |
+
+MinIO stores a put with `If-Match` when the key is missing; S3 and the stand-in refuse it. No promise rests on that, as nodes never delete an object that they replace so.
+
+Every put carries a CRC-64/NVME of its body, in `x-amz-checksum-crc64nvme`. The server must refuse a body
+that does not match, and the node then sends it again. S3 documents this check, and the tests show it on
+MinIO of January 2025 and on the stand-in.
+For a server without this CRC, set `AWS_CHECKSUM_ALGORITHM=sha256`, or `md5` if it checks only `Content-MD5`. Both take more CPU.
+
+Of a bulk delete, only the keys that failed are sent again, as S3 counts each key as a write. A delete that keeps failing is logged, and tried again every 30 s for as long as the node runs. A node remembers up to 100,000 such objects.
+
+### Throttling
+
+A node sends a request again when it is late, has failed or was throttled, and gives up after about 6 s. Repeats share one small budget, so they cannot add much to the bucket's load.
+
+While some keys hang, as when one server of the bucket is frozen, commits go on. A read that needs one of those objects waits or fails.
+So does a move that needs one. A takeover waits about 6 s for a shard's segments, then serves the other shards, and is repeated once they can be read.
+After a start of all nodes, it also waits 6 s for each shard's listing and for other lanes' manifests, as those may show that its own is stale. It then
+[goes on without them](../docs/format.md#checking-a-bucket). A shard that could not be listed is served once it can be.
+A sequencer that cannot read a shard, or cannot write 32 MiB of segments, offers its lane to the standby.
+
+A sequencer gives its lane up when the bucket has not answered it for 1 s, or for five usual request times.
+It waits 5 s if the bucket is throttling it or answers most of its other puts, since no other node would
+do better. While its own network is full, it waits until a put fails. `fencepost_store_throttled_total` counts the refusals.
+
+### Connections
+
+A node has at most 192 requests in flight, each on its own connection. Reads and background work may use only some of those, so commits never wait behind them.
+Up to 64 more may run on after the node has stopped waiting for them, so that their connections can be used again.
+
+The body of a segment's put leaves at an even pace, over up to 6 s, so that commits do not queue behind it. The server's own figures for the time of a put include this wait, and `fencepost_store_put_seconds` does not.
+
+A node looks up the endpoint's name at most every 5 s, and keeps the old addresses while lookups fail.

@@ -108,3 +108,36 @@ Store requests were first counted where they were sent. Those of nodes that were
 
 **The hubs' packets still give way first**, while the planner is still adding lanes. The busiest took in 20,000 to 24,000 a second, of the 25,000 that its link carries, at 60% of its bytes and 30% of its cores.
 Next come the moves: the step from 8 lanes to 15 raised the p99 to about 1.5 s for three seconds.
+
+## The layouts and targets of 0.5
+
+| layout | hubs, which may carry lanes | other machines | the bucket's machines | sales a second |
+|---|---|---|---|---|
+| `tiny`, the default | 10 of 2 cores | 10 of 2 cores, 3 nodes each | 4 of 2 cores | 2,400 |
+| `small` | 16 of 2 cores, at 20 MB/s | 12 of 4 cores, 7 nodes each | 4 of 2 cores | 15,000 |
+| `large` | 32 of 4 cores | 184 of 2 cores, 2 nodes each | 32 of 4 cores | 60,000 |
+| `huge` | 64 of 4 cores | 468 of 2 cores, 2 nodes each | 32 of 4 cores | 60,000 |
+
+| scenario | what happens | target |
+|---|---|---|
+| `steady` | Nothing. | None fails, and p99 is 150 ms but for contended volumes. From `large` on: 100 ms, and 400 for those; 35 commits a write; 35 MB/s and 12,000 packets a second at any node. |
+| `rush` | Five idle minutes, then the peak within 20 s. | None fails, and no second's p99 is over 1 s. |
+| `cut-off`, `power-loss` | A tenth of the hubs and of the other machines fail for 12 s. | On the others no sale fails or takes over 2.5 s. At most 5 times the usual reads of the bucket. The usual p99 2 s after. |
+| `zone` | A third of all nodes are cut off for 12 s, from their clients too. | No sale on the others takes over 3 s. At most 10 times the usual reads. A p99 of 250 ms from 5 s on. |
+| `partition` | The same cut, but clients lose those nodes too, and two sequencers and the standby of one are among them. | The same. |
+| `frozen-store` | One machine of the bucket is frozen for 10 s. | A p99 of 500 ms. The usual p99 5 s after. |
+| `capped-hubs` | For 30 s hubs can send half of what the busiest did. | 45% are saved, of all sales and of each hot volume's. No takeover. The usual p99 5 s after. |
+| `stampede` | Subscribers leave for 10 s. They return as all nodes restart with empty caches. | No sale fails or takes over 10 s. A p99 of 500 ms from 10 s after the restart. |
+
+A p99 counts as usual up to 1.25 times the one before the fault. A test whose target the engine still misses is expected to fail. If only some seeds miss, it goes through seeds until one does. A miss past the test's ceiling is a real failure.
+
+| part | how it is modelled |
+|---|---|
+| Links | 90 MB/s and 25,000 packets a second each way, with a queue of 250 ms. |
+| Processors | A node pays for each frame, packet, byte, request, call and feed event, and its tasks wait while it is behind. Hosts withhold the cores for 5-25 ms twice a second, unless `--quiet-hosts` is given. |
+| The bucket | Keys are spread over its machines, each with a link and a processor. Requests count when they reach it. One that is dropped loses its connection. `--tail` makes 1% of them 200-800 ms late. |
+| Clients | One beside each node, which knows seven more. Its queue of starts, retries, turn lengths and choice of node are the Rust client's own code. |
+
+In the rows, `p99` is that of ordinary volumes, `taken` counts takeovers, `conns` new connections to the bucket, and `MB/s` and `pkt/s`
+(sent), `in/s` (packets received) and `CPU %` are the busiest node's. On a busy machine, `steady` took half a minute on `tiny`, 6 minutes on `small` and 20 on `large`.
+With a small `--scale`, 1,000 nodes take seconds.
