@@ -17,6 +17,9 @@ pub struct Options {
     /// system's.
     pub ca_file: Option<PathBuf>,
     /// How long a call may take, without the time of its own closure. By default 30 s.
+    ///
+    /// A transaction's start, its commit and any settling share it. So that a commit has time to be
+    /// answered, no transaction starts in the last third, or the last 8 s if that is less.
     pub timeout: Duration,
 }
 

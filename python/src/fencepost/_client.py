@@ -42,6 +42,9 @@ class Client:
     `ca_file` has the authorities to trust for https. The three default to the variables
     FENCEPOST_NODE, FENCEPOST_TOKEN and FENCEPOST_CA_FILE. A call goes on trying, on one node
     after another, for `timeout` seconds from its first failure.
+
+    Without a `ca_file` it trusts gRPC's public authorities. A frozen node is noticed in about 6 s,
+    or 12 s behind a proxy. Failovers go to the logger `fencepost`.
     """
 
     def __init__(
@@ -82,6 +85,8 @@ class Client:
 
         The function may run several times, so it must have no other effects. If it raises, nothing
         is written. `prefetch` names pages that it is likely to read, which saves round trips.
+        Its writes are held in memory, and it may read from several threads. An exit such as
+        `sys.exit` waits until what it read is durable, but not until that is known to be current.
         """
         return _session.transact(self._nodes, volume, function, list(map(checked_page, prefetch)))
 
@@ -217,7 +222,12 @@ class Client:
     def import_file(
         self, volume: str, path: str | os.PathLike[str], *, replace: bool = False, note: str = ""
     ) -> int:
-        """Makes a file's pages the volume's content, in one commit and in bounded memory."""
+        """Makes a file's pages the volume's content, in one commit and in bounded memory.
+
+        It fails if the file changes meanwhile, and `settle()` never sends a file that has changed.
+        An SQLite database is refused if it is truncated, locked for writing or in WAL mode, has a
+        journal or pages of another size, or has an index that `fencepost import` must rebuild.
+        """
         path = Path(path)
         page_count, rest = divmod(path.stat().st_size, PAGE_BYTES)
         if path.is_file():

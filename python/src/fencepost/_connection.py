@@ -31,7 +31,12 @@ class Connection(Guard):
     `with connection:` is one transaction from its first line, which waits for its turn to write.
     Elsewhere a read sees the latest commits, and a write begins a transaction for `commit` to end.
     However a transaction begins, its first write fails if the volume has changed since a read that
-    came between it and the last transaction.
+    came between it and the last transaction. `CREATE TEMP TABLE ... AS` counts as such a read. A
+    query of no table does not, and `PRAGMA user_version` or `application_id` counts only if that
+    number changes.
+
+    `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. With
+    `autocommit=False`, the end of a transaction fetches unfinished cursors and blobs into memory.
 
     If the URI has `unsaved=1`, a transaction may read commits that are not in the bucket yet. The
     end of a block, `commit`, `rollback` and `close` wait for them, and raise if they are lost.

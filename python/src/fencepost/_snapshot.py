@@ -37,7 +37,11 @@ class Snapshot:
         return found
 
     def export(self, path: str | os.PathLike[str]) -> None:
-        """Writes all pages to a file, which is replaced only once the export is whole."""
+        """Writes all pages to a file, which is replaced only once the export is whole.
+
+        It refuses a state from before the first commit or of a deleted volume, and a name with a
+        -wal file or a live -journal, which SQLite would apply to the new file.
+        """
         if self.lsn == 0:
             raise Invalid(f"{self.volume} had no commit yet at this snapshot's time or LSN")
         if self.state.deleted:

@@ -52,8 +52,27 @@ pub enum Command {
     /// Shows the cluster's lanes, load and lag.
     Status(status::Args),
     /// Runs SQL on a volume: a statement, a script, or a shell.
+    ///
+    /// It uses the first node that accepts a connection. A transaction that writes has 5 s, at the
+    /// prompt too, and one that is left open is rolled back. A script runs to its end even if its
+    /// output cannot be printed.
+    ///
+    /// Blobs are shown as x'00ff'. With --json, a column's name that comes again is numbered, as
+    /// id:1. With --prefix, each volume is asked at its head when the command starts, and the rows
+    /// come in no order of volumes, with tabs between the columns.
     Sql(sql::Args),
     /// Runs SQL scripts on many volumes, once on each.
+    ///
+    /// In a folder, names that start with a number come first, and those that start with R__ last.
+    /// A script is known by its name, without the extension and in any letter case. A volume fails
+    /// if it has had a folder's script under a name that is gone from that folder.
+    ///
+    /// A script is refused if it leaves a transaction open, or changes rows with foreign keys both
+    /// on and off. Deferred keys are checked at its end. A file with only comments is left out.
+    ///
+    /// With --json, each line has `volume` and `state`, and the last has the totals. --timeout
+    /// counts from a script's first failure on a volume. If a shard is damaged, the command
+    /// migrates the other volumes and then fails.
     Migrate(migrate::Args),
     /// Prints a script that completes these commands in a shell.
     Completions(completions::Args),

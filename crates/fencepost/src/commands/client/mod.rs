@@ -31,18 +31,49 @@ pub enum Command {
     /// Commits one page, or some bytes of it.
     Write(Connected<change::Write>),
     /// Prints commits as they happen.
+    ///
+    /// It ends when its volumes are deleted. With rows, other volumes' lines may come between those
+    /// of a large commit.
+    ///
+    /// `sh` runs the command of --exec. A batch has up to about 8 MiB and waits in a temporary
+    /// file, so a command that has started gets all of it, even if this one is killed.
     Follow(Connected<follow::Args>),
     /// Lists the pages whose content differs between two LSNs.
     Diff(Connected<inspect::Diff>),
     /// Makes a file, such as an SQLite database, a volume's whole content, in one commit.
+    ///
+    /// A database in WAL mode imports as an ordinary one, but not from a pipe, which hides its -wal
+    /// file. A database is refused if it has an index on a function that nodes lack, or rows that
+    /// versions of SQLite read differently.
     Import(Connected<import::Args>),
     /// Saves one state of a volume as a file.
+    ///
+    /// A state from before the first commit, or in which the volume was deleted, is refused.
     Export(Connected<export::Args>),
     /// Keeps a local SQLite file current with a volume.
+    ///
+    /// It refuses an existing file that is not a replica of this volume. Each start reads the whole
+    /// file, to see whether it was changed.
+    ///
+    /// Readers cannot leave WAL mode while the command runs. If one does so later, the next start
+    /// needs a moment without readers. They must open the file again after an import that changes
+    /// its text encoding.
     Replica(Connected<replica::Args>),
     /// Writes the rows that commits change to Parquet files, Kafka or a web hook.
+    ///
+    /// With --once, it fails if a volume's rows cannot be read, or the target's bucket fails.
+    /// Otherwise it warns and keeps trying, but fails once all its volumes are deleted, unless it
+    /// has a prefix.
+    ///
+    /// A second sink on a local folder is refused, unless both are workers. A worker may add tables
+    /// but not drop one, and sinks with other tables then stop. With --start-at-head, an added
+    /// table starts without its rows.
     Sink(Connected<sink::Args>),
     /// Makes a past state the head again, by a new commit.
+    ///
+    /// It uploads the pages that differ, or all of them if writers keep changing others. A state in
+    /// which the volume was deleted is refused. With --json it gives the head that it replaced as
+    /// `base`, and the number of commits as `undone`.
     Restore(Connected<change::Restore>),
     /// Makes new volumes from a state of another, without copying its pages.
     Fork(Connected<fork::Args>),
