@@ -57,3 +57,8 @@ After 600,000 such sales, the node was restarted on an empty disk and a bucket o
 - If a volume has over 65,536 ids with one base, a new one may need a pass of its own.
 - An id whose base has expired cannot be looked for, even if its own commit is still there.
 - Nothing can prove a nonce random. Two tills that pad a counter would share ids, and one would hear `ALREADY_SAVED` of a sale that is lost. So 16 zeros in a row are refused, which is how counters are padded. A hashed counter still passes.
+
+## Savepoints
+
+`ROLLBACK TO` a savepoint from before the call leaves the id unused. A write while that savepoint is still open counts as another try, and takes the id again.
+A `COMMIT` that changed no row saves the id, unless the volume does not exist.

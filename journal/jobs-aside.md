@@ -70,3 +70,19 @@ No sale failed, the table had every acknowledged row, and `integrity_check` was 
 - A node could leave out of a cache's update the bytes of pages that the cache lacks. Tills of the extension would then pay nothing for a slice.
 - `auto_vacuum` needs pointer maps for the staged pages, and UTF-16 needs text bound bit for bit. Both fall back to an ordinary transaction.
 - Any change of the schema starts a build again, also one to another table.
+
+## What disturbs a build
+
+Its commits have the note `builds the index NAME`, and a feed of rows shows nothing of them but the step's row. The shop ends with free pages of about an eighth of the index, which later sales use.
+
+| if meanwhile | the build |
+|---|---|
+| the command is killed | leaves only free pages, and no temporary file. The next run builds the index from the start, in those pages. |
+| the command is paused in a turn | keeps the shop's writers waiting for up to 5 s. |
+| a node fails | goes on through another. |
+| an earlier build writes to the same shop | waits until that has ended, or has been silent for 10 s. |
+| the schema changes, the database shrinks by `VACUUM`, a restore or an import, or over 256 MiB of the table change | starts again. The shop fails after the third build. |
+| a writer adds a duplicate that a unique index forbids | fails. Writers are bound by the index only once it is there. |
+| writers change the index faster than it can be sent | sends larger commits, of up to 14 MiB, behind which sales wait longer. It fails if those cannot keep up either. |
+
+An index that needs an application's own function or collation fails, as neither the command nor a node has those.

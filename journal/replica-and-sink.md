@@ -76,3 +76,55 @@ Only the last option was built.
 
 A lease in place of the folder's lock would make each restart wait, and would not stop a paused sink. So a start claims the checkpoint with a new epoch.
 Pending files carry the epoch in their names. Without it, a dead sink's late put could take the number of a new file, and a slow start's cleanup could delete its successor's files.
+
+## The rules for types and names
+
+These are the rules of 0.5. They replace those above, under which a fraction in an integer column was null.
+
+A table's column gets its type when the sink first meets it.
+
+| its declared type contains | type in the files |
+|---|---|
+| `INT`, `BOOL` | `BIGINT` |
+| `REAL`, `FLOA`, `DOUB`, `DEC`, `NUM`, `MONEY` | `DOUBLE` |
+| `CHAR`, `CLOB`, `TEXT` | `VARCHAR` |
+| `BLOB` | `BLOB` |
+| `DATE`, `TIME` | The first of `VARCHAR`, `BIGINT` and `DOUBLE` that holds all its values in the first file, or else `VARCHAR` |
+| None of these | The same, of `VARCHAR`, `DOUBLE`, `BIGINT` and `BLOB` |
+
+Values overrule that, since `POINT` contains `INT` too. A column with only blobs in its first file is `BLOB`. A numeric column becomes `VARCHAR` at a value that is neither blank nor a number,
+if it has had no number yet, or if its declared type has a word that names no numeric type.
+
+If a migration or another volume later declares the column with a wider type from the first three rows, later files have that type. `DOUBLE` is wider
+than `BIGINT`, and `VARCHAR` than both. A type never narrows, and never changes to or from `BLOB`.
+
+A fraction in a `BIGINT` column makes it `DOUBLE` too, so that sums include it. A `BIGINT` column that has had an integer past 2^53 never becomes `DOUBLE`,
+which would round that. It stays `BIGINT` until a fraction comes, and is `VARCHAR` from then on.
+
+Unless a table is `STRICT`, SQLite lets a column hold values of other types. The sink keeps each such value exactly in `rescued_before` or `rescued_after`, and puts this in its column:
+
+| value | in its column |
+|---|---|
+| A number, in `VARCHAR` or `BLOB` | Its digits |
+| Text, in `BLOB` | Its bytes |
+| A blob, in `VARCHAR` | Its hex digits |
+| An integer past 2^53, in `DOUBLE` | The nearest number |
+| Text that spells a number, in `BIGINT` or `DOUBLE` | That number |
+| Any other, such as `''` in `BIGINT` | Null |
+
+`WHERE rescued_after IS NOT NULL` finds those rows.
+
+A folder's name has `%XX` for each byte of the table's name other than letters, digits, `_` and `-`.
+Names that differ only in the case of letters share the folder of the spelling that the sink met first. A column named `""` is `(no name)`.
+The files in `fencepost.gaps` have the columns `volume`, `first_lsn`, `last_lsn`, `time` and `reason`.
+
+## Targets of earlier releases
+
+Format 3 wrote null for a fraction in `BIGINT` and for text that spells a number, and could widen long integers to `DOUBLE`. Format 2 could spell one column in two ways. So the first start reads every file of such a target once.
+
+| the files | what the sink does |
+|---|---|
+| Give right sums and integers, and spell each column once | It goes on as in a new target. |
+| Do not | It stops, names the column, and changes nothing. Start a new target, with `--snapshot` if the current rows are enough. Over the old files, sum `coalesce(after.pence, try_cast(rescued_after ->> 'pence' AS DOUBLE))`, and the same for `before`. |
+| Have been moved away, even one | It warns at each start, and stops at the first value that format 3 would have written as null, or at a second spelling of a table's name. Put the files back for one start, or start a new target. |
+| Are in two folders for one table, such as `Sales` and `sales` | It stops, names them, and changes nothing. Move the files of one into the other, under the same names, and it goes on there. The next file that it writes has the columns of both. If the two spell a column differently, or only one has it as `BLOB`, it asks for a new target instead. |

@@ -87,3 +87,30 @@ for one. But one request of SQL commits several transactions at once, so the rul
 The fuzz target patches the pages of real databases. About 250,000 runs in 10 minutes found no panic and no timeout.
 
 A node of 0.1 ignores the request for rows, and Python then showed empty lists. It now refuses such a node.
+
+## What decoding costs
+
+[The manual](../docs/rows.md#cost) has what a user must plan for. These are the details, as of 0.5.
+
+A commit of [SQL over HTTP](../docs/sql.md) is decoded once, by the node that ran it, and other nodes get its rows with it. So they need none of its pages. That begins when a volume gets a feed of rows, and ends 1,000 to 2,000 commits after its last.
+It leaves out commits that change the schema, write over 128 KiB, or have rows that outweigh their writes, and feeds that name a table of SQLite's own.
+
+A node decodes any other commit once for all its subscribers that want the same tables. Only a commit with over about 4 MiB of rows is decoded for each subscriber.
+Ten subscribers of a node get such a commit at a time, and the rest wait. [Limits](../docs/limits.md#one-node) has the memory that all this takes.
+
+Up to 256 volumes of one feed catch up at once. A subscriber that is behind does not slow the volume's writers. The node decodes its commits on a separate copy of the pages, and fetches those that
+the copy lacks from the bucket, many at a time. Commits older than 2 s, and those that need many pages or cold ones, are decoded on separate threads, of which a node has half as many as its `--threads`.
+
+The work depends on the size of the commit and not of the database, for a new subscriber too. There are five exceptions:
+
+- For a subscriber that is behind, the node reads the inner pages of all tables and indexes once, about 1% of the volume. It can then skip the leaves of indexes.
+- If a long row keeps its length, SQLite may overwrite only a page at its end, and nothing in that page says which row it belongs to. The first such
+  commit that a feed meets makes the node read the whole volume.
+- A table whose last column was cut off with `writable_schema` before release 0.5 is compared whole when it gains a column, if its first 8 pages show the cut.
+- A table `WITHOUT ROWID` whose key has an application's own collation is compared whole at every commit. Past about 400,000 rows it is `too_large`.
+  If the collation changes, the keys that move come as deletes and inserts.
+- If such a table's key has `NOCASE` or `RTRIM`, which an application may replace, the node goes through its inner pages when a commit writes a page of an index that it has not seen.
+  If it was replaced, the limit above applies to commits that insert or delete.
+
+A table's statement that takes more memory to parse than one SQL connection may have is `too_large`. A volume that has never been a database gives its commits without rows, once it has been deleted or has had a database imported.
+A table's name that is not UTF-8 is read as Latin-1. In a column's name such bytes become U+FFFD, unless two columns would then have one name.

@@ -73,3 +73,9 @@ In the sink, `memcmp` and `Record::get` took 29% of the samples. Each commit bri
 In four alternating runs of 115,000 to 153,000 commits, a commit cost the sink 52 and 48 µs before, and 48 and 39 µs after. CPU time was read in whole seconds, so that gain is rough.
 
 A lone sink with `--consumer` also waited for a save after each 64 MiB, and a save can take a second. It now saves once for each `--every`. That was found by reading, and not timed.
+
+## What a failure leaves behind
+
+What a killed worker leaves in `.pending` is deleted by a worker that starts over an hour later, or by the next sink that is no worker.
+
+If the snapshot of an added table cannot be read in one volume, the sink warns, writes none of that volume's rows of the table, and tries again at its next start.

@@ -67,3 +67,20 @@ if it is not there, but could still not return the rows of one that was saved. I
 - The progress handler was expected to bound time, and does not. A `WITH` of 100,000 tables outlasted its request in the parser, so the allocator keeps the deadline too.
   `instr`, `replace` and `trim` are quadratic within one instruction, so they have stand-ins that check their arguments. A stand-in for `LIKE` would stop it from using indexes,
   so its pattern is limited instead.
+
+## Places and threads in 0.5
+
+[The manual](../docs/sql.md#limits) has the limits that a program meets. These keep one kind of work from shutting out another.
+
+| what | limit |
+|---|---|
+| memory for sorts, caches and changed pages | 256 MiB for a request, or a third of that budget if that is less. With two thirds of it in use, new requests get 4 MiB at most. The first request to find no room goes on all the same, unless it leaves a transaction open. |
+| open transactions, and streams with stored SQL, on a node | 1,024. So that one volume cannot shut out the others, it may hold at most half of the places that they leave free. The same goes for the memory of those that do not write. Tokens that only read are counted apart, and together get half. |
+| readers that run at once | 8 for a volume and 64 for a node, and as many again for tokens that only read. Others wait. A writer that waits for its turn takes neither such a place nor a thread. With a token that writes, `BEGIN`, `COMMIT`, `fencepost_id` and `describe` have as many places of their own. |
+| writers that are long or interactive, and run at once; the same for cold ones that fetch their pages | One for each 3 MiB of the budget for SQL, up to 512, and an eighth of that for a volume. Others wait. |
+
+SQL that takes over 8 ms starts again on a thread of its own, and a reader then has a lower priority than the rest of the node. One call of a function, such as `instr` or `trim` near its limit,
+cannot be interrupted, so a thread may go on for a second or two after its request has been answered. Such a thread keeps no writer waiting. It counts against its volume's limit of readers, but not the node's.
+
+A node passes over a home whose memory for SQL is full, or whose limits are lower than its own. It takes about 3 s to leave one that has lost the bucket, or whose connection alone has died.
+`query_duration_ms` leaves out all waiting, except for pages.

@@ -72,3 +72,16 @@ Wrong guess: that `xOpen` sees `SQLITE_OPEN_SHAREDCACHE`. SQLite masks it. A sha
   version.
 - **`CREATE TABLE IF NOT EXISTS` says that it writes even when it will not.** Outside a transaction it
   now starts as a reader, and runs again in a turn if it has work and has lost the race.
+
+## What a program can notice
+
+These follow from the choices above, as of 0.5. [The manual](../docs/sqlite.md) has those that a program must allow for.
+
+- A lone `CREATE` or `DROP` with `IF [NOT] EXISTS` waits for a turn only if it has something to do.
+- After a transaction has failed because it read before it wrote, the connection's next try waits for a turn before it reads.
+- `PRAGMA busy_timeout = 5000` counts only with the volume as the main database.
+- A note inside a transaction takes the turn, so that the volume hears of the transaction's end. With `auto_vacuum=INCREMENTAL` that also drops one free page, which is a commit.
+- A volume that is attached to a file or to `:memory:` has a `page_count` of 1 while it is empty. Beside a writable file, its changed pages are in memory twice.
+- A volume may be attached under a second name. A transaction that has seen an earlier state under that name fails at `COMMIT` with `SQLITE_BUSY_SNAPSHOT`.
+- Connections share cached pages only if they have the same nodes and `ca_file`. A forked child starts with an empty cache.
+- Every `UPDATE` works a `STORED` column out anew. So a node indexes one only if all rows have the node's values, and otherwise names the `UPDATE` to run first. `fencepost import` runs that itself, and warns.
