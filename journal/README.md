@@ -24,11 +24,14 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 - [Staying up at the peak, and past it](overload.md). **Replaced in part** by the next entry: the client no longer sheds a start after 2 s.
 - [The client's waits: an outage is not an overload](client-waits.md)
-- [Thin networks](congestion.md), and the valve that the next entry replaced
+- [Thin networks](congestion.md). **Replaced in part:** [credits and cursors](flow-control.md) took the place of its valve.
 - [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes
-- [Credits and cursors](flow-control.md), [one credit and one pacing for a link](link-credit.md), [admission without asking](admission.md), and [one queue for pages and SQL](one-queue.md)
-- [Fewer mechanisms](fewer-mechanisms.md): what each gains by itself
-- [A failure that other volumes do not feel](failover.md)
+- [Credits and cursors](flow-control.md). **Replaced in part** by the next two entries, and the client [has no budget of retries](client-waits.md) now.
+- [Admission without asking](admission.md). **Replaced in part** by the next entry: the slow start and the gate for nodes that are far behind are gone.
+- [One credit and one pacing for a link](link-credit.md)
+- [One queue for pages and SQL](one-queue.md)
+- [Fewer mechanisms](fewer-mechanisms.md): what each gains by itself. **Replaced in part:** the two entries above removed some that it kept.
+- [A failure that other volumes do not feel](failover.md). **Replaced in part:** its order for a backlog [is gone](one-queue.md).
 - [Slow is not dead: failure detection and takeovers](failure-detection.md)
 - [A throttled store is not a dead one](throttling.md)
 - [A slow or frozen part of the store](frozen-store.md)
@@ -57,16 +60,16 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 
 ## A node's caches and CPU
 
-- [The path of a commit: its buffer, its machine, its loop, and the steps to them](commit-path.md)
+- [The path of a commit: its buffer, its machine, its loop, and the steps to them](commit-path.md). **Replaced in part:** a busy loop [no longer pauses](p99-and-wake-ups.md).
 - [Plain frames for the Rust client, and one cursor for a connection's feeds](frames.md)
 - [Where a node's memory was](memory.md)
 - [Warming volumes of any size](warming.md). **Replaced in part** by the next entry: chunks are loaded by shard.
 - [Loading a cold node by shard](cold-loads.md)
 - [The stampede: who refuses, and what is left](stampede.md)
 - [What an idle volume costs](idle-volumes.md)
-- [Cold shops: rehearsals, and when to warm](cold-shops.md)
+- [Cold shops: rehearsals, and when to warm](cold-shops.md). **Replaced in part:** a node [no longer fetches likely pages](sale-threads-and-turns.md#fewer-mechanisms), and rehearsals are now called prefetch runs.
 - [A disk cache that stays current](disk-cache.md). **Replaced in part:** memory and disk now [make room by one rule](cold-loads.md#the-design).
-- [The CPU cost of a commit](cpu.md). **Replaced in part:** a node now has [a loop](commit-path.md#the-loop), and the Rust client [plain frames](frames.md).
+- [The CPU cost of a commit](cpu.md). **Replaced in part:** a node now has [a loop](commit-path.md#the-loop), and the Rust client [plain frames](frames.md). Its ticks [were removed](fewer-mechanisms.md).
 - [The path of a sale in SQL: one thread, small connections, cheap calls and the allocator](sale-in-sql.md)
 
 ## Interfaces and clients

@@ -48,3 +48,15 @@ Two first versions were wrong. Growing by the last look let one burst double the
 ## Not merged
 
 Shunned hubs and misplaced lanes keep their own signals. So do nodes that are far behind, the slow start, the hesitation and the mailboxes' pace: [some had gained by themselves](fewer-mechanisms.md#tried-and-kept), and one name for two signals is no merge. Pacing mailboxes by the cluster's size, as searches are, would slow a lone one eightfold on 400 nodes, and let 39 on 40 nodes read six times as often, by arithmetic.
+
+## The rates that follow
+
+These follow from the constants of 0.5, with the default `--lane-puts`.
+
+| puts a second of a lane with | if a put takes 100 ms | 50 ms | 14 ms or less |
+|---|---|---|---|
+| up to about 3,000 commits a second | at most 70 | 77 | 250 |
+| 6,500 or more | 70 | 140 | 500 |
+| most of its commits on volumes that have 400 a second or more | 160 | 320 | 500 |
+
+Large commits add to that, as 2 MiB are sent at once. While its network has room, a sequencer sends a small commit to the bucket [up to eight times](../docs/architecture.md#slots-overlap), and one of several KiB once or twice.

@@ -1,7 +1,7 @@
 # A sale's threads and turns
 
 After [the first round](sale-in-sql.md), a sale in 1,500 shops cost the nodes 1,253 µs against a target of 550. On [400 nodes](fleet-of-0.5.md) the hot shops fell behind, and 240,000 runs were dropped as long.
-This round found a cause of those dropped runs, and made five mechanisms two. **It missed the targets for CPU.**
+This work found a cause of those dropped runs, and made five mechanisms two. **It missed the targets for CPU.**
 
 *Shops* is `bench --scenario stores --sql-over-http --rows --median-mib 2 --largest-mib 16 --hot-mib 32`. A *pair* is two builds side by side on four cores each, without link-time optimisation, on a machine with a load of 50 to 130.
 Each figure is one run, and differences under a tenth in a pair are noise. No answer was wrong.

@@ -9,7 +9,7 @@
   An independent test of that fix found three gaps, each now with a test that failed before: a `RELEASE` still committed, so did a write to another volume of the connection, and the load failed in a program that allows no audit hook.
   Such a program is not guarded.
   `fencepost.connect` was affected too, against what this entry said. Its `rollback()` and its blocks raised "cannot rollback", and a script was saved statement by statement. It now begins the transaction for both.
-  A later tester found that a change of the schema or the header was still saved at once, and so were a blob and a released savepoint. It now begins one for these too.
+  A later test found that a change of the schema or the header was still saved at once, and so were a blob and a released savepoint. It now begins one for these too.
   It does not for every statement, since programs run `COMMIT` and then `BEGIN IMMEDIATE`, `VACUUM` or `PRAGMA foreign_keys`.
 - **Test:** `python/tests/test_connect_autocommit.py`, on Python 3.12. The independent test's scripts also pass on 3.13, 3.14 and 3.15.
 - **Left:** A connection that was opened before the extension was loaded is not known, and may attach a volume. And plain `sqlite3` does not go on by itself. After a full disk a local file does both, so they are lines in the manual.

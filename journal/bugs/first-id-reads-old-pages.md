@@ -1,6 +1,6 @@
 # A shop's first sale with an id read old commits' pages, and stopped its other sales
 
-**Found by** a tester of the fix for lapsed ids, a model. The last release did not have it.
+**Found by** a test of the fix for lapsed ids, by a model. The last release did not have it.
 
 **How it showed.** On a cold node, in a quiet shop whose last 2,400 commits had 200 kB each, that sale failed after 5 s, and a plain one waited as long.
 

@@ -1,6 +1,6 @@
 # A long script took quadratic time
 
-**Found by** a developer, a model, while fixing `migrate`.
+**Found by** a model, while fixing `migrate`.
 
 **How it showed.** A `sequence` of many short statements failed at the limit of 5 s.
 

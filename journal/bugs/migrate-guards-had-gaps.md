@@ -1,6 +1,6 @@
 # The new guards of `migrate` had gaps, and two broke sound scripts
 
-**Found by** a tester of those fixes, a model.
+**Found by** a test of those fixes, by a model.
 
 | how it showed | cause | fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Python's `import_file` dropped its own process's locks
 
-**Found by** a developer, a model, by reading.
+**Found by** a model, by reading.
 
 **How it showed.** A program with an open transaction on a file imported it, or was refused. Another program could then write to the file in the middle of that transaction.
 

@@ -1,6 +1,6 @@
 # A resent `COMMIT` was called unsaved while the first still ran (open, in part)
 
-**Found by** reading, and shown by a tester of the fixes, a model.
+**Found by** reading, and shown by a test of the fixes, by a model.
 
 **How it showed.** The second sending went to a node that could not dial the holder, and got `STREAM_EXPIRED`. The sequencer's node was then stopped, and the first sending was saved.
 
