@@ -320,6 +320,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 - [`follow --consumer` did not save when its feed failed](follow-does-not-save-on-failure.md)
 - [A program behind `follow --consumer` missed commits after a crash](follow-pipe-loses-commits.md)
 - [A handler of `follow --exec` got half a commit, or half a line](handler-gets-half-a-batch.md)
+- [A worker with none of the named volumes exited when its node failed](idle-worker-could-not-resume.md)
 - [A stopped consumer's lag left out the shops that opened meanwhile](lag-leaves-out-a-new-shop.md)
 - [After a reconnection, other volumes came between the parts of a commit](other-volumes-inside-a-commit.md)
 - [Clients remembered the parts of a commit after its volume's trouble](parts-outlive-a-trouble.md)

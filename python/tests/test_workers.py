@@ -42,11 +42,11 @@ class Chain(ExitStack):
         self.heads |= {store: sell(self.client, store) for store in self.stores}
         return set(self.heads.items())
 
-    def command(self, name, node):
+    def command(self, name, node, volumes="--prefix=store-", **pipes):
         nodes = ",".join(self.cluster.urls[node:] + self.cluster.urls[:node])
-        options = ["--prefix", "store-", "--consumer", "audit", "--worker", "--json", "--node"]
+        options = [volumes, "--consumer", "audit", "--worker", "--json", "--node"]
         command = [self.binary, "follow", "--save-printed", *options, nodes]
-        process = subprocess.Popen(command, env=self.cluster.env, stdout=subprocess.PIPE)
+        process = subprocess.Popen(command, env=self.cluster.env, stdout=subprocess.PIPE, **pipes)
         self.enter_context(process)
         self.callback(process.kill)
         self.collect(name, ((e["volume"], e["lsn"]) for e in map(json.loads, process.stdout)))
@@ -111,6 +111,27 @@ def test_a_killed_workers_volumes_are_taken_over_with_no_gap(own_cluster, binary
         chain.trade_until_shared_by("library", "command")
         assert set(chain.counts()) == chain.all_commits()
         until(lambda: not any(at.lag for at in chain.client.consumers()["audit"].values()))
+
+
+def test_a_worker_whose_share_has_no_named_volume_outlives_its_node(own_cluster, binary):
+    def getter():
+        [commit] = chain.trade()
+        until(lambda: commit in chain.counts())
+        return next(name for name, got in chain.got.items() if commit in got)
+
+    with Chain(own_cluster, binary) as chain:
+        del chain.stores[1:]
+        chain.trade()
+        workers = {name: chain.command(name, 0, "store-0", stderr=subprocess.PIPE) for name in "ab"}
+        assert all(b"Joined" in worker.stderr.readline() for worker in workers.values())
+        for node in own_cluster.nodes:
+            getter()
+            node.kill()
+            node.start()
+        workers.pop(getter()).terminate()
+        [(name, idle)] = workers.items()
+        until(lambda: idle.poll() is not None or getter() == name)
+        assert idle.poll() is None
 
 
 def test_feeds_that_are_not_workers_each_get_everything(client, volume):

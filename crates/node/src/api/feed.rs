@@ -146,7 +146,10 @@ impl Caller {
         ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
         let start = async {
             self.resume(consumer, &mut request).await?;
-            check_cursors(&request)?;
+            // A worker resumes with the cursors of its share alone, which may have none.
+            if !(request.share.is_some() && consumer.is_none() && request.cursors.is_empty()) {
+                check_cursors(&request)?;
+            }
             let table =
                 table.filter(|_| rows.as_ref().is_none_or(RowOptions::takes_rows_as_attached));
             let follow = |request| match table {
