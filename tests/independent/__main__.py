@@ -11,16 +11,27 @@ from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
-from . import bank_checks, lake_checks, ledger_checks, record, recorder, shop_checks
+from . import (
+    analyst_checks,
+    bank_checks,
+    fork_checks,
+    lake_checks,
+    ledger_checks,
+    record,
+    recorder,
+    shop_checks,
+    stream_checks,
+)
+from .analysts import HeadOffice
 from .backups import Backups
 from .checks import CHECKS, tally
 from .clients import RECOVERY_S
 from .companions import Companions
 from .faults import Faults
-from .fork_checks import forks_are_exact
 from .handlers import Handler
 from .migrations import migrating
 from .model import Model
+from .part_checks import large_commits, large_commits_come_in_parts
 from .rig import NODES_MIN, STORE, Rig
 from .wire import Target
 
@@ -55,9 +66,10 @@ def check_record(args: argparse.Namespace) -> int:
 
 def judge(entries: list[record.Entry]) -> int:
     model = Model(entries)
-    counts, checks = tally(model), [*CHECKS, forks_are_exact]
-    parts = [shop_checks, ledger_checks, bank_checks] if model.run["shops"] else []
-    for part in parts + ([lake_checks] if model.of("sink") else []):
+    counts, checks = tally(model), [*CHECKS, *fork_checks.CHECKS, large_commits_come_in_parts]
+    counts["commits in parts"] = sum(len(parts) > 1 for parts in large_commits(model))
+    parts = [shop_checks, ledger_checks, bank_checks, analyst_checks] if model.run["shops"] else []
+    for part in parts + ([lake_checks, stream_checks] if model.of("sink") else []):
         counts, checks = counts | part.tally(model), [*checks, *part.CHECKS]
     print(json.dumps(dict(sorted(counts.items()))))
     if not model.of("verify"):
@@ -81,11 +93,13 @@ def run_locally(args: argparse.Namespace) -> int:
         target = Target(urls, args.folder / "record", "promise-", *access, True, args.retention)
         if args.extension:
             target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
-        journal, sinks = record.Journal(target.folder, "faults"), None
+        journal, sinks, streams, office = record.Journal(target.folder, "faults"), None, None, None
         if args.extension:
             from .lakes import Sinks  # Only this needs pyarrow.
+            from .streams import Streams  # And this confluent-kafka.
 
-            sinks = Sinks(rig, target, args.seed)
+            sinks, streams = Sinks(rig, target, args.seed), Streams(rig, target, args.seed)
+            office = HeadOffice(rig, target, args.seed)
         if args.bench:
             load = (f"--scale={args.bench}", f"--seconds={max(args.seconds, 45)}", "--warmup=0")
             bench = rig.spawn("bench", "bench", "--json", *load, "--patience=45", "--node", *urls)
@@ -97,6 +111,8 @@ def run_locally(args: argparse.Namespace) -> int:
                 backups.running(),
                 handler.running(),
                 sinks.running(args.seed) if sinks else nullcontext(),
+                streams.running(args.seed) if streams else nullcontext(),
+                office.running() if office else nullcontext(),
                 migrating(rig, target, args.seed) if target.banks else nullcontext(),
             ):
                 faults.run(args.seconds)
@@ -108,9 +124,7 @@ def run_locally(args: argparse.Namespace) -> int:
         faults.restart(rig.nodes, "empty")
         recorder.audit(target, args.seed)
         companions.audit()
-        handler.audit()
-        if sinks:
-            sinks.audit()
+        recorder.run_all([part.audit for part in (handler, sinks, streams, office) if part])
         for node in rig.nodes:
             node.kill()
             shutil.rmtree(node.cache)

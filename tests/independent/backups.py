@@ -63,9 +63,10 @@ class Backups:
         told, report = rig.result(f"recover-{name}"), rig.result(f"verify-{name}")
         self.wire.journal.add("recovery", asked=moment, told=told, report=report)
         if report.get("whole"):
-            self._export(store, {volume["name"]: volume["head"] for volume in report["volumes"]})
+            heads = {volume["name"]: volume["head"] for volume in report["volumes"]}
+            self._export(store, heads, told["as_of"])
 
-    def _export(self, store: str, heads: dict[str, int]) -> None:
+    def _export(self, store: str, heads: dict[str, int], as_of: str) -> None:
         """These go on the record as reads at an LSN, to be judged like those of any other node."""
         node, target = Node(self.rig, store.rpartition("/")[2], store=store), self.wire.target
         self.rig.start_nodes([node])
@@ -77,6 +78,6 @@ class Backups:
                 read = partial(self.wire.get, *asked, lsn=heads[volume])
             if insist(read)["status"] not in (200, 404):
                 raise RuntimeError(f"{node.name} does not export {volume}: see {self.rig.folder}")
-        forks.audit(self.wire, node.url, recovered=True)
+        forks.audit(self.wire, node.url, recovered=as_of)
         node.kill()
         shutil.rmtree(node.cache)

@@ -12,6 +12,8 @@ from .clients import RECOVERY_S, User, current_heads
 from .record import Entry, digest
 from .wire import NO_ANSWER, Wire, parse
 
+LISTS = ("rows", "pages")
+
 
 def events(response: HTTPResponse) -> Iterator[dict[str, str]]:
     """Whole events only. A heartbeat is an event with no name."""
@@ -25,8 +27,28 @@ def events(response: HTTPResponse) -> Iterator[dict[str, str]]:
             fields = {}
 
 
+def joined(parts: Iterator[dict[str, str]], large: list[list[Entry]]) -> Iterator[dict[str, str]]:
+    """Joins each commit's parts as the manual says, and notes those of large ones."""
+    held: list[Entry] = []
+    for event in parts:
+        if event.get("event") == "commit":
+            part = json.loads(event["data"])
+            about = {"event_id": event["id"], "bytes": len(event["data"])}
+            held = [*(held if "part" in part else []), part | about]
+            if part.get("more"):
+                event = {}
+            elif "part" in part or len(event["data"]) > 1 << 20:
+                lists = {n: [it for p in held for it in p.pop(n)] for n in LISTS if n in part}
+                whole = {n: v for n, v in held[0].items() if n not in ("more", *about)}
+                event = event | {"data": json.dumps(whole | lists)}
+                large.append(held)
+        yield event
+
+
 class Follower:
     kind = "feed"
+    # So many of its connections ask for large commits in parts.
+    parts_share = 0.5
     stays_s: tuple[float, ...] = (2, 10, 60)
 
     def __init__(self, wire: Wire, volumes: list[str], detail: str, seed: str) -> None:
@@ -38,13 +60,15 @@ class Follower:
     def has_reached(self, heads: dict[str, int]) -> bool:
         return all(self.cursors.get(volume, 0) >= head for volume, head in heads.items())
 
-    def connect(self, is_done: Callable[[], bool]) -> None:
+    def connect(self, is_done: Callable[[], bool]) -> Entry:
         """Follows on one connection, until it ends or the follower chooses to move."""
         node = self.rng.choice(self.wire.target.nodes)
         path, headers = self._request()
         seen: Entry = {"t0": time.monotonic(), "status": NO_ANSWER, "answer": {}, "events": []}
         seen |= self._about()
         leave_at = time.monotonic() + self.rng.choice(self.stays_s)
+        if in_parts := self.rng.random() < self.parts_share:
+            path, seen["large"] = f"{path}&parts=true", []
         try:
             with self.wire.open(node, path, seen, headers=headers) as response:
                 if response.status != 200:
@@ -52,7 +76,8 @@ class Follower:
                     seen["status"] = response.status
                 else:
                     seen["status"] = 200
-                    for event in events(response):
+                    stream = events(response)
+                    for event in joined(stream, seen["large"]) if in_parts else stream:
                         self._take(event, seen)
                         if is_done() or time.monotonic() > leave_at:
                             break
@@ -61,6 +86,7 @@ class Follower:
         seen["t1"] = time.monotonic()
         self.wire.journal.add(self.kind, node=node, detail=self.detail, **seen)
         time.sleep(0.1)
+        return seen
 
     def _about(self) -> Entry:
         return {"cursors": dict(self.cursors)}

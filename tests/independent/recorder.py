@@ -10,7 +10,7 @@ from functools import partial
 from itertools import product
 from multiprocessing.synchronize import Event
 
-from . import banks, consumers, forks, ledgers, shops
+from . import analysts, banks, consumers, forks, ledgers, shops
 from .clients import User, insist, read_whole_log
 from .follower import Follower, follow_to_head
 from .sql import load_extension
@@ -19,7 +19,7 @@ from .wire import Target, Wire
 DETAILS = ("pages", "changes", "numbers")
 
 
-def repeat(user: User, action: Callable[[User], None], stop: Event) -> None:
+def repeat(user: User, action: Callable[[User], object], stop: Event) -> None:
     while not stop.is_set():
         action(user)
         time.sleep(0.01)
@@ -65,7 +65,10 @@ def watch_shops(target: Target, seed: int, stop: Event) -> None:
             shops.read_replica(wire, target.replica)
 
     jobs: list[Callable[[], None]] = [read_replica]
-    for action in (shops.read_the_past, shops.do_chore, shops.restore, shops.restore_in_the_rush):
+    for action in (
+        *(shops.read_the_past, shops.do_chore, shops.restore, shops.restore_in_the_rush),
+        *(analysts.query_the_past, analysts.follow_forks),
+    ):
         jobs.append(partial(repeat, User(wire, action.__name__, seed), action, stop))
     for shop, detail in product(target.shops, ("rows", "stock")):
         user = User(wire, f"{shop} {detail}", seed)
@@ -114,7 +117,7 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
         spawn.Process(target=work, args=(target, index, seed, transact, stop), daemon=True)
         for index in range(processes)
     ]
-    workers.append(spawn.Process(target=forks.breed, args=(target, seed, stop), daemon=True))
+    workers.append(spawn.Process(target=forks.live, args=(target, seed, stop), daemon=True))
     if target.consumers:
         consumers.keep_whole(User(wire, "keeper", seed))
         args = (target, seed, stop, met_retention)
@@ -174,6 +177,8 @@ def audit(target: Target, seed: int) -> None:
     forks.audit(wire, target.nodes[0])
     for shop in target.shops:
         shops.audit(User(wire, f"audit-{shop[-4:]}", seed), shop)
+    if target.shops:
+        analysts.audit(User(wire, "analyst", seed))
     for ledger in target.ledgers:
         ledgers.audit(User(wire, f"audit-{ledger[-5:]}", seed), ledger)
     for bank in target.banks:

@@ -110,7 +110,7 @@ class Rig(ExitStack):
         for node in nodes:
             node.await_serving()
 
-    def spawn(self, name: str, *args: str) -> "subprocess.Popen[bytes]":
+    def spawn(self, name: str, *args: str, **variables: str) -> "subprocess.Popen[bytes]":
         """The name is also the process's access key id, by which store faults pick it."""
         env = {
             "PATH": os.environ["PATH"],
@@ -119,6 +119,7 @@ class Rig(ExitStack):
             "AWS_ACCESS_KEY_ID": name,
             "AWS_SECRET_ACCESS_KEY": "any",
             "FENCEPOST_LOG": "fencepost_engine::replicas::relay=debug",
+            **variables,
         }
         if self.token and self.ca_file:
             env |= {"FENCEPOST_TOKEN": self.token, "FENCEPOST_CA_FILE": self.ca_file}

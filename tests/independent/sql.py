@@ -97,7 +97,10 @@ class Http:
 
     way = "http"
 
-    def __init__(self, wire: Wire, volume: str, rng: random.Random, unsaved: bool = False) -> None:
+    def __init__(
+        self, wire: Wire, volume: str, rng: random.Random, unsaved: bool = False, at: object = None
+    ) -> None:
+        self._state = f"{volume}/at/{at}" if at else volume
         self.wire, self.volume, self.rng, self.sees_unsaved = wire, volume, rng, unsaved
         self._node = rng.choice(wire.target.nodes)
         self._baton: str | None = None
@@ -129,7 +132,7 @@ class Http:
     def _post(self, requests: list[Entry]) -> Entry:
         if self.rng.random() < 0.2:
             self._node = self.rng.choice(self.wire.target.nodes)
-        path = f"/v1/volumes/{self.volume}/sql/{'unsaved/' * self.sees_unsaved}v3/pipeline"
+        path = f"/v1/volumes/{self._state}/sql/{'unsaved/' * self.sees_unsaved}v3/pipeline"
         body = {"baton": self._baton, "requests": requests}
         sent = self.wire.call("sql", self._node, path, "POST", body, volume=self.volume)
         answer: Entry = sent["answer"]

@@ -1,46 +1,79 @@
-"""The check of forks catches a falsified record."""
-
-from types import SimpleNamespace
+"""Each check of forks must notice a true record that is falsified in one place."""
 
 import pytest
 
-from .fork_checks import forks_are_exact
-from .record import ZEROS, content, digest
+from .fork_checks import feeds_of_forks_are_exact, forks_are_exact
+from .model import ZERO_DIGEST, Model
+from .record import content, digest
+
+FIRST, SECOND = (digest(content(key, 0, None, 4096)) for key in ("k0", "k1"))
 
 
-def findings(*later, retention=None, **export):
-    def entry(t0, volume, answer, **fields):
-        return {"t0": t0, "volume": volume, "status": 200, "answer": answer} | fields
+def entry(kind, t0, volume, answer, **fields):
+    seen = {"t0": t0, "t1": t0 + 0.5, "status": 200, "answer": answer}
+    return {"kind": f"family_{kind}", "volume": volume} | seen | fields
 
+
+def family(*later, retention=None):
+    """`a` has two commits, and `b` is a fork of its first."""
     writes = [{"key": f"k{base}", "base": base, "writes": [[0, None, 4096]]} for base in (0, 1)]
-    commits = [entry(base, "a", {"lsn": base + 1}, plan=plan) for base, plan in enumerate(writes)]
-    commits.append(entry(2, "b", {"lsn": 1}, plan={"base": 0, "parent": "a", "lsn": 1}))
-    read = entry(3, "b", {"lsn": 1, "pages": [digest(content("k0", 0, None, 4096))]}) | export
-    record = {"family_commit": [*commits, *later], "family_export": [read]}
-    return list(forks_are_exact(SimpleNamespace(of=record.get, run={"retention": retention})))
+    commits = [entry("commit", n, "a", {"lsn": n + 1}, plan=plan) for n, plan in enumerate(writes)]
+    commits.append(entry("commit", 2, "b", {"lsn": 1}, plan={"base": 0, "parent": "a", "lsn": 1}))
+    run = {"kind": "run", "volumes": [], "retention": retention, "clock": 0}
+    return Model([run, *commits, *later])
 
 
 @pytest.mark.parametrize(
-    "export",
+    "wrong",
     [
-        {"answer": {"lsn": 1, "pages": [digest(ZEROS)]}},
-        {"answer": {"lsn": 1, "pages": [digest(content("k1", 0, None, 4096))]}},
+        {"answer": {"lsn": 1, "pages": [ZERO_DIGEST]}},
+        {"answer": {"lsn": 1, "pages": [SECOND]}},
         {"status": 404, "answer": {"head": 0}},
+        {"status": 404, "answer": {"head": 2}},
+        {"status": 404, "answer": {"head": 0}, "recovered": "1970-01-01T00:00:03Z"},
         {"status": 410},
         {"status": 500},
         {"status": 503, "last": True},
     ],
 )
-def test_a_fork_that_is_blank_later_lost_or_unreadable_is_caught(export):
-    assert not findings()
-    assert findings(**export)
+def test_a_fork_that_is_blank_later_lost_or_unreadable_is_caught(wrong):
+    export = entry("export", 3, "b", {"lsn": 1, "pages": [FIRST]})
+    early = export | {"status": 404, "answer": {"head": 0}, "recovered": "1970-01-01T00:00:02Z"}
+    assert not any(forks_are_exact(family(export, early)))
+    assert any(forks_are_exact(family(export | wrong)))
 
 
 @pytest.mark.parametrize("wrong", [{"oldest": 1}, {"oldest": 3}, {"kept": 9}, {"kept": None}])
 def test_a_fork_that_is_refused_a_state_which_must_be_kept_is_caught(wrong):
-    def refused(oldest=2, kept=2):
-        fork = {"volume": "c", "plan": {"base": 0, "parent": "a", "lsn": 1}, "t0": 4, "t1": 5}
-        return findings(fork | {"status": 410, "answer": {"oldest": oldest}}, retention=kept)
+    def is_caught(oldest=2, kept=2):
+        plan = {"base": 0, "parent": "a", "lsn": 1}
+        fork = entry("commit", 4, "c", {"oldest": oldest}, plan=plan, status=410)
+        return any(forks_are_exact(family(fork, retention=kept)))
 
-    assert not refused()
-    assert refused(**wrong)
+    assert not is_caught()
+    assert is_caught(**wrong)
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        {"event": {"pages": []}},
+        {"event": {"pages": [{"page": 0, "data": SECOND}]}},
+        {"event": {"page_count": 2}},
+        {"event": {"note": "fork of a at LSN 2"}},
+        {"event": {"at": 1}},
+        {"cursors": {"b": 1}},
+        {"ended": {"error": "damaged"}},
+        {"ended": {"error": "expired"}},
+        {"events": []},
+    ],
+)
+def test_a_feed_that_gives_a_fork_wrongly_is_caught(wrong):
+    def is_caught(event=(), **fields):
+        true = {"volume": "b", "lsn": 1, "page_count": 1, "note": "fork of a at LSN 1", "at": 3}
+        events = [true | {"pages": [{"page": 0, "data": FIRST}]} | dict(event)]
+        feed = entry("feed", 0, "", {}, cursors={}, events=events) | fields
+        return any(feeds_of_forks_are_exact(family(feed)))
+
+    assert not is_caught()
+    assert is_caught(**wrong)

@@ -60,6 +60,10 @@ class Target:
         return self.prefix.removesuffix("-") + "fork-"
 
     @property
+    def shop_forks(self) -> str:
+        return self.prefix.removesuffix("-") + "copy-"
+
+    @property
     def tills(self) -> str:
         """The prefix of the volumes that open during the run."""
         return self.prefix.removesuffix("-") + "."

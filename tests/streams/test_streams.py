@@ -6,10 +6,9 @@ import time
 from contextlib import ExitStack, closing, suppress
 
 import pytest
+from independent.targets import SECRET, Hook, Kafka
 
 import fencepost
-
-from .targets import SECRET, Hook, Kafka
 
 
 @pytest.fixture(params=[Kafka, Hook])

@@ -53,6 +53,19 @@ class Target(ExitStack):
         """All that it has got so far, each with `key` and `value`."""
         return list(self._messages)
 
+    def take(self) -> list[dict[str, Any]]:
+        """The same, but it then forgets them."""
+        taken = self.messages()
+        del self._messages[: len(taken)]
+        return taken
+
+
+def read_whole(source: Any, length: int) -> bytes:
+    """A sink that is killed may leave half a request."""
+    if len(data := bytes(source.read(length))) < length:
+        raise ConnectionAbortedError
+    return data
+
 
 class Hook(Target):
     def __init__(self, folder: Path) -> None:
@@ -68,7 +81,7 @@ class HookHandler(BaseHTTPRequestHandler):
     server: Any
 
     def do_POST(self) -> None:
-        hook, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
+        hook, body = self.server, read_whole(self.rfile, int(self.headers["Content-Length"]))
         if self.headers["Authorization"] != SECRET:
             status = 401
         elif self.path != "/secret-path":
@@ -106,18 +119,22 @@ class Kafka(Target):
             "FENCEPOST_SASL_PASSWORD": SECRET,
         }
         servers = f"127.0.0.1:{self.broker.port}"
-        self._consumer = Consumer(
-            {"bootstrap.servers": servers, "group.id": "test", "fetch.wait.max.ms": 20}
-        )
+        settings = {"group.id": "test", "fetch.wait.max.ms": "20", "auto.offset.reset": "error"}
+        self._consumer = Consumer({"bootstrap.servers": servers, **settings})
         self.callback(self._consumer.close)
-        partitions = metadata.topics[TOPIC].partitions
-        self._consumer.assign([TopicPartition(TOPIC, it, OFFSET_BEGINNING) for it in partitions])
+        numbers = metadata.topics[TOPIC].partitions
+        self._partitions = [TopicPartition(TOPIC, it, OFFSET_BEGINNING) for it in numbers]
+        self._consumer.assign(self._partitions)
+        self._consumed = 0
 
     def messages(self) -> list[dict[str, Any]]:
-        for record in self._consumer.consume(1_000_000, 0.1):
-            assert not record.error()
-            key, value = (json.loads(part or "") for part in (record.key(), record.value()))
-            self._messages.append({"key": key, "value": value})
+        stored = sum(self._consumer.get_watermark_offsets(it)[1] for it in self._partitions)
+        while self._consumed < stored:
+            for record in self._consumer.consume(stored - self._consumed, 0.1):
+                assert not record.error(), record.error()
+                key, value = (json.loads(part or "") for part in (record.key(), record.value()))
+                self._messages.append({"key": key, "value": value})
+                self._consumed += 1
         return super().messages()
 
 
@@ -127,7 +144,7 @@ class KafkaProxy(StreamRequestHandler):
 
     def handle(self) -> None:
         def frame(source: Any) -> bytes:
-            return bytes(source.read(int.from_bytes(source.read(4), "big")))
+            return read_whole(source, int.from_bytes(source.read(4), "big"))
 
         def address(port: int) -> bytes:
             return b"127.0.0.1" + struct.pack(">i", port)
