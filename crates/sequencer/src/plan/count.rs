@@ -29,6 +29,8 @@ pub(super) struct LaneCount {
     /// The lanes that were needed at the last three looks since a change, the newest first.
     recent: VecDeque<f64>,
     short_looks: u32,
+    /// What the lanes carried at the last look.
+    carried: f64,
     /// The highest recent load that the lanes have carried calmly, and in how many looks since the
     /// last move they have carried one like it.
     calm_load: f64,
@@ -38,13 +40,20 @@ pub(super) struct LaneCount {
 }
 
 impl LaneCount {
+    /// For lanes that an earlier planner has fitted to the load. Its end was probably a fault, whose
+    /// backlog is yet to come.
+    pub fn inherited(count: usize) -> Self {
+        Self { calm_load: count as f64, calm_looks: ESTABLISHED_LOOKS, ..Self::default() }
+    }
+
     /// Takes one look at `count` lanes. `needed` is more than `carried` if they refuse commits.
     pub fn look(&mut self, count: usize, carried: f64, needed: f64) {
         self.recent.truncate(2);
         self.recent.push_front(needed);
         self.short_looks = if is_short(needed, count) { self.short_looks + 1 } else { 0 };
         self.calm_load *= CALM_LOAD_KEPT;
-        if carried > self.calm_load * FAR_HIGHER {
+        if carried.min(std::mem::replace(&mut self.carried, carried)) > self.calm_load * FAR_HIGHER
+        {
             self.calm_looks = 0;
         }
         if self.short_looks == 0 && !self.is_rising() {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Hub, LaneLoad, SKEW_AT, median, spread, weights::ByShard};
+use super::{FEW_LANES, Hub, LaneLoad, SKEW_AT, median, spread, weights::ByShard};
 
 /// A hub stands out if it is slow for this share of the time, and so many times the usual share.
 const SLOW_SHARE_MIN: f64 = 0.06;
@@ -16,6 +16,8 @@ const SLOW_LOOKS: u32 = 8;
 /// Past this many shunned hubs, each further one takes as many looks more. Slow spells are then probably
 /// going round, and a move only adds its pause.
 const SHUNNED_READILY: usize = 3;
+/// But a hub that is slow for this share of the time costs its lane more than any move.
+const ALWAYS_SLOW_SHARE: f64 = 0.9;
 /// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
 const HUBS_PER_SHUNNED: usize = 3;
 /// On quieter links the round trips are mostly those of upkeep, which can be late on a sound hub.
@@ -38,7 +40,8 @@ impl Suspects {
         let is_idle = |hub: &Hub| !hub.runs_any(lanes) && !shunned.contains(&hub.address);
         let trips_count = lanes.len() > 1 && hubs.iter().any(is_idle) && are_links_busy(lanes);
         let trips = |hub| if trips_count { late_trips_share(hub, lanes, shards) } else { 0.0 };
-        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, hub.late_share.max(trips(hub)))));
+        let share = |hub| if is_weak(hub, lanes) { 1.0 } else { hub.late_share.max(trips(hub)) };
+        let slow = Vec::from_iter(hubs.iter().map(|hub| (hub, share(hub))));
         let good = Vec::from_iter(slow.iter().filter(|(hub, _)| !shunned.contains(&hub.address)));
         let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
         let looks_max =
@@ -52,6 +55,7 @@ impl Suspects {
             let usual = usual.into_iter().flatten().fold(0.0, f64::max);
             let looks = self.0.get(&hub.address).copied().unwrap_or(0);
             let stands_out = *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR);
+            let looks_max = if *share >= ALWAYS_SLOW_SHARE { SLOW_LOOKS } else { looks_max };
             match if stands_out { looks + 1 } else { looks.saturating_sub(1) } {
                 0 => {}
                 _ if room == 0 => {}
@@ -75,6 +79,15 @@ fn quick(shares: impl Iterator<Item = f64>) -> Option<f64> {
     let mut shares = Vec::from_iter(shares);
     shares.sort_by(f64::total_cmp);
     shares.get(shares.len().checked_sub(1)? / 3).copied()
+}
+
+/// Whether its lane refuses commits, although most others accept more and few are full.
+fn is_weak(hub: &Hub, lanes: &[LaneLoad]) -> bool {
+    let own = || lanes.iter().filter(|lane| lane.node == hub.address);
+    let accepted = |lane: &LaneLoad| lane.load.commits_per_s;
+    own().any(LaneLoad::refuses)
+        && Some(own().map(accepted).sum()) < median(lanes.iter().map(accepted))
+        && lanes.iter().filter(|lane| lane.load.is_full).count() * FEW_LANES <= lanes.len()
 }
 
 fn are_links_busy(lanes: &[LaneLoad]) -> bool {

@@ -33,6 +33,8 @@ const SKEW_LOOKS: u32 = 5;
 const SKEW_LOAD_MIN: f64 = 0.4;
 /// A lane that rations is full if it is offered this many times what it accepts.
 const FULL_AT: f64 = 1.1;
+/// Up to one full lane in so many more likely has a slow hub than too much load.
+const FEW_LANES: usize = 4;
 /// If lanes are full with this many times less than their aim, it is not their load that fills them.
 const RELIEF_MAX: f64 = 8.0;
 /// Nor do more lanes help while most hubs are late for this share of the time.
@@ -57,6 +59,12 @@ pub struct LaneLoad {
     pub members: usize,
     /// What it has measured.
     pub load: Load,
+}
+
+impl LaneLoad {
+    fn refuses(&self) -> bool {
+        self.load.is_full && self.load.shortfall() > FULL_AT
+    }
 }
 
 /// A node that may run lanes.
@@ -111,8 +119,9 @@ pub struct Planner {
     suspects: Suspects,
     /// The hubs that have taken a shunned one's lane since shards last moved.
     second_homes: Vec<String>,
-    /// In how many looks in a row the lanes have been uneven.
-    skewed_looks: u32,
+    /// In how many looks in a row the lanes have been uneven, or too many for the good hubs.
+    uneven_looks: u32,
+    has_looked: bool,
 }
 
 impl Planner {
@@ -142,39 +151,45 @@ impl Planner {
         self.suspects.look(hubs, lanes, &shards, &mut self.shunned);
         // Lanes that are far too few for their load say nothing of what a hub carries.
         let needed = relief.filter(|_| !counts_refusals).unwrap_or(load);
+        // A bulk load may be over at any time, so it at most doubles its lanes.
+        let needed = needed.max(self.weights.bulk(aim).min(usable.min(2 * count) as f64));
+        let fewest = fewest(aims, lanes, hubs.len());
+        if !std::mem::replace(&mut self.has_looked, true) && count > fewest {
+            self.count = LaneCount::inherited(count);
+        }
         self.count.look(count, load, needed);
+        let can_spare = |load| count > fewest && !is_short(load, count - 1);
+        let grown = self.count.growth(count, usable).unwrap_or(0).clamp(fewest, Shard::COUNT);
+        let enough = lanes_for(needed.max(offered)).max(fewest);
+        let shrunk = self.count.shrinkage(now, aims.shrink_delay, count, enough);
+        let misplaced = Vec::from_iter(lanes.iter().filter(|lane| self.is_shunned(&lane.node)));
+        let lacks_hubs = !misplaced.is_empty() && count > enough.max(usable);
         let skew_at = if self.count.is_rising() { SKEW_RISING_AT } else { SKEW_AT };
         let is_skewed =
             spread::busiest(lanes, &shards) > SKEW_LOAD_MIN.max(skew_at * load / count as f64);
-        self.skewed_looks = if is_skewed { self.skewed_looks + 1 } else { 0 };
-        let fewest = fewest(aims, lanes, hubs.len());
-        let grown = self.count.growth(count, usable).unwrap_or(0).clamp(fewest, Shard::COUNT);
-        let needed = lanes_for(needed.max(offered)).max(fewest);
-        let shrunk = self.count.shrinkage(now, aims.shrink_delay, count, needed);
-        let misplaced = lanes.iter().find(|lane| self.is_shunned(&lane.node));
-        let idle = good.iter().find(|hub| lanes.iter().all(|lane| lane.node != **hub));
-        let can_spare = count > fewest && !is_short(load, count - 1);
-        let wanted = match (shrunk, misplaced, idle) {
+        self.uneven_looks = if is_skewed || lacks_hubs { self.uneven_looks + 1 } else { 0 };
+        let homes = spread::better_homes(lanes, &order, &self.shunned);
+        let has_moved_in_vain = misplaced.iter().any(|lane| self.second_homes.contains(&lane.node));
+        let wanted = match shrunk {
             // A move costs CPU, and only a hub without a lane may have any to give.
-            (None, ..) if are_most_late(hubs) && count >= grown.min(usable).max(fewest) => {
-                return None;
-            }
+            None if are_most_late(hubs) && count >= grown.min(usable).max(fewest) => return None,
             _ if grown > count => grown,
-            (Some(shrunk), ..) => shrunk,
+            Some(shrunk) => shrunk,
             // The idle hubs may all be as slow. One lane fewer frees a hub that is not.
-            (_, Some(lane), _) if self.second_homes.contains(&lane.node) && can_spare => count - 1,
-            (_, Some(lane), Some(idle)) => {
-                self.second_homes.push(idle.clone());
+            _ if has_moved_in_vain && can_spare(load) => count - 1,
+            _ if !homes.is_empty() => {
+                let second_homes = misplaced.iter().filter_map(|lane| homes.get(&lane.lane));
+                self.second_homes.extend(second_homes.cloned());
                 self.count.forget_trend();
-                return Some(Plan::HandOver([(lane.lane, idle.clone())].into()));
+                return Some(Plan::HandOver(homes));
             }
             // That frees a hub, unless the lane that goes is the misplaced one itself.
-            (_, Some(_), None) if count > needed.max(usable) => count - 1,
-            _ if self.skewed_looks >= self.count.patience(SKEW_LOOKS) => count,
-            _ => return spread::uncrowd(lanes, &order),
+            _ if misplaced.iter().any(|lane| lane.load.is_full) && can_spare(needed) => count - 1,
+            _ if self.uneven_looks < self.count.patience(SKEW_LOOKS) => return None,
+            _ => count - usize::from(lacks_hubs),
         };
         let plan = spread::spread(lanes, &shards, &order, wanted);
-        self.skewed_looks = 0;
+        self.uneven_looks = 0;
         if plan.is_some() {
             self.count.shards_moved(wanted == count);
             self.second_homes.clear();
@@ -193,14 +208,12 @@ impl Planner {
     }
 }
 
-/// If over a quarter of the lanes are full, how many would leave those half full. A few full ones
-/// more likely have slow hubs.
+/// If many lanes are full, how many would leave those half full.
 fn relief(lanes: &[LaneLoad], hubs: &[Hub]) -> Option<f64> {
-    let rationing = lanes.iter().filter(|lane| lane.load.is_full);
-    let full =
-        Vec::from_iter(rationing.map(|lane| lane.load.shortfall()).filter(|by| *by > FULL_AT));
+    let refusing = lanes.iter().filter(|lane| lane.refuses());
+    let full = Vec::from_iter(refusing.map(|lane| lane.load.shortfall()));
     let wanted = 2.0 * full.iter().sum::<f64>() + (lanes.len() - full.len()) as f64;
-    (full.len() * 4 > lanes.len() && !are_most_late(hubs)).then_some(wanted)
+    (full.len() * FEW_LANES > lanes.len() && !are_most_late(hubs)).then_some(wanted)
 }
 
 fn are_most_late(hubs: &[Hub]) -> bool {

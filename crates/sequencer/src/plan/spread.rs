@@ -63,22 +63,29 @@ pub(super) fn spread(
     (!moves.is_empty()).then_some(Plan::Move { open, moves })
 }
 
-/// Passes lanes on until no node has two more than another hub. Each pauses its shards, so all go at once.
-pub(super) fn uncrowd(lanes: &[LaneLoad], hubs: &[String]) -> Option<Plan> {
+/// New homes for all lanes that can have a better one: a hub with fewer other lanes, or else one that is
+/// not shunned. Each change pauses sales, so they all go at once.
+pub(super) fn better_homes(
+    lanes: &[LaneLoad],
+    hubs: &[String],
+    shunned: &[String],
+) -> BTreeMap<Lane, String> {
+    let mut lanes = Vec::from_iter(lanes.iter().filter(|lane| hubs.contains(&lane.node)));
+    // The last of equals goes first, which matters when good hubs are few.
+    lanes.sort_by(|a, b| a.load.late_trips_share.total_cmp(&b.load.late_trips_share));
     let mut homes = Vec::from_iter(lanes.iter().map(|lane| (lane.lane, &lane.node)));
-    homes.retain(|(_, node)| hubs.contains(node));
     let pass_one = || {
         let held = |hub: &String| homes.iter().filter(|(_, node)| *node == hub).count();
-        let idlest = hubs.iter().min_by_key(|hub| held(hub))?;
-        let crowded = (0..homes.len()).max_by_key(|place| held(homes[*place].1))?;
-        let (lane, node) = homes[crowded];
-        (held(node) > held(idlest) + 1).then(|| {
-            homes[crowded] = (lane, idlest);
-            (lane, idlest.clone())
+        let cost = |hub: &String, arriving| (held(hub) + arriving, shunned.contains(hub));
+        let best = hubs.iter().min_by_key(|hub| cost(hub, 1))?;
+        let worst = (0..homes.len()).max_by_key(|place| cost(homes[*place].1, 0))?;
+        let (lane, node) = homes[worst];
+        (cost(best, 1) < cost(node, 0)).then(|| {
+            homes[worst] = (lane, best);
+            (lane, best.clone())
         })
     };
-    let passed = BTreeMap::from_iter(std::iter::from_fn(pass_one));
-    (!passed.is_empty()).then_some(Plan::HandOver(passed))
+    BTreeMap::from_iter(std::iter::from_fn(pass_one))
 }
 
 /// So many unused lanes, each on the first hub that has the fewest.

@@ -21,10 +21,12 @@ const BYTES_SHARE_MIN: f64 = 1.0 / 8.0;
 /// every node however few its shards. So packets call for no lane with less than this share of the
 /// rate, which is 39 commits in a slot.
 const RATE_SHARE_MIN: f64 = 3000.0 / 8000.0;
-/// Nor do bytes with less than this share. So a bulk load, which is soon over, leaves no lanes behind
-/// for the trade to pay for.
-const RATE_SHARE_MIN_FOR_BYTES: f64 = 1.0 / 8.0;
-/// The weight of one look in a shard's running mean.
+/// Commits that are larger than this on average are a bulk load.
+const BULK_COMMIT_BYTES: f64 = 8.0 * BYTES_PER_COMMIT;
+/// A bulk load needs no room for bursts, and the trade pays for the lanes that it leaves behind. So each
+/// is planned for this many times the usual bytes, which leaves half of its link for segments.
+const BULK_FACTOR: f64 = 1.5;
+/// The weight of one look in a running mean.
 const SMOOTHING: f64 = 0.3;
 
 /// A number for each shard.
@@ -76,8 +78,7 @@ impl Cost {
 
     fn load(self, aim: Aim) -> f64 {
         let [commits, packets, bytes] = self.in_lanes(aim);
-        let thinness = aim.commits * BYTES_PER_COMMIT / aim.bytes;
-        let bytes = bytes.min(commits / RATE_SHARE_MIN_FOR_BYTES * thinness);
+        let bytes = bytes.min(self.commits * BULK_COMMIT_BYTES / aim.bytes);
         commits.max(bytes).max(packets.min((commits / RATE_SHARE_MIN).round()))
     }
 }
@@ -85,12 +86,17 @@ impl Cost {
 /// How many lanes the cluster needs. Packets and bytes are a node's limits, so they call for no more
 /// than `hubs`.
 pub(super) fn needed(lanes: &[LaneLoad], aim: Aim, hubs: usize, counts_refusals: bool) -> f64 {
+    let sum = total(lanes, counts_refusals);
+    sum.load(aim).min(hubs as f64).max(sum.commits / aim.commits)
+}
+
+fn total(lanes: &[LaneLoad], counts_refusals: bool) -> Cost {
     let mut sum = Cost::default();
     for lane in lanes {
         let share = counted_share(lane, counts_refusals);
         sum = lane.load.shards.iter().fold(sum, |sum, (_, demand)| sum.plus(*demand, share));
     }
-    sum.load(aim).min(hubs as f64).max(sum.commits / aim.commits)
+    sum
 }
 
 /// How much of what a lane is offered counts.
@@ -101,17 +107,22 @@ fn counted_share(lane: &LaneLoad, counts_refusals: bool) -> f64 {
 pub(super) struct Weights {
     /// Each shard's running mean.
     means: [Cost; Shard::COUNT],
+    /// A running mean of the bytes a second that all lanes accept in bulk.
+    bulk_bytes: f64,
 }
 
 impl Default for Weights {
     fn default() -> Self {
-        Self { means: [Cost::default(); _] }
+        Self { means: [Cost::default(); _], bulk_bytes: 0.0 }
     }
 }
 
 impl Weights {
     /// Takes the reports of one look.
     pub fn look(&mut self, lanes: &[LaneLoad], counts_refusals: bool) {
+        let Cost { commits, bytes, .. } = total(lanes, false);
+        let bulk_bytes = if bytes > commits * BULK_COMMIT_BYTES { bytes } else { 0.0 };
+        self.bulk_bytes += (bulk_bytes - self.bulk_bytes) * SMOOTHING;
         for lane in lanes {
             for (shard, demand) in &lane.load.shards {
                 let mean = &mut self.means[shard.index()];
@@ -123,6 +134,11 @@ impl Weights {
                 }
             }
         }
+    }
+
+    /// How many lanes a bulk load needs. It stops and goes with each flush, so one look says little.
+    pub fn bulk(&self, aim: Aim) -> f64 {
+        self.bulk_bytes / (aim.bytes * BULK_FACTOR)
     }
 
     /// Each shard's part of the cluster's load. An idle one has a little, so that those spread too.

@@ -132,8 +132,11 @@ impl Sequencer {
 
     /// Whether commits come faster than the store takes them, or than they are compacted.
     pub(super) fn is_backed_up(&self) -> bool {
-        self.pipeline.queued_bytes() > QUEUED_BYTES_HIGH
-            || self.uncompacted_bytes > UNCOMPACTED_BYTES_HIGH
+        self.pipeline.queued_bytes() > QUEUED_BYTES_HIGH || self.is_compaction_behind()
+    }
+
+    pub(super) fn is_compaction_behind(&self) -> bool {
+        self.uncompacted_bytes > UNCOMPACTED_BYTES_HIGH
     }
 
     /// Shows a commit that has become durable to readers and followers.

@@ -28,9 +28,10 @@ pub(super) struct Locates {
 }
 
 impl Sequencer {
-    /// Whether readers wait for the next compaction.
+    /// Whether writers or readers wait for the next compaction.
     pub fn is_compaction_awaited(&self) -> bool {
-        !self.locates.waiting.is_empty() && !self.may_send_located()
+        self.is_compaction_behind()
+            || (!self.locates.waiting.is_empty() && !self.may_send_located())
     }
 
     pub(super) fn handle_locate(&mut self, asker: Asker, locate: Locate) {

@@ -59,3 +59,17 @@ fn without_a_compaction_a_few_are_answered_and_the_rest_refused_in_time() {
     }
     assert_eq!(tally(&mut rig, asked), [47, 53]);
 }
+
+#[test]
+fn writers_that_are_held_back_for_a_compaction_await_it_too() {
+    let mut rig = Rig::new();
+    let mebibyte =
+        Changes::of((0..255).map(|page| Write::whole(page, zero_page())).collect()).unwrap();
+    for lsn in 1..170 {
+        rig.commit(Proposal { changes: mebibyte.clone(), ..sale(&format!("c{lsn}"), Lsn(lsn), 0) });
+        rig.store();
+        rig.wait(TICK);
+        assert_eq!(rig.sequencer.is_compaction_awaited(), rig.sequencer.is_rationing());
+    }
+    assert!(rig.sequencer.is_compaction_awaited());
+}

@@ -353,7 +353,7 @@ fn lanes_leave_starved_hubs_and_do_not_come_back() {
     cluster.changes(&peak);
     let starved = Vec::from_iter(cluster.homes.values().step_by(3).cloned());
     cluster.starve(&starved);
-    assert_eq!(cluster.changes(&peak), starved.len());
+    assert_eq!(cluster.changes(&peak), 1);
     assert!(cluster.homes.len() == 20 && !cluster.uses_any(&starved));
     // Without a lane they look as good as any.
     cluster.starve(&[]);
@@ -404,6 +404,64 @@ fn slow_spells_that_go_round_the_hubs_soon_move_no_lane() {
         (0..15).filter(|_| cluster.look(&peak)).count()
     });
     assert_eq!(Vec::from_iter(moves), [1, 1, 1, 0, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_lane_that_refuses_commits_leaves_its_hub_as_soon_however_many_are_shunned() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let looks = (0..7).map(|lane| {
+        let weak = cluster.homes[&Lane(lane)].clone();
+        cluster.capacity = Box::new(move |hub| if hub == weak { 1000.0 } else { f32::MAX });
+        (1..LOOKS).find(|_| cluster.look(&peak) && !cluster.is_any_full(&peak))
+    });
+    assert_eq!(Vec::from_iter(looks), [Some(8); 7]);
+}
+
+#[test]
+fn a_lane_that_refuses_commits_leaves_its_hub_although_the_load_wants_every_hub() {
+    let (mut cluster, load) = (Cluster::large(), trade(120_000.0));
+    cluster.planner.shunned = cluster.hubs[1..5].to_vec();
+    cluster.changes(&load);
+    assert_eq!(cluster.homes.len(), 28);
+    let weak = cluster.homes[&Lane(20)].clone();
+    cluster.capacity = Box::new(move |hub| if hub == weak { 2500.0 } else { f32::MAX });
+    (0..10).for_each(|_| _ = cluster.look(&load));
+    assert!(!cluster.is_any_full(&load));
+    assert_eq!((cluster.changes(&load), cluster.homes.len()), (0, 27));
+}
+
+#[test]
+fn a_lost_zone_and_its_return_cost_one_change_each() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let all = cluster.hubs.clone();
+    let idle =
+        Vec::from_iter(all.chunks(1).filter(|hub| !cluster.uses_any(hub)).flatten().cloned());
+    // Heirs are the idle hubs, shunned or not, and one of them gets two lanes.
+    cluster.planner.shunned = idle[..4].to_vec();
+    let heirs = [0, 1, 2, 4, 4, 5, 6, 3].map(|hub| idle[hub].clone());
+    let lost = (12..).zip(heirs).filter_map(|(lane, heir)| cluster.homes.insert(Lane(lane), heir));
+    let lost = Vec::from_iter(lost.chain(idle[9..].iter().cloned()));
+    cluster.hubs.retain(|hub| !lost.contains(hub));
+    assert_eq!(Vec::from_iter((0..30).filter(|_| cluster.look(&peak))), [0]);
+    cluster.hubs = all;
+    assert_eq!(cluster.changes(&peak), 1);
+    assert!(cluster.homes.len() == 20 && !cluster.uses_any(&idle[..4]));
+}
+
+#[test]
+fn a_burst_after_a_fault_adds_no_lane_even_if_the_planner_is_new() {
+    for is_new in [false, true] {
+        let mut cluster = Cluster::large();
+        cluster.changes(&trade(60_000.0));
+        if is_new {
+            cluster.planner = Planner::default();
+        }
+        for commits in [60_000.0, 60_000.0, 95_000.0, 75_000.0, 60_000.0] {
+            assert!(!cluster.look(&trade(commits)), "{is_new}");
+        }
+    }
 }
 
 #[test]
@@ -503,13 +561,28 @@ fn lanes_that_a_bulk_load_has_left_uneven_are_evened_out_before_the_trade_fills_
 
 #[test]
 fn a_tenth_of_the_peak_gets_no_lane_that_it_does_not_need_after_a_bulk_load_or_in_a_rise() {
-    for (packets, lanes) in [(1.0, 1), (5.0, 2)] {
+    for (bulk_seconds, packets, lanes) in [(1, 1.0, 1), (1, 5.0, 2), (5, 5.0, 2)] {
         let mut cluster = Cluster { commit_bytes: 500e3, packets, ..Cluster::new(40) };
-        assert_eq!(cluster.changes(&trade(1000.0)), 0);
+        // It comes as fast as one lane takes it.
+        (0..bulk_seconds).for_each(|_| _ = cluster.look(&trade(300.0)));
         cluster.commit_bytes = 5000.0;
         for second in 1..60 {
             let burst = if second % 5 == 0 { 2.0 } else { 1.0 };
             cluster.look(&trade(1000.0 * second.min(6) as f32 * burst));
+        }
+        assert_eq!(cluster.homes.len(), lanes);
+    }
+}
+
+#[test]
+fn a_bulk_load_that_lasts_gets_lanes_while_they_make_it_faster() {
+    for (source_mb_s, lanes) in [(60.0, 1), (300.0, 4), (2000.0, 8)] {
+        let mut cluster = Cluster { commit_bytes: 1e6, ..Cluster::new(8) };
+        cluster.changes(&trade(0.0));
+        for second in 0..20 {
+            // Lanes take more in one second than in the next, as they wait for their flushes.
+            let mean = f32::min(source_mb_s, 150.0 * cluster.homes.len() as f32);
+            cluster.look(&trade(mean * [1.5, 0.5][second % 2]));
         }
         assert_eq!(cluster.homes.len(), lanes);
     }
