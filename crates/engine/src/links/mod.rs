@@ -23,7 +23,7 @@ use std::{collections::BTreeSet, sync::Arc, sync::atomic::AtomicU64};
 use fencepost_core::{Commit, Head, Lane, Lsn, Shard, VolumeName};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{env::Env, lanes::Lanes, transport::Placement};
 use hints::Hints;
@@ -65,6 +65,7 @@ pub struct Linker {
     /// The lanes that have a task.
     kept: Mutex<BTreeSet<Lane>>,
     links_made: AtomicU64,
+    store_answered_at: tokio::sync::Mutex<Instant>,
 }
 
 impl Linker {
@@ -81,6 +82,7 @@ impl Linker {
             followers,
             kept: Mutex::default(),
             links_made: 0.into(),
+            store_answered_at: Instant::now().into(),
         })
         .keep_links();
     }

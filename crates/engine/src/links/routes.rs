@@ -179,6 +179,10 @@ impl Routes {
     pub(super) fn update(&self, link: &Arc<Link>, serving: &[Shard]) -> Vec<Shard> {
         self.links.lock().insert(link.lane, link.clone());
         self.set_trouble(link.lane, None);
+        self.point_at(link, serving)
+    }
+
+    fn point_at(&self, link: &Arc<Link>, serving: &[Shard]) -> Vec<Shard> {
         let mut new = Vec::new();
         for shard in Shard::all() {
             let mut route = self.shards[shard.index()].lock();
@@ -203,7 +207,7 @@ impl Routes {
     }
 
     pub(super) fn remove(&self, link: &Arc<Link>) {
-        self.update(link, &[]);
+        self.point_at(link, &[]);
         self.links.lock().remove(&link.lane);
         link.close();
     }
@@ -226,6 +230,11 @@ impl Routes {
     /// The damage in the bucket for which a lane cannot be taken.
     pub fn damage(&self, lane: Lane) -> Option<Error> {
         self.troubles.lock().get(&lane).filter(|it| matches!(it, Error::Damaged { .. })).cloned()
+    }
+
+    /// Whether the search for a lane last had no answer from the store.
+    pub(super) fn lacks_store(&self, lane: Lane) -> bool {
+        self.troubles.lock().get(&lane).is_some_and(Error::is_transient)
     }
 
     pub(super) fn set_trouble(&self, lane: Lane, trouble: Option<Error>) {

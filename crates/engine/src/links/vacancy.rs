@@ -6,7 +6,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use fencepost_bucket::RequestKind;
+use fencepost_bucket::{Identity, RequestKind};
 use fencepost_core::{Error, Lane, Result, limits::REQUEST_TIME_MAX};
 use fencepost_log::{Epoch, Manifest};
 use fencepost_service::OTHER_PROTOCOL;
@@ -50,6 +50,18 @@ enum Ringing {
 }
 
 impl Linker {
+    /// Returns once the store has answered. One read serves the searches for all lanes.
+    async fn store_answers(&self) {
+        let asked_at = Instant::now();
+        let mut answered_at = self.store_answered_at.lock().await;
+        while *answered_at < asked_at {
+            match Identity::load(&self.env.store).await {
+                Err(error) if error.is_transient() => sleep(MANIFEST_GAP).await,
+                _ => *answered_at = Instant::now(),
+            }
+        }
+    }
+
     /// Returns once the manifest names a later epoch. See [`Search::crowd`].
     pub(super) async fn superseded(&self, lane: Lane, epoch: Epoch, crowd: f64) {
         loop {
@@ -71,10 +83,20 @@ impl Search<'_> {
         if has_other_heirs(&self.inquiry.lock()) {
             self.peers_fail().await;
         }
+        let is_cut_off = |known: &Inquiry| has_other_heirs(known) && self.is_isolated(known);
         // Only a link tells how many members a lane has.
         let (mut failed_since, mut is_vouched_for) = (None, self.inquiry.lock().hints.members > 0);
         while self.linker.routes.uses(self.lane) {
             let asked_at = failed_since.unwrap_or_else(Instant::now);
+            // A whole zone may come back at once, and its peers can tell it of every lane.
+            if self.linker.routes.lacks_store(self.lane) && is_cut_off(&self.inquiry.lock()) {
+                self.linker.store_answers().await;
+                self.note(|known| known.is_back(asked_at));
+                self.linker.routes.set_trouble(self.lane, None);
+                failed_since = None;
+                self.peers_fail().await;
+                continue;
+            }
             let outcome = self.consult_bucket(asked_at, is_vouched_for).await;
             failed_since = outcome.is_err().then_some(asked_at);
             match outcome {

@@ -1,6 +1,7 @@
 //! A failure under load is felt only by those who need what failed, and only while it lasts.
 
 use fencepost_sim::world::{Fate, ms, spawn};
+use tokio_util::sync::CancellationToken;
 
 use crate::chain::*;
 
@@ -71,5 +72,34 @@ fn the_store_hangs_for_30_s() {
         let after = chain.pass(4).await;
         chain.close().await;
         assert_usual(&chain.all(&after), &chain.all(&usual), "3 s after");
+    });
+}
+
+#[test]
+fn nodes_that_come_back_ask_their_peers_for_the_lanes_and_not_the_bucket() {
+    let hot = Shops { count: 1, sales_per_s: 20.0, nodes: 1 };
+    let ordinary = Shops { count: 4, sales_per_s: 5.0, nodes: 1 };
+    let shape = Shape { nodes: 40, sequencers: 12, lanes_min: 10, hot, ordinary, ..SMALL };
+    shape.run(async move |chain| {
+        chain.pass(4).await;
+        let usual = chain.pass(10).await;
+        let (failed, all) = (Vec::from_iter(24..40), Vec::from_iter(chain.cluster.numbers()));
+        chain.cluster.cut(&failed, &all);
+        let store_cut = CancellationToken::new();
+        let held = Fate::Held(store_cut.clone());
+        chain.cluster.store.intercept(move |it| (it.node >= 24).then(|| held.clone()));
+        chain.pass(14).await;
+        // The requests of these seconds all arrive with the healing.
+        let before = chain.pass(6).await;
+        chain.cluster.mend(&failed, &all);
+        store_cut.cancel();
+        let healing = before.start..chain.pass(4).await.end;
+        assert!(failed.iter().all(|node| chain.cluster.lanes_seen_by(*node).len() == 10));
+        chain.close().await;
+
+        let [usual, reads] = [usual, healing].map(|span| chain.counted("store: read", &span));
+        println!("{reads} reads; usually {usual}");
+        // One look for each lane would read its manifest and the bucket's identity.
+        assert!(reads < usual + 2 * 10 * failed.len() as u64);
     });
 }
