@@ -175,7 +175,7 @@ impl Planner {
             None if are_most_late(hubs) && count >= grown.min(usable).max(fewest) => return None,
             _ if grown > count => grown,
             Some(shrunk) => shrunk,
-            // The idle hubs may all be as slow. One lane fewer frees a hub that is not.
+            // The idle hubs may all be as slow, so the other lanes take its shards.
             _ if has_moved_in_vain && can_spare(load) => count - 1,
             _ if !homes.is_empty() => {
                 let second_homes = misplaced.iter().filter_map(|lane| homes.get(&lane.lane));
@@ -183,12 +183,16 @@ impl Planner {
                 self.count.forget_trend();
                 return Some(Plan::HandOver(homes));
             }
-            // That frees a hub, unless the lane that goes is the misplaced one itself.
             _ if misplaced.iter().any(|lane| lane.load.is_full) && can_spare(needed) => count - 1,
             _ if self.uneven_looks < self.count.patience(SKEW_LOOKS) => return None,
             _ => count - usize::from(lacks_hubs),
         };
-        let plan = spread::spread(lanes, &shards, &order, wanted);
+        // The last lanes are dropped, so those on shunned hubs come last, and full ones after those.
+        let mut lanes = lanes.to_vec();
+        lanes.sort_by_key(|it| {
+            (it.lane != Lane::FIRST && self.is_shunned(&it.node)).then_some(it.load.is_full)
+        });
+        let plan = spread::spread(&lanes, &shards, &order, wanted);
         self.uneven_looks = 0;
         if plan.is_some() {
             self.count.shards_moved(wanted == count);

@@ -426,7 +426,7 @@ fn a_lane_that_refuses_commits_leaves_its_hub_although_the_load_wants_every_hub(
     assert_eq!(cluster.homes.len(), 28);
     let weak = cluster.homes[&Lane(20)].clone();
     cluster.capacity = Box::new(move |hub| if hub == weak { 2500.0 } else { f32::MAX });
-    (0..10).for_each(|_| _ = cluster.look(&load));
+    assert_eq!(Vec::from_iter((1..=10).filter(|_| cluster.look(&load))), [8]);
     assert!(!cluster.is_any_full(&load));
     assert_eq!((cluster.changes(&load), cluster.homes.len()), (0, 27));
 }
