@@ -1,0 +1,51 @@
+# The planner made faults last longer
+
+The logs of [the runs on 400 nodes](../fleet-of-0.5.md) show the first three. Each fix has a test in the sequencer's `plan.rs` that fails without it. What they gain on real machines is inferred from those logs.
+
+## Lanes moved one at a time after a lost zone
+
+Heirs are idle hubs, and shunned hubs are idle. So all four of those took a lane, and another hub took two. The planner then made changes 4, 7, 10, 14 and 17 s after the cut.
+Each paused some shards, and the p99 was usual again just after the last.
+
+Leaving a shunned hub and leaving a shared one were two rules. They are now one, which moves all such lanes in one step. Dropping a lane for want of good hubs waits as any small change does, unless that lane rations.
+Keeping shunned hubs from being heirs was not built: only the planner knows them, and after that cut there were too few other hubs.
+
+## A lane refused sales for half a minute
+
+At twice the peak, one lane refused 3,000 sales a second. We blamed the rule that each shunned hub past the third needs eight more looks, and first lifted that for a lane that refuses (fecf3419).
+A test with the run's 28 lanes on 32 hubs showed that this was not enough. With no good hub idle, late round trips did not count, and a lane stayed on its hub even once that was shunned.
+
+A hub now counts as slow whenever its lane refuses commits while most others accept more. If no hub is idle, the other lanes take that lane's shards.
+Before, the *last* lane was dropped, and the slow one then moved to its hub, which took four more seconds.
+
+## The slow seconds after the healing had a slow hub
+
+From the healing on, one lane's round trips were all late, and it left its hub only 20 s later. It hardly refused anything, so the first fix would have missed it.
+A hub that is slow for nine tenths of the time now needs only eight looks, however many are shunned. That may bring back a few needless moves.
+
+## The backlog after a healing opened 13 lanes
+
+`a_tenth_is_cut_off_from_everything` failed for this. Lanes that have carried a load calmly ignore a burst, but a new planner knew of no calm, and one high look ended it.
+A planner now trusts the lanes that it inherits, and it takes two looks. The p99 after the healing fell from 154 to 85 ms.
+
+## Returning nodes read every manifest
+
+A node that was cut off kept asking for each lane's manifest and for the bucket's identity, and all those requests arrived with the healing.
+A node that reaches neither peers nor the bucket now keeps one read going. When that is answered, it asks its peers first. Heirs read as before.
+
+With 16 simulated nodes and ten lanes, the reads beyond the usual fell from 1,067 to 203-242. A cut of under 7 s gains nothing, as the first reads are still out.
+The first version gained nothing either: a link is given up after about 15 s, and the new search had forgotten that the bucket was away. The test's first bound of 160 was a guess, and is now one look at each lane, which is 320.
+
+## Full links on 400 nodes: not fixed
+
+Two tests of rationing miss their floors on seed 0, and meet them on seeds 1 and 2. With half the packets, the limit overshoots in the tenth second, and the next two save a third less.
+No constant helped both tests, so none was changed. Each cell has the share of the link that was kept, and of quiet volumes' sales that were saved, over the three seeds.
+
+| | half the bytes, by loss | half the packets, by delay |
+|---|---|---|
+| the floors | 0.8; 0.8 | 0.55; 0.93 |
+| as it is | 0.78-0.87; 0.81-0.84 | 0.77-0.83; 0.926-1 |
+| light volumes get 56% in place of half | 0.70-0.75; 0.82-0.83 | 0.78-0.80; 0.87-1 |
+| heavy ones keep 0.4 in place of 0.3 | 0.52-0.85; 0.81-0.94, with takeovers | 0.84-0.91; 0.90-1 |
+| packets leave at 1.05 times the usual rate in place of 1.15 | 0.78-0.85; 0.79-0.86 | 0.72-0.77; 0.98-1 |
+| the limit rises by a fifth at most in place of half | 0.78-0.87; 0.79-0.84, and a slow recovery | 0.82-0.85; 0.915-1 |
