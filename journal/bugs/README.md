@@ -282,6 +282,8 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A frozen relay held its followers' feeds for 30 s after a rise in latency](frozen-relay-after-slower-link.md)
 - [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
 - [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
+- [The planner made faults last longer](planner-prolongs-a-fault.md)
+- [A bulk load stayed on one lane](bulk-load-stays-on-one-lane.md)
 - [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
 - [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Sales on healthy nodes wait for seconds in a partition (open)](healthy-nodes-wait-in-a-partition.md)

@@ -49,3 +49,17 @@ No constant helped both tests, so none was changed. Each cell has the share of t
 | heavy ones keep 0.4 in place of 0.3 | 0.52-0.85; 0.81-0.94, with takeovers | 0.84-0.91; 0.90-1 |
 | packets leave at 1.05 times the usual rate in place of 1.15 | 0.78-0.85; 0.79-0.86 | 0.72-0.77; 0.98-1 |
 | the limit rises by a fifth at most in place of half | 0.78-0.87; 0.79-0.84, and a slow recovery | 0.82-0.85; 0.915-1 |
+
+A trace of each tick showed two causes. With half the packets, the limit rose to 141 MB a second while 10 were spent, so its cuts then held nothing back.
+With half the bytes, the limit fell to 0.6, but the least shares of light and heavy volumes let 2.2 through. These were tried on seed 0 alone, and not kept:
+
+| | half the bytes, by loss | half the packets, by delay |
+|---|---|---|
+| a cut starts from twice what is spent | 0.78; 0.81 | 0.80; 0.926 |
+| no rise past 2.5 times what is spent | 0.78; 0.79, and a slow recovery | 0.93; 0.907 |
+| that, and 0.7 of the least shares | 0.87; 0.798, and a slow recovery | 0.92; 0.930 |
+
+## A hand-over that kept failing held off new lanes
+
+In `steady --starved-hubs 3 --hub-mb-s 8`, the one lane tried to leave its hub every 3 s for 45 s, and each try made the planner forget that it was short of lanes. It now keeps that.
+Why the tries fail was not traced. Probably the successor cannot read the log in 2 s over so thin a link.
