@@ -43,7 +43,7 @@ pub struct Options {
 
 /// What each part of a node may take.
 pub struct Plan {
-    memory_bytes: u64,
+    pub memory_bytes: u64,
     cache_bytes: u64,
     pub window_bytes: u64,
     pub budgets: Budgets,

@@ -30,14 +30,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     fencepost_bucket::raise_open_file_limit();
     args.store.s3().warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     check_cache_dir(&args)?;
-    let mut runtime = match args.threads() {
+    let memory = args.memory.plan()?;
+    let threads = args.threads(memory.memory_bytes);
+    let mut runtime = match threads {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
-    let runtime = fencepost_bucket::with_lasting_threads(
-        runtime.worker_threads(args.threads()).enable_all(),
-    )?;
-    let result = runtime.block_on(serve(args));
+    let runtime =
+        fencepost_bucket::with_lasting_threads(runtime.worker_threads(threads).enable_all())?;
+    let result = runtime.block_on(serve(args, memory));
     // All that was acknowledged is in the bucket, so nothing here is worth waiting for.
     runtime.shutdown_background();
     result
@@ -57,10 +58,9 @@ fn check_cache_dir(args: &Args) -> anyhow::Result<()> {
     }
 }
 
-async fn serve(args: Args) -> anyhow::Result<()> {
+async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let hangups = hangup::Hangups::catch()?;
     let mut stop = super::signals::interruption()?;
-    let memory = args.memory.plan()?;
     memory.log();
     memory.keep()?;
     let host =

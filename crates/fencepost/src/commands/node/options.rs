@@ -4,16 +4,19 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::{num::NonZeroUsize, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use bytesize::ByteSize;
+use bytesize::{ByteSize, GIB};
 use clap::builder::BoolishValueParser;
 use fencepost_node::access::{Keys, Tls};
 use http::{Uri, uri::Authority};
 
 use crate::commands::store_options::StoreOptions;
 
-/// A node at its share of a peak keeps two busy. The others are for a failed node's lane and
-/// clients. Further ones mostly wake each other.
-const THREADS_DEFAULT_MAX: usize = 4;
+/// With more, the one loop is the limit. A thread that has no work costs no CPU.
+const THREADS_DEFAULT_MAX: usize = 16;
+/// The allocator keeps memory for each thread. The fixed part of a node's memory covers this many,
+/// and it gets more only with this much for each.
+const THREADS_OF_SMALL_NODE: usize = 4;
+const MEMORY_BYTES_PER_THREAD: u64 = 2 * GIB;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,7 +66,8 @@ pub struct Args {
     #[arg(value_parser = crate::commands::token::lifetime)]
     pub drain: std::time::Duration,
 
-    /// Threads that serve requests [default: one for each core, up to 4].
+    /// Threads that serve requests [default: one for each core, up to 16. More than 4 only
+    /// with 2GiB of --memory for each].
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,
 
@@ -89,9 +93,9 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn threads(&self) -> usize {
+    pub fn threads(&self, memory_bytes: u64) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or(cores.min(THREADS_DEFAULT_MAX), usize::from)
+        self.threads.map_or(default_threads(cores, memory_bytes), usize::from)
     }
 
     pub fn is_guarded(&self) -> bool {
@@ -121,6 +125,11 @@ impl Args {
         );
         Ok(Tls::new(keys, names, self.tls_cert.as_deref().zip(self.tls_key.as_deref()))?)
     }
+}
+
+fn default_threads(cores: usize, memory_bytes: u64) -> usize {
+    let afforded = (memory_bytes / MEMORY_BYTES_PER_THREAD) as usize;
+    cores.min(afforded.clamp(THREADS_OF_SMALL_NODE, THREADS_DEFAULT_MAX))
 }
 
 fn host() -> String {
@@ -161,6 +170,13 @@ mod tests {
             Args::augment_args(clap::Command::new("node")).get_matches_from(line.split(' '));
         let args = Args::from_arg_matches(&matches).unwrap();
         (args.is_guarded(), args.address(args.listen))
+    }
+
+    #[test]
+    fn threads_grow_with_the_cores_as_far_as_the_memory_allows() {
+        let machines = [(2, 64), (32, 1), (8, 32), (32, 16), (96, 384)];
+        let threads = machines.map(|(cores, gib)| default_threads(cores, gib * GIB));
+        assert_eq!(threads, [2, 4, 8, 8, 16]);
     }
 
     #[test]
