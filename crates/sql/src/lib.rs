@@ -14,6 +14,7 @@
 //! | `runner`, `pauses` | A request's way through its turn, its run and its commit. |
 //! | `runner::threads`, `runner::write_queue` | Which thread and task run it. |
 //! | `runner::seats` | One turn for a busy shop's next sales. |
+//! | `likely` | The pages that are fetched for a transaction whose statements are not known yet. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
@@ -28,6 +29,7 @@ pub mod costs;
 mod disk;
 mod failure;
 mod ids;
+mod likely;
 pub mod limits;
 pub mod meters;
 mod mixing;

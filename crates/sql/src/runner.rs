@@ -236,14 +236,20 @@ impl Runner {
 
     /// Fails only if the request is not worth a turn. Other failures are for its real run to find.
     async fn prefetch(&self, attempt: Attempt) -> Result<(), Failure> {
-        let (volume, kind) = (attempt.volume.clone(), Kind::Prefetching);
+        let (volume, remote) = (attempt.volume.clone(), attempt.remote.clone());
+        let kind = Kind::Prefetching;
         let prepare = async {
             let source = Source::in_turn(attempt.remote.latest().await?).await?;
             // The commit is sent only by polling `durable`, which is dropped here.
-            Ok(move || attempt.run(Some(source), kind, Pace::Apart).err())
+            Ok(move || attempt.run(Some(source), kind, Pace::Apart).map(|ran| ran.open.is_some()))
         };
-        let failure = self.threads.run(kind, &volume.threads, prepare).await?;
-        failure.filter(Failure::is_too_slow).map_or(Ok(()), Err)
+        match self.threads.run(kind, &volume.threads, prepare).await? {
+            // Its next statements are not known yet, and will run in its turn.
+            Ok(true) => volume.likely.fetch(&remote).await,
+            Err(failure) if failure.is_too_slow() => return Err(failure),
+            Ok(false) | Err(_) => {}
+        }
+        Ok(())
     }
 
     fn remote(&self, volume: &VolumeName) -> Remote {

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use crate::likely::Likely;
 use crate::limits::node_bytes_max;
 use crate::runner::{Seats, WriteQueue, threads};
 use crate::session::Session;
@@ -29,6 +30,7 @@ pub struct Volume {
     pub first_in_line: Semaphore,
     pub write_queue: WriteQueue,
     pub seats: Seats,
+    pub likely: Likely,
     state: Mutex<State>,
 }
 
@@ -57,6 +59,7 @@ impl Volumes {
             first_in_line: Semaphore::new(1),
             write_queue: WriteQueue::default(),
             seats: Seats::new(),
+            likely: Likely::default(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();

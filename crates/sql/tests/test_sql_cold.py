@@ -83,6 +83,15 @@ def test_a_writer_that_waits_for_the_bucket_holds_up_no_other(cold, stream, star
     assert stream(on=cold).one(TEA) == 7
 
 
+def test_an_interactive_transaction_finds_the_likely_pages(cold, stream):
+    till = stream(on=cold)
+    till.run("BEGIN IMMEDIATE")
+    cold.set_store_faults(HOLD_PAGES)
+    assert till.run(SELL, f"SELECT max(id) FROM sales WHERE id > {SALES - 1}")[1] == [(SALES,)]
+    till.run("COMMIT")
+    assert store_count(cold, "faulted") == 0
+
+
 def test_sql_whose_time_went_into_waiting_for_pages_is_not_called_too_long(cold, stream):
     stream(on=cold).run(SELL)
     cold.set_store_faults(HOLD_PAGES)
