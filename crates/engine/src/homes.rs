@@ -3,11 +3,13 @@
 //! The volume's sequencer lists a few nodes in the order in which they first needed the volume. A
 //! node passes its clients' SQL to the first of them that it can reach. If it can reach none, it
 //! joins the list. The second node of a busy volume is its *standby*, and keeps the pages warm.
+//! The two change places when the home is much shorter of CPU.
 //!
 //! Nodes may disagree for a while, and then two of them take turns. Only inquiries matter for a
 //! right answer, and [`fencepost_outcome`] has their rules.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use fencepost_bucket::Race;
@@ -73,6 +75,8 @@ struct Known {
     pace: Pace,
     /// The requests that each other node has passed here since this node's own clients' last.
     guests: BTreeMap<String, u32>,
+    /// If the last answer has given this node's place as the home to another, the guests that know.
+    told: Option<BTreeSet<String>>,
     is_used: bool,
 }
 
@@ -127,22 +131,33 @@ impl Directory {
             Err(_) => entry.asking.lock().await,
         };
         let me = &self.env.config.address;
-        let (seats, only_in) = {
+        let (seats, only_in, late_percent) = {
             let known = entry.known.lock();
             if known.is_current() {
                 return Ok(());
             }
             // A new sequencer's list is empty. Its seats are left to those who have the pages.
             let is_guest = !known.homes.contains(me) && known.homes.len() > known.failed.len();
-            (known.seats_wanted(), is_guest.then_some(known.permit.tenure))
+            let is_ready = known.choose(me).is_none_or(|home| {
+                home.has_standby_here
+                    && self.replicas.get(volume).is_some_and(|it| self.pages.is_warm(&it))
+            });
+            let may_swap = is_ready && known.pace.is_busy(Instant::now());
+            let late_percent = may_swap.then(|| self.env.lateness.percent());
+            (known.seats_wanted(), is_guest.then_some(known.permit.tenure), late_percent)
         };
-        let question = Question::Homes { volume: volume.clone(), seats, only_in };
+        let question = Question::Homes { volume: volume.clone(), seats, only_in, late_percent };
         let (homes, tenure, head) = match self.routes.ask(question).await? {
             Answer::Homes(homes, tenure, head) => (homes, tenure, head),
             other => return Err(unexpected(&other)),
         };
-        let Known { homes: listed, failed, permit, is_small, asked_at, asked_for, .. } =
+        let Known { homes: listed, failed, permit, is_small, asked_at, asked_for, told, .. } =
             &mut *entry.known.lock();
+        *told = (listed.first() == Some(me) && homes.get(1) == Some(me)).then(BTreeSet::new);
+        if told.is_some() {
+            let (home, late_percent) = (&homes[0], self.env.lateness.percent());
+            tracing::info!(%volume, home, late_percent, "the standby has become the home");
+        }
         if !homes.is_empty() {
             *listed = homes;
         }
@@ -252,19 +267,23 @@ impl Homes for Directory {
         Some(home)
     }
 
-    async fn host(&self, volume: &VolumeName, from: &str, permit: Permit) {
+    async fn host(&self, volume: &VolumeName, from: &str, permit: Permit) -> bool {
         let entry = self.entry(volume);
         {
             let known = &mut *entry.known.lock();
+            if known.told.as_mut().is_some_and(|told| told.insert(from.into())) {
+                return false;
+            }
             let requests = known.guests.entry(from.into()).or_default();
             *requests = requests.saturating_add(1);
             if known.guests.values().any(|requests| *requests > GUEST_REQUESTS_MAX) {
-                return;
+                return true;
             }
             known.asked_at.take_if(|_| permit.tenure > known.permit.tenure);
         }
         // The request itself will meet whatever is wrong.
         drop(in_time(self.refresh(volume, &entry)).await);
+        true
     }
 
     fn note_lsn(&self, volume: &VolumeName, lsn: Lsn) {
@@ -308,7 +327,8 @@ impl Homes for Directory {
     }
 
     async fn permit(&self, volume: &VolumeName) -> Result<Permit> {
-        let question = Question::Homes { volume: volume.clone(), seats: 0, only_in: None };
+        let question =
+            Question::Homes { volume: volume.clone(), seats: 0, only_in: None, late_percent: None };
         match in_time(self.routes.ask(question)).await? {
             Answer::Homes(_, tenure, head) => Ok(Permit { tenure, after: head.lsn }),
             other => Err(unexpected(&other)),

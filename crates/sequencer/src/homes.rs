@@ -1,4 +1,6 @@
 //! A volume's *homes*, the nodes that run its SQL. The list is only advice.
+//!
+//! A home that is short of CPU changes places with its standby, if that has the pages and more time.
 
 use std::time::Duration;
 
@@ -13,19 +15,28 @@ use crate::LinkId;
 pub const HOME_LAPSE: Duration = Duration::from_secs(30);
 /// The home, its standby, and two for nodes that reach neither.
 const SEATS_MAX: usize = 4;
+/// A home gives way when its tasks cannot run for this much more of the time than its standby's.
+const LATE_PERCENT_MARGIN: u8 = 4;
 
 #[derive(Default)]
 pub(crate) struct Homes {
-    /// In the order in which they came, with when each last asked.
-    seats: Vec<(LinkId, Duration)>,
+    /// The home's comes first.
+    seats: Vec<Seat>,
     /// The head when the volume's followers were last told that its rows are wanted.
     rows_wanted_at: Option<Lsn>,
 }
 
+struct Seat {
+    link: LinkId,
+    asked_at: Duration,
+    /// `None` unless it could be the home at once.
+    late_percent: Option<u8>,
+}
+
 impl Homes {
     pub fn seated(&self, now: Duration) -> Vec<LinkId> {
-        let seats = self.seats.iter().filter(|(_, asked_at)| now < *asked_at + HOME_LAPSE);
-        seats.map(|(link, _)| *link).collect()
+        let seats = self.seats.iter().filter(|seat| now < seat.asked_at + HOME_LAPSE);
+        seats.map(|seat| seat.link).collect()
     }
 
     /// Renews the asker's seat, or gives it one if fewer than `wanted` are taken.
@@ -33,17 +44,33 @@ impl Homes {
         &mut self,
         asker: LinkId,
         wanted: usize,
+        late_percent: Option<u8>,
         now: Duration,
         is_linked: impl Fn(&LinkId) -> bool,
     ) -> impl Iterator<Item = LinkId> {
-        self.seats.retain(|(link, asked_at)| is_linked(link) && now < *asked_at + HOME_LAPSE);
-        let has_room = self.seats.len() < wanted.min(SEATS_MAX);
-        match self.seats.iter_mut().find(|(link, _)| *link == asker) {
-            Some((_, asked_at)) => *asked_at = now,
-            None if has_room => self.seats.push((asker, now)),
+        self.seats.retain(|seat| is_linked(&seat.link) && now < seat.asked_at + HOME_LAPSE);
+        let seat = Seat { link: asker, asked_at: now, late_percent };
+        match self.seats.iter().position(|seat| seat.link == asker) {
+            Some(0) => self.renew_home(seat),
+            Some(place) => {
+                // A node that has given way has time again, which it would not have as the home.
+                let faded = self.seats[place].late_percent.map_or(0, |it| it - it.div_ceil(8));
+                self.seats[place] =
+                    Seat { late_percent: late_percent.map(|it| it.max(faded)), ..seat };
+            }
+            None if self.seats.len() < wanted.min(SEATS_MAX) => self.seats.push(seat),
             None => {}
         }
-        self.seats.iter().map(|(link, _)| *link)
+        self.seats.iter().map(|seat| seat.link)
+    }
+
+    /// It gives way only when it asks itself, so it is the first to know, and tells its guests.
+    fn renew_home(&mut self, home: Seat) {
+        let both = home.late_percent.zip(self.seats.get(1).and_then(|seat| seat.late_percent));
+        self.seats[0] = home;
+        if both.is_some_and(|(own, standby)| own.saturating_sub(standby) >= LATE_PERCENT_MARGIN) {
+            self.seats.swap(0, 1);
+        }
     }
 
     /// Notes a request for rows, and says whether to pass it on. Many nodes ask at about one time.
@@ -69,7 +96,7 @@ mod tests {
         let mut homes = Homes::default();
         let mut claim = |asker, wanted, second, gone| {
             let now = Duration::from_secs(second);
-            let seats = homes.claim(LinkId(asker), wanted, now, |link| link.0 != gone);
+            let seats = homes.claim(LinkId(asker), wanted, None, now, |link| link.0 != gone);
             Vec::from_iter(seats.map(|link| link.0))
         };
         assert_eq!(claim(1, 1, 0, 0), [1]);
@@ -78,5 +105,22 @@ mod tests {
         assert_eq!(claim(3, 0, 20, 0), [1, 3]);
         assert_eq!(claim(2, 2, 30, 0), [3, 2]);
         assert_eq!(claim(4, 1, 31, 3), [2]);
+    }
+
+    #[test]
+    fn a_late_home_gives_way_to_a_warm_standby_with_more_time_and_does_not_soon_return() {
+        let mut homes = Homes::default();
+        let mut home_after = |asker, late_percent| {
+            homes.claim(LinkId(asker), 2, late_percent, Duration::ZERO, |_| true).next().unwrap().0
+        };
+        let mut round = |one, two| [home_after(1, one), home_after(2, two)];
+        assert_eq!(round(Some(40), None), [1, 1]);
+        assert_eq!(round(Some(40), Some(37)), [1, 1], "the standby was cold");
+        assert_eq!(round(Some(40), Some(0)), [1, 1], "it was nearly as late");
+        assert_eq!(round(Some(40), Some(20)), [2, 2]);
+        for _ in 0..5 {
+            assert_eq!(round(Some(0), Some(20)), [2, 2]);
+        }
+        assert_eq!(round(Some(0), Some(40)), [2, 1]);
     }
 }

@@ -23,8 +23,9 @@ pub trait Homes: Send + Sync {
     /// Where a request of this node's own client should run. `None` means here.
     async fn find(&self, volume: &VolumeName) -> Option<Home>;
 
-    /// Notes a request that the node at `from` has passed to this one.
-    async fn host(&self, volume: &VolumeName, from: &str, permit: Permit);
+    /// Notes a request that the node at `from` has passed to this one. With `false` it should be
+    /// declined, so that its sender learns of a new home.
+    async fn host(&self, volume: &VolumeName, from: &str, permit: Permit) -> bool;
 
     /// Notes a durable LSN that an answer has shown.
     fn note_lsn(&self, volume: &VolumeName, lsn: Lsn);

@@ -112,6 +112,8 @@ pub enum Question {
         seats: usize,
         /// If set, it joins only in this tenure.
         only_in: Option<Tenure>,
+        /// For what share of the time its tasks cannot run, if it is the home or a warm standby.
+        late_percent: Option<u8>,
     },
     /// Accept no proposal with this id from now on.
     Recall {

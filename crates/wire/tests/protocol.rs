@@ -212,7 +212,7 @@ fn questions() -> Vec<Question> {
         Question::Queued(shop(), Lsn(3), head(4)),
         Question::Tenure(shard()),
         Question::Writers(shop()),
-        Question::Homes { volume: shop(), seats: 4, only_in: Some(TENURE) },
+        Question::Homes { volume: shop(), seats: 4, only_in: Some(TENURE), late_percent: Some(5) },
         Question::Recall { volume: shop(), id: id(), tenure: TENURE, until: Lsn(4) },
         Question::Activity(shop()),
     ]

@@ -59,6 +59,12 @@ impl Pages {
         self.start_pass(replica);
     }
 
+    /// Whether a pass has brought all of a volume.
+    pub fn is_warm(&self, replica: &Replica) -> bool {
+        let has_no_gaps = replica.head().is_some() && replica.head_with_gaps().is_none();
+        has_no_gaps && !self.volume(replica).warmth.lock().has_pass
+    }
+
     /// Notes a read that neither the local caches nor a sibling could answer. Its request to the
     /// bucket, in each chunk, costs about what a small volume does.
     pub(super) fn count_miss(

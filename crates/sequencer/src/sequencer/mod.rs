@@ -308,9 +308,9 @@ impl Sequencer {
                 let writers = self.writers(&name, asker.link);
                 self.answer(asker, Ok(writers));
             }
-            Question::Homes { volume, seats, only_in } => {
+            Question::Homes { volume, seats, only_in, late_percent } => {
                 let seats = if only_in.is_none_or(|only| only == tenure) { seats } else { 0 };
-                let homes = self.homes(&volume, asker.link, seats);
+                let homes = self.homes(&volume, asker.link, seats, late_percent);
                 self.answer(asker, Ok(homes));
             }
             Question::Recall { volume, id, tenure, until } => {

@@ -73,10 +73,17 @@ impl Sequencer {
         )
     }
 
-    pub(super) fn homes(&mut self, name: &VolumeName, asker: LinkId, seats: usize) -> Answer {
+    pub(super) fn homes(
+        &mut self,
+        name: &VolumeName,
+        asker: LinkId,
+        seats: usize,
+        late_percent: Option<u8>,
+    ) -> Answer {
         let Some(shard) = self.shards.get_mut(&name.shard()) else { return Answer::NotHere };
         let (tenure, volume, addresses) = (shard.tenure, shard.volume(name), &self.addresses);
-        let links = volume.homes.claim(asker, seats, self.now, |link| addresses.contains_key(link));
+        let is_linked = |link: &_| addresses.contains_key(link);
+        let links = volume.homes.claim(asker, seats, late_percent, self.now, is_linked);
         let homes = links.filter_map(|link| addresses.get(&link).cloned()).collect();
         Answer::Homes(homes, tenure, volume.head())
     }

@@ -330,7 +330,9 @@ impl Sql {
             Purpose::Run(Run { from, permit, may_commit, sent_at, .. }) => {
                 let is_late = sent_at.elapsed().is_ok_and(|transit| transit > TRANSIT_MAX);
                 let homes = self.service.homes().filter(|_| !is_late);
-                homes.ok_or_else(Failure::declined)?.host(&call.volume, &from, permit).await;
+                if !homes.ok_or_else(Failure::declined)?.host(&call.volume, &from, permit).await {
+                    return Err(Failure::declined());
+                }
                 let is_reading = !may_commit && call.may_write.is_ok();
                 decoded.request.terms =
                     if is_reading { Terms::Reading } else { Terms::Within(permit) };
