@@ -95,6 +95,28 @@ def test_the_standby_of_a_busy_shop_is_warm_when_it_takes_over(start_cluster, st
         assert {ran_at(stream(node, cluster)) for node in others} <= set(warm)
 
 
+def test_a_home_that_is_short_of_cpu_gives_way_to_its_standby(start_cluster, stream):
+    cluster = start_cluster(nodes=3)
+    home, _ = open_shop(cluster, stream)
+    saved = {}
+
+    def sell(node, receipt):
+        sale = f"INSERT INTO sales(receipt) VALUES ({receipt}) RETURNING id"
+        saved[receipt] = stream(node, cluster).one(sale)
+
+    with selling(sell, range(3)) as await_sales:
+        deadline = time.monotonic() + 90
+        while "the standby has become the home" not in home.log.read_text():
+            assert time.monotonic() < deadline
+            for step in home.pause, home.resume:
+                step()
+                time.sleep(0.04)
+        await_sales(100)
+        [new_home] = {ran_at(stream(node, cluster)) for node in range(3)}
+    assert new_home != home.url
+    assert dict(stream(0, cluster).run("SELECT receipt, id FROM sales")[0]) == saved
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause", "stop", "restart"])
 def test_every_sale_gets_its_answer_when_the_home_fails(start_cluster, stream, fault):
     """Each receipt is sold, rolled back, or refused by a constraint. No request may fail."""

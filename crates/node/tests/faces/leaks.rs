@@ -159,3 +159,21 @@ async fn calls_that_pile_up_behind_unread_feeds_count_as_a_slow_clients() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_crowd_of_begins_starts_in_rounds_and_counts_as_reached_only_then() {
+    // More than a round has places for, but few enough for the session to take them all at once.
+    const BEGINS: u64 = 200;
+    let node = Node::start("");
+    let Session { calls, mut answers, .. } = Session::open(node.grpc().await).await.unwrap();
+    let begins = (1..=BEGINS).map(|number| proto::Call { number, kind: Some(begin()) });
+    calls.unbounded_send(proto::Calls { calls: begins.collect() }).unwrap();
+    let (mut answered, mut reached) = (0, Vec::new());
+    while answered < BEGINS {
+        let message = answers.message().await.unwrap().unwrap();
+        answered += message.answers.len() as u64;
+        assert!(answered <= message.begun);
+        reached.push(message.begun);
+    }
+    assert!(reached[0] < BEGINS && reached.last() == Some(&BEGINS), "{reached:?}");
+}
