@@ -67,7 +67,7 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [Loading a cold node by shard](cold-loads.md)
 - [The stampede: who refuses, and what is left](stampede.md)
 - [What an idle volume costs](idle-volumes.md)
-- [Cold shops: rehearsals, and when to warm](cold-shops.md). **Replaced in part:** a node [no longer fetches likely pages](sale-threads-and-turns.md#fewer-mechanisms), and rehearsals are now called prefetch runs.
+- [Cold shops: rehearsals, and when to warm](cold-shops.md). **Replaced in part:** likely pages are [only for interactive transactions](homes-that-move.md#likely-pages-are-back), and rehearsals are now called prefetch runs.
 - [A disk cache that stays current](disk-cache.md). **Replaced in part:** memory and disk now [make room by one rule](cold-loads.md#the-design).
 - [The CPU cost of a commit](cpu.md). **Replaced in part:** a node now has [a loop](commit-path.md#the-loop), and the Rust client [plain frames](frames.md). Its ticks [were removed](fewer-mechanisms.md).
 - [The path of a sale in SQL: one thread, small connections, cheap calls and the allocator](sale-in-sql.md)
@@ -99,7 +99,8 @@ See also [what those fixes cost](cost-of-fixes.md), [the last checks](final-chec
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent. The next entry moved those rules into one crate.
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
 - [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
-- [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md)
+- [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md). **Replaced in part** by the next entry, which brings likely pages back.
+- [Homes that move, threads that grow, and the most on one machine](homes-that-move.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 
 ## Feeds

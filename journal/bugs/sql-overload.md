@@ -20,4 +20,6 @@ Each row is one run of 20 or 30 s, on a machine with a load of 50 to 80. What th
 - **What is left:** The aim was 90% at three times. A refusal still costs its HTTP request, which by these figures is 60 to 80 µs, so only sales of over about 1.5 ms would reach that.
   A home whose guests alone are too many refuses nearly all of its own clients. The queue sees neither the loop's thread nor the wait for a thread to prefetch on.
   Each volume's share of the memory for requests stays: writers behind a stuck transaction use no CPU, so no delay shows them.
-- **Tests:** `test_sql_overload.py`, in which nothing was refused without the fix, and the rule's own.
+- **A later profile** of the three nodes, at 47%, gave a refusal about 45 µs against a sale's 240. Some 20 of them are the kernel's, and the rest is spread thinly over HTTP and the runtime. The kernel's part alone allows only 82% there.
+  Two nodes that carry 4,800 sales of 0.4 ms saved 3,700 when offered 12,000. Refusing on arrival would spare a task's second run, but was not built: the short wait also slows tills that try again at once.
+- **Tests:** `test_sql_overload.py`, in which nothing was refused without the fix, and the rule's own. For sessions, `a_crowd_of_begins_starts_in_rounds_and_counts_as_reached_only_then`.
