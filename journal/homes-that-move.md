@@ -39,6 +39,7 @@ The target is that a hot shop sells again within 2 s, and that no outcome stays 
 
 - The home of a shop of 300 MiB, one of six nodes, was frozen for 8 s. The next second had 231 sales, with a p99 of 0.6 s. Sales at the frozen node itself waited for it.
 - With `--scenario cut --stores 1 --nodes 2`, the sequencer is cut off, and in turn the home with it. Sales paused for **2.3 to 2.6 s** in four trials, which misses the target.
+  That is the takeover on two nodes: pages paused for 2.5 s there too. With six nodes the shop paused for 0.7 and 1.0 s, but where its home was is not known.
 
 ## Threads
 
