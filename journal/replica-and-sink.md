@@ -79,44 +79,7 @@ Pending files carry the epoch in their names. Without it, a dead sink's late put
 
 ## The rules for types and names
 
-These are the rules of 0.5. They replace those above, under which a fraction in an integer column was null.
-
-A table's column gets its type when the sink first meets it.
-
-| its declared type contains | type in the files |
-|---|---|
-| `INT`, `BOOL` | `BIGINT` |
-| `REAL`, `FLOA`, `DOUB`, `DEC`, `NUM`, `MONEY` | `DOUBLE` |
-| `CHAR`, `CLOB`, `TEXT` | `VARCHAR` |
-| `BLOB` | `BLOB` |
-| `DATE`, `TIME` | The first of `VARCHAR`, `BIGINT` and `DOUBLE` that holds all its values in the first file, or else `VARCHAR` |
-| None of these | The same, of `VARCHAR`, `DOUBLE`, `BIGINT` and `BLOB` |
-
-Values overrule that, since `POINT` contains `INT` too. A column with only blobs in its first file is `BLOB`. A numeric column becomes `VARCHAR` at a value that is neither blank nor a number,
-if it has had no number yet, or if its declared type has a word that names no numeric type.
-
-If a migration or another volume later declares the column with a wider type from the first three rows, later files have that type. `DOUBLE` is wider
-than `BIGINT`, and `VARCHAR` than both. A type never narrows, and never changes to or from `BLOB`.
-
-A fraction in a `BIGINT` column makes it `DOUBLE` too, so that sums include it. A `BIGINT` column that has had an integer past 2^53 never becomes `DOUBLE`,
-which would round that. It stays `BIGINT` until a fraction comes, and is `VARCHAR` from then on.
-
-Unless a table is `STRICT`, SQLite lets a column hold values of other types. The sink keeps each such value exactly in `rescued_before` or `rescued_after`, and puts this in its column:
-
-| value | in its column |
-|---|---|
-| A number, in `VARCHAR` or `BLOB` | Its digits |
-| Text, in `BLOB` | Its bytes |
-| A blob, in `VARCHAR` | Its hex digits |
-| An integer past 2^53, in `DOUBLE` | The nearest number |
-| Text that spells a number, in `BIGINT` or `DOUBLE` | That number |
-| Any other, such as `''` in `BIGINT` | Null |
-
-`WHERE rescued_after IS NOT NULL` finds those rows.
-
-A folder's name has `%XX` for each byte of the table's name other than letters, digits, `_` and `-`.
-Names that differ only in the case of letters share the folder of the spelling that the sink met first. A column named `""` is `(no name)`.
-The files in `fencepost.gaps` have the columns `volume`, `first_lsn`, `last_lsn`, `time` and `reason`.
+[The manual](../docs/replica-and-sink.md#columns) has the rules of 0.5. They replace those above, under which a fraction in an integer column was null.
 
 ## Targets of earlier releases
 
