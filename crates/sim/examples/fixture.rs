@@ -1,7 +1,7 @@
 //! Writes a small bucket with every kind of object, and what a reader must find in it.
 //!
 //! ```text
-//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-4
+//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-5
 //! ```
 //!
 //! Run it once for each new format. Page contents are expected from a plain model of the writes.
@@ -10,11 +10,12 @@ use std::{cell::RefCell, collections::BTreeSet, fs, path::Path, rc::Rc, time::Du
 
 use bytes::Bytes;
 use fencepost_bucket::envelope::{Stored, checksum};
-use fencepost_consumers::{Consumers, set_retention};
+use fencepost_consumers::{Consumers, set_prefix_retention, set_retention};
 use fencepost_core::rows::Origin;
-use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Resize, VolumeName, Write};
+use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PAGE_BYTES, Proposal, Resize};
+use fencepost_core::{VolumeName, Write, Writes};
 use fencepost_log::{Content, Manifest, Slot};
-use fencepost_service::{At, Service};
+use fencepost_service::{At, ForkRequest, Service};
 use fencepost_sim::world::{Fate, Kind, block_on, dice, ms, trace};
 use fencepost_sim::{Cluster, Setup, compact_briskly, sale};
 use futures::future::join_all;
@@ -28,7 +29,7 @@ const OLDEST: Lsn = Lsn(7);
 const RETENTION: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
 
 /// What the keys, the manifests and the slots must show, in their `Debug` form.
-const WANTED: [&str; 21] = [
+const WANTED: [&str; 26] = [
     "lanes/01/manifest",
     "moves: 1",
     "level: 0",
@@ -41,6 +42,8 @@ const WANTED: [&str; 21] = [
     "merges: [Merge",
     "Inline(",
     "Bulk(",
+    "Fork(",
+    "shifts: true",
     "kind: Run",
     "carries: true",
     "has a hole before it: true",
@@ -48,6 +51,9 @@ const WANTED: [&str; 21] = [
     "kind: HandOver",
     ".upload1",
     "expiry/",
+    "pins/",
+    "lineage",
+    "witnesses/",
     "/inbox/",
     "/mail/",
 ];
@@ -73,8 +79,43 @@ impl Volume {
             5 => (vec![patch(1)], Resize::To(3)),
             6 => (Vec::new(), Resize::To(PAGES)),
             9 => (vec![whole(dice::within(0..PAGES))], Resize::Fit),
+            1 | 4 | 11 | 14 => (vec![self.insertion()], Resize::Fit),
             _ => (vec![patch(0), patch(dice::within(1..PAGES))], Resize::Fit),
         }
+    }
+
+    /// Pushes some bytes along, and so is stored as a shift.
+    fn insertion(&self) -> Write {
+        let offset: u16 = dice::within(0..3800);
+        let pushed = self.bytes.iter().skip(offset.into()).take(100).copied();
+        let data = dice::any().to_le_bytes().into_iter().take(2).chain(pushed).collect();
+        Write { page: 0, offset, data }
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Bytes> {
+        self.bytes.chunks(PAGE_BYTES).map(Bytes::copy_from_slice)
+    }
+
+    async fn fork(&self, cluster: &Cluster, name: &str) -> Self {
+        let mut child = Self { bytes: self.bytes.clone(), ..Self::new(name) };
+        let (at, id) = (Lsn(self.commits.len() as u64), sale(&child.name, Lsn::EMPTY).id);
+        let request = ForkRequest {
+            volume: child.name.clone(),
+            base: Lsn::EMPTY,
+            id: id.clone(),
+            parent: self.name.clone(),
+            at: At::Lsn(at),
+            checksum: None,
+            author: None,
+        };
+        let engine = &cluster.any_node().await.engine;
+        let lsn = engine.fork(request).await.unwrap();
+        let head = engine.head(&child.name, At::Lsn(lsn)).await.unwrap();
+        let note = Attributes::with_note(format!("fork of {} at LSN {at}", self.name));
+        // A feed gives a fork as all its pages.
+        let writes = (0..).zip(self.pages()).map(|(page, data)| Write::whole(page, data));
+        child.record(head, &id, &note, &Vec::from_iter(writes));
+        child
     }
 
     async fn sell(&mut self, cluster: &Cluster, count: usize) {
@@ -84,14 +125,17 @@ impl Volume {
     }
 
     async fn commit(&mut self, cluster: &Cluster, (writes, resize): (Vec<Write>, Resize)) {
-        let (base, changes) =
-            (Lsn(self.commits.len() as u64), Changes::of(writes.clone()).unwrap());
+        let packed = Writes::shifted(&writes, |page| self.pages().nth(page as usize));
+        let (base, changes) = (Lsn(self.commits.len() as u64), Changes::Inline(packed.unwrap()));
         let mut proposal = Proposal { changes, resize, ..sale(&self.name, base) };
         proposal.attributes = match base.0 % 5 {
             0 => proposal.attributes.and_origin(Some(Origin::Import)),
             1 => proposal.attributes.and_transaction(&proposal.id),
             _ => proposal.attributes,
         };
+        if base.0 % 3 == 0 {
+            proposal.attributes.set_author(Some(&"till-1".parse().unwrap()));
+        }
         let head = loop {
             let node = cluster.any_node().await;
             let saved = async {
@@ -105,15 +149,20 @@ impl Volume {
             }
         };
         self.apply(&writes, resize);
+        self.record(head, &proposal.id, &proposal.attributes, &writes);
+    }
+
+    fn record(&mut self, head: Head, id: &CommitId, attributes: &Attributes, writes: &[Write]) {
         let writes = writes.iter().map(|write| json!([write.page, write.offset, sum(&write.data)]));
         self.commits.push(json!({
             "volume": self.name,
-            "lsn": base.next(),
-            "id": proposal.id.to_string(),
-            "note": proposal.attributes.note(),
+            "lsn": self.commits.len() + 1,
+            "id": id.to_string(),
+            "note": attributes.note(),
+            "author": attributes.author(),
             "time": head.time.0,
             "checksum": head.checksum.to_string(),
-            "deleted": resize == Resize::Delete,
+            "deleted": self.bytes.is_empty(),
             "page_count": self.bytes.len() / PAGE_BYTES,
             "writes": Vec::from_iter(writes),
             "pages": sum(&self.bytes),
@@ -156,27 +205,32 @@ fn first_sequencer(cluster: &Cluster) -> usize {
     cluster.lanes_seen_by(0)[0].0
 }
 
-/// A volume whose first commits have expired, up to a consumer's cursor.
-async fn age(cluster: &Cluster) -> Volume {
+/// A volume whose first commits have expired, up to a consumer's cursor, and a fork of one of those.
+async fn age(cluster: &Cluster) -> [Volume; 2] {
     let (mut aged, store) = (Volume::new("aged"), cluster.operator());
-    aged.sell(cluster, 12).await;
+    aged.sell(cluster, 5).await;
+    let fork = aged.fork(cluster, "fork-of-aged").await;
+    aged.sell(cluster, 7).await;
+    set_prefix_retention(&store, "fork-", Some(None)).await.unwrap();
     let cursors = [(aged.name.clone(), OLDEST)].into();
     Consumers::new(store.clone()).save("audit", cursors).await.unwrap();
     set_retention(&store, Some(ms(100))).await.unwrap();
     sleep(ms(5000)).await;
     set_retention(&store, Some(RETENTION)).await.unwrap();
     sleep(ms(2000)).await;
-    aged
+    [fork, aged]
 }
 
 async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     cluster.start_all().await;
+    // As a real node does when it starts.
+    Consumers::new(cluster.operator()).unconfirmed().await.unwrap();
     // Two volumes share a shard, and so a lane, where their slots can overlap.
     let shard = |name: &str| Volume::new(name).name.shard();
     let twin = (2..).map(|n| format!("shop-{n}")).find(|name| shard(name) == shard("shop-1"));
     let names = ["shop-1", &twin.unwrap(), "reborn", "deleted"];
     let mut volumes = Vec::from(names.map(Volume::new));
-    volumes.push(age(cluster).await);
+    volumes.extend(age(cluster).await);
     sell_all(cluster, &mut volumes, 20).await;
     for volume in &mut volumes[2..4] {
         volume.commit(cluster, (Vec::new(), Resize::Delete)).await;
@@ -207,6 +261,7 @@ async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     holes.cancel();
     cluster.restart_cold().await;
     sell_all(cluster, &mut volumes, 2).await;
+    let in_a_slot = volumes[3].fork(cluster, "fork-of-fork").await;
     let lonely = (first_sequencer(cluster) + 1) % 3;
     cluster.cut(&[lonely], &[(lonely + 1) % 3, (lonely + 2) % 3]);
     while !cluster.store.keys("lanes/").iter().any(|key| key.contains("/down/")) {
@@ -216,7 +271,7 @@ async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     sleep(ms(1000)).await;
 
     volumes.last_mut().unwrap().commits.drain(..OLDEST.0 as usize - 1);
-    volumes.into_iter().chain([deleted]).flat_map(|volume| volume.commits).collect()
+    volumes.into_iter().chain([deleted, in_a_slot]).flat_map(|volume| volume.commits).collect()
 }
 
 type Objects = Vec<(String, Bytes)>;
@@ -249,7 +304,8 @@ fn show_batches(key: &str, slot: &Slot, objects: &Objects) -> String {
     };
     let carries = batches.len() > 1;
     let has_hole = carries && slot.position.slot > 1 && !is_stored(1) && is_stored(2);
-    format!("{commits:?} carries: {carries}, has a hole before it: {has_hole}")
+    let shifts = commits.iter().flatten().flatten().any(|(_, it)| it.changes.inline().has_shifts());
+    format!("{commits:?} shifts: {shifts}, carries: {carries}, has a hole before it: {has_hole}")
 }
 
 fn lacking(objects: &Objects) -> Vec<&'static str> {

@@ -47,7 +47,10 @@ pub async fn start_node(shell: &mut Shell) -> Client {
 /// Each volume's commits, as their writer recorded them.
 pub fn histories(format: u16) -> Vec<Vec<Value>> {
     let lines = fs::read_to_string(fixture(format).join("commits.jsonl")).unwrap();
-    let commits: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    let mut commits: Vec<Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    if format < 5 {
+        commits.iter_mut().for_each(|commit| commit["author"] = Value::Null);
+    }
     commits.chunk_by(|a, b| a["volume"] == b["volume"]).map(Vec::from).collect()
 }
 
@@ -76,7 +79,7 @@ async fn assert_history(client: &Client, history: &[Value]) {
     let mut feed = client.follow(follow).await.unwrap();
     for expected in commits {
         let mut writes = Vec::new();
-        let Event { head, id, note, .. } = loop {
+        let Event { head, id, note, author, .. } = loop {
             let part = feed.next().await.unwrap().unwrap();
             writes.extend(part.writes.iter().map(|w| json!([w.page, w.offset, sum(&w.data)])));
             if !part.more {
@@ -88,6 +91,7 @@ async fn assert_history(client: &Client, history: &[Value]) {
             "lsn": head.lsn,
             "id": id,
             "note": note,
+            "author": author,
             "time": head.time.0,
             "checksum": head.checksum.to_string(),
             "deleted": head.deleted,
@@ -122,6 +126,11 @@ async fn a_bucket_of_format_3_opens_whole_and_takes_commits() {
 #[tokio::test]
 async fn a_bucket_of_format_4_opens_whole_and_takes_commits() {
     opens_whole_and_takes_commits(4).await;
+}
+
+#[tokio::test]
+async fn a_bucket_of_format_5_opens_whole_and_takes_commits() {
+    opens_whole_and_takes_commits(5).await;
 }
 
 /// Retention now copies such an upload's pages in, so only earlier formats have one.
@@ -161,16 +170,25 @@ async fn opens_whole_and_takes_commits(format: u16) {
     let report = shell.json(VERIFY).remove(0);
     assert!(report["lanes"].as_u64() > Some(1) && report["slots"].as_u64() > Some(1), "{report}");
     let volumes = report["volumes"].as_array().unwrap();
-    assert_eq!((volumes.len(), histories.len()), (5, 5));
+    let count = if format < 5 { 5 } else { 7 };
+    assert_eq!((volumes.len(), histories.len()), (count, count));
     for last in histories.iter().filter_map(|history| history.last()) {
         let found = volumes.iter().find(|volume| volume["name"] == last["volume"]).unwrap();
         assert_eq!((&found["head"], &found["checksum"]), (&last["lsn"], &last["checksum"]));
     }
-    assert!(shell.ok("fencepost retention --store $STORE").contains("kept for 365000d"));
+    let retention = shell.ok("fencepost retention --store $STORE");
+    assert!(retention.contains("kept for 365000d"));
+    assert_eq!(retention.contains("fork-"), format >= 5, "{retention}");
 
     let client = start_node(&mut shell).await;
     assert_histories(&client, &histories).await;
     assert_eq!(client.consumer("audit").await.unwrap().unwrap().positions[0].after, OLDEST);
+    if format >= 5 {
+        // By its witness, nodes know that this bucket is a copy.
+        let refusal = client.follow(Follow::new().consumer("audit")).await.err().unwrap();
+        assert!(matches!(refusal.kind(), ErrorKind::Unconfirmed { .. }), "{refusal}");
+        shell.ok("fencepost consumers --confirm-all");
+    }
     let resumed = client.follow(Follow::new().consumer("audit")).await.unwrap();
     assert!(resumed.cursors().any(|(volume, after)| (volume.as_str(), after) == ("aged", OLDEST)));
 
