@@ -112,3 +112,11 @@ The last five-minute run, of 33aa509, had 241 and 1,101 ms on hosts that withhel
 
 **The zone failed 562 sales, against the first run's 6,304**, and the hosts withheld 6.3% in both. The zone's own tills lost 208 in place of 5,734, and healthy nodes 354 in place of 570.
 A smaller second hump was there again, with a p99 of 1.9 s in place of 3.0. The time until the p99 is usual has not shortened.
+
+## The release
+
+Three changes since then were made for what these machines showed, and were tried only on one. So the release's runs ask:
+
+1. Does [a planner that moves lanes in one step](bugs/planner-prolongs-a-fault.md) end a lost zone's bad seconds sooner, and do returning nodes read less?
+2. Does a lane that refuses sales now leave its hub in time at twice the peak?
+3. Do hot shops keep up for five minutes of SQL, now that a home can give way to its standby?
