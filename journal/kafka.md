@@ -24,7 +24,8 @@ A record's key is the row's, as in Debezium, but its partition follows the volum
 
 ## Tests
 
-The broker is librdkafka's mock cluster, read by librdkafka's consumer. A proxy adds TLS, SASL `PLAIN`, outages and a limit on requests. **No Apache Kafka has been tried, nor SCRAM.** The mock keeps its log in memory, so it is frozen or cut off, and never killed.
+The broker is librdkafka's mock cluster, read by librdkafka's consumer. A proxy adds TLS, SASL `PLAIN`, outages and a limit on requests. **No Apache Kafka has been tried.** The mock keeps its log in memory, so it is frozen or cut off, and never killed.
+Outside the tests, tansu 0.6 was killed three times under a light load, and 28,422 rows came without a gap. Both kinds of SCRAM logged in to it, but a wrong password was retried like an outage.
 
 ## Measured
 
