@@ -133,6 +133,7 @@ See also [what those fixes cost](cost-of-fixes.md), the last checks [of 0.4](fin
 - [The chain in SQL, on separate machines](chain-in-sql.md)
 - [The runs on 400 nodes](fleet-figures.md)
 - [Winning the p99 back, and what is left of the CPU](p99-and-wake-ups.md)
+- [What limits a node's rate, and is anything slower than in 0.4?](limit-of-a-node.md)
 - [Measuring 0.5 against 0.4 on a quiet machine](speed-of-0.5.md)
 - [0.5 on 400 nodes](fleet-of-0.5.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)

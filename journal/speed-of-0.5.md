@@ -65,7 +65,7 @@ An earlier attempt, with d935afe5, allowed each run 120 s. That cut off all thre
 We had guessed that the planner added lanes too late. With the default warm-up it did not: it went from one lane to four at 23,000 commits a second, and to eight 5 s later, before any sale failed. It ended on ten.
 Waits pass half a second at about 70,000 a second, however early the lanes are there. A run of d935afe5, cut off in its ramp, had eight lanes and a p99 of 1 s at 75,000.
 
-The likely limit is each node's one loop, which is [80% busy at the peak](p99-and-wake-ups.md#finding-the-cause). That was not profiled. At 272 µs for nodes and generator, the target would also need 41 cores of these 32.
+We took each node's one loop for the limit, but [a profile speaks against that](limit-of-a-node.md). At 272 µs for nodes and generator, the target would also need 41 cores of these 32.
 
 ## Shops in SQL
 
