@@ -138,6 +138,7 @@ See also [what those fixes cost](cost-of-fixes.md), the last checks [of 0.4](fin
 - [0.5 on 400 nodes](fleet-of-0.5.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)
 - [An hour of shops](an-hour-of-shops.md)
+- [The figures of builds between 0.2 and 0.5](earlier-figures.md)
 - [Measuring release 0.2 against 0.1](round-figures.md), and [the figures of 0.1](figures-0.1.md)
 - [6,000 consumers that start at once](many-consumers.md)
 - [The baseline](baseline.md)

@@ -60,4 +60,4 @@ One hot shop over HTTP, with `hot-shop.js` for 5 s, in sales a second. The fixed
 So opting in keeps 0.4's rate. The 239 that we saw earlier came from a loaded machine. Node's one thread was 74-77% busy in the second row under both builds, so the client seems the larger limit. We tried no faster client.
 
 The 200 shops have no comparison with 0.4. We allowed each run 170 s, which was too little for one that takes 137 s or more with its loading and audit.
-That cut off both runs on 0.4's nodes, and one of three over HTTP on the fixed ones, before they gave figures. Two others were cut off just after they had given their figures and audit; [the manual](../docs/performance.md#sql-sales-in-200-shops) counts those.
+That cut off both runs on 0.4's nodes, and one of three over HTTP on the fixed ones, before they gave figures. Two others were cut off just after they had given their figures and audit; [the manual](earlier-figures.md#sql-sales-in-200-shops) counts those.

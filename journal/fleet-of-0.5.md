@@ -105,7 +105,7 @@ Every run so far was short, and had a fault or remote tills. Does the plain peak
 
 Turns have changed since the last run of the zone, by reading alone, so that runs again too.
 
-Both runs are of 97deb773 with default settings, on a third set of machines. Neither had a wrong answer or an unchecked volume. [Performance](../docs/performance.md#on-400-nodes) has their figures.
+Both runs are of 97deb773 with default settings, on a third set of machines. Neither had a wrong answer or an unchecked volume. [Another entry](earlier-figures.md#on-400-nodes) has their figures.
 
 **No sale failed in the five minutes**, while the hosts withheld 5.7%. The p99 without contended volumes was 134 ms, and 437 on those. Only three lanes changed hubs. One second had a p99 of 1.8 s, which was not traced.
 The last five-minute run, of 33aa509, had 241 and 1,101 ms on hosts that withheld 2.5%. The best earlier run, 62e382f9 for 30 s at 1.0%, had 125 and 497.
