@@ -120,3 +120,16 @@ Three changes since then were made for what these machines showed, and were trie
 1. Does [a planner that moves lanes in one step](bugs/planner-prolongs-a-fault.md) end a lost zone's bad seconds sooner, and do returning nodes read less?
 2. Does a lane that refuses sales now leave its hub in time at twice the peak?
 3. Do hot shops keep up for five minutes of SQL, now that a home can give way to its standby?
+
+Three runs of a2ec354d shared one set of machines, and [Performance](../docs/performance.md#on-400-nodes) has their figures. Twice the peak was not run again, so the second question is open.
+The hosts withheld less than before, 4.2 to 5.9%, so no gain below is the code's alone.
+
+**The peak** had a p99 of 102 ms without contended volumes and 182 on them, against 134 and 437.
+
+**The zone** failed no sale on healthy nodes, and had no second hump. But only one lane had to be taken, so this hardly tried the planner. Two things were worse than we expected.
+
+- Returning nodes made 10,760 reads in one second, 27 times the usual. The simulator had shown a fall to a fifth once they ask their peers first, and we had already taken that row out of the known issues. It is back.
+- The zone's own tills failed about 85 sales a second for the whole cut, 2,924 in all, against 208 last time. A client knows eight nodes, and our guess is that some had all eight in the zone. That was not traced.
+
+**SQL** failed 172 sales in five minutes, against 69,856 in one. All were on hot shops, for want of a free till. The saved logs show 582 swaps of a home with its standby, among 50 hot shops, so homes probably move too readily.
+The warm-up failed 8,323, and two of those stayed unknown to their tills. The audit could not check 34 shops. The 18 parts that had such a shop each logged one: in 16 the feed fell silent, and in two a node did not answer in time. The cause was not traced.

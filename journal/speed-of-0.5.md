@@ -141,3 +141,10 @@ Each run checked over 17 million answers. None had a wrong answer or an unchecke
 ## Not run
 
 `--nodes 200 --scale 0.25` and `--scale 0.5 --latency 3-8` have targets too. They have [single runs](p99-and-wake-ups.md), and none beside 0.4.
+
+## The release
+
+a2ec354d and 0.4 took turns on a quiet host, and [Performance](../docs/performance.md#on-one-machine) has all of those runs. At the peak it takes 176-184 µs, against 159-167 with the loop's pause, and its p99 is 4 ms lower by the medians.
+
+Interactive sales over HTTP that opt in to unsaved commits are close to the 300 a second that a hot shop needs. a2ec354d made 213 while the test suite ran, and 287, 262 and 317 on eight cores beside other benchmarks.
+We suspected the fetch of likely pages, which had just come back. But 97deb773, which lacks it, made 151 between those runs, and 299, 382 and 396 on another day. So the machine decides it.
