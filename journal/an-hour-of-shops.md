@@ -24,3 +24,5 @@ The second ran 97deb773 with `--memory 12GiB` on eight machines of six cores, af
 | KB a sale put in the bucket, with merges | 6.1; from 4.2 to 9.8 by the minute | 7.5: met |
 
 The p99 has bad minutes, more of them in the second half, but comes back to where it began. We did not separate the hosts' part in those from that of merges. CPU rose by an eighth, and had not levelled off.
+
+The audit found no wrong answer about the 22.8 million commits. Three of its eight parts took about 95 s, and the others 9 to 14 minutes.
