@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, Outbox, SESSION};
-use crate::node::{Address, no_answer, silence};
+use crate::node::{ANSWER_TIME_MAX, Address, no_answer, silence};
 use crate::starts::{Ending, Next, Starts};
 use crate::{Bytes, VolumeName, error::Fault};
 
@@ -134,22 +134,24 @@ impl Session {
         kind: call::Kind,
         by: Instant,
     ) -> impl Future<Output = Result<Reply, Fault>> {
-        self.exchange(kind, Passage::Direct, by)
+        self.exchange(kind, Passage::Direct, by, || None)
     }
 
-    /// The same for the start of an attempt, which may have to wait for earlier ones.
+    /// The same for the start of an attempt, which may have to wait for earlier ones. If those have used
+    /// up its time, it keeps its place until `more_time`, as another try would join the queue's end.
     pub fn begin(
         &self,
         volume: &VolumeName,
         begin: proto::Begin,
         previewer: Option<Previewer>,
         by: Instant,
+        more_time: impl Fn() -> Option<Instant>,
     ) -> impl Future<Output = Result<Reply, Fault>> {
         let passage = match begin.turn_ms {
             0 => Passage::Start(volume),
             _ => Passage::StartWithTurn(previewer),
         };
-        self.exchange(call::Kind::Begin(begin), passage, by)
+        self.exchange(call::Kind::Begin(begin), passage, by, more_time)
     }
 
     /// The same for its end.
@@ -159,7 +161,7 @@ impl Session {
         finish: proto::Finish,
         by: Instant,
     ) -> impl Future<Output = Result<Reply, Fault>> {
-        self.exchange(call::Kind::Finish(finish), Passage::Finish(volume), by)
+        self.exchange(call::Kind::Finish(finish), Passage::Finish(volume), by, || None)
     }
 
     /// The call is sent or queued at once, so the future need not carry it.
@@ -167,10 +169,11 @@ impl Session {
         &self,
         kind: call::Kind,
         passage: Passage<'_>,
-        by: Instant,
+        mut by: Instant,
+        more_time: impl Fn() -> Option<Instant>,
     ) -> impl Future<Output = Result<Reply, Fault>> {
         let starts_on = if let Passage::Start(volume) = passage { Some(volume) } else { None };
-        let (sender, reply) = oneshot::channel();
+        let (sender, mut reply) = oneshot::channel();
         let entered = self.waiting.lock().enter(kind, passage, sender);
         // If the stream has just broken, the router fails the caller.
         let number = entered.map(|(number, due)| {
@@ -179,11 +182,24 @@ impl Session {
         });
         async move {
             let number = number?;
-            match tokio::time::timeout_at(by, reply).await {
-                Ok(Ok(reply)) => reply,
-                _ => Err(self.give_up(number, starts_on)),
+            loop {
+                let later = match tokio::time::timeout_at(by, &mut reply).await {
+                    Ok(Ok(reply)) => return reply,
+                    Ok(Err(_)) => None,
+                    Err(_) => more_time().min(self.answer_due(number)),
+                };
+                let later = later.filter(|later| *later > by);
+                by = later.ok_or_else(|| self.give_up(number, starts_on))?;
             }
         }
+    }
+
+    /// By when the node must answer a call, counted from its sending. `None` if it answers nothing.
+    fn answer_due(&self, number: u64) -> Option<Instant> {
+        let waiting = self.waiting.lock();
+        let sent_at = waiting.callers.get(&number)?.in_flight.as_ref().map(|(_, at)| *at);
+        let answers = !waiting.is_mute && waiting.last_number_at_answer >= number;
+        answers.then(|| sent_at.unwrap_or_else(Instant::now) + ANSWER_TIME_MAX)
     }
 
     fn give_up(&self, number: u64, starts_on: Option<&VolumeName>) -> Fault {
@@ -354,5 +370,51 @@ impl Router {
         if let Some(caller) = caller {
             let _ = caller.reply.send(reply);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::{FutureExt, future::join_all};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::deadline::Deadline;
+
+    /// For how many seconds the last of 300 starts waits, and whether it gets an answer. The node
+    /// gives so many, ten a second.
+    async fn last_start(answers: u64, stays: bool) -> (u64, bool) {
+        let (outbox, waiting) = (Arc::<Outbox>::default(), Arc::<Mutex<Waiting>>::default());
+        let node = Router { outbox: outbox.clone(), waiting: waiting.clone(), fault: Fault::Shed };
+        let _router = AbortOnDropHandle::new(tokio::spawn(async {}));
+        let session =
+            Session { url: "node".into(), outbox, takes_packed_writes: true, waiting, _router };
+        let (shop, began) = ("shop".parse().unwrap(), Instant::now());
+        let deadline = Deadline::of_transaction(Duration::from_secs(60));
+        let more_time = || stays.then(|| deadline.start_by());
+        let start = |_| {
+            let start =
+                session.begin(&shop, Default::default(), None, deadline.start_by(), more_time);
+            start.map(|reply| (began.elapsed().as_secs(), reply.is_ok()))
+        };
+        let answer = async {
+            for number in 1..=answers {
+                sleep(Duration::from_millis(100)).await;
+                let kind = Some(answer::Kind::Head(Default::default()));
+                let answers = vec![proto::Answer { number, kind }];
+                let message = Answers { answers, begun: u64::MAX }.encode_to_vec();
+                node.receive(message.into(), &mut Answers::default()).unwrap();
+            }
+        };
+        tokio::join!(join_all((0..300).map(start)), answer).0[299]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_start_keeps_its_place_in_a_long_queue_unless_its_node_is_mute_or_has_been_left() {
+        assert_eq!(last_start(300, true).await, (30, true));
+        assert_eq!(last_start(300, false).await, (11, false));
+        assert_eq!(last_start(0, true).await, (11, false));
     }
 }

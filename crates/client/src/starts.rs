@@ -10,7 +10,7 @@
 //! Starts wait until their callers' deadlines, unless the node keeps saving commits and the queue still
 //! grows. That is a lasting overload, in which waiting would not help.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use fencepost_core::{Shard, limits::WAIT_IN_OVERLOAD};
@@ -63,15 +63,11 @@ pub struct Starts<T> {
     volumes: FxHashMap<VolumeName, Volume<T>>,
     /// The volumes in which a call has ended while starts wait.
     opened: Vec<VolumeName>,
-    /// The starts that have their places in their volumes' windows.
-    line: VecDeque<Waiter<T>>,
-    /// Those that have had to wait for such a place, oldest first. At the line's end a busy volume would
-    /// get one window for each pass through it. So they join at its head, for every other start.
-    busy: BTreeMap<(Instant, u64), Waiter<T>>,
-    busy_count: u64,
-    is_busy_next: bool,
-    /// Those that have come to the head of the line while their shards had no room.
-    aside: FxHashMap<Shard, VecDeque<Waiter<T>>>,
+    /// The starts that have their places in their volumes' windows: those that got them at once, and
+    /// those that had to wait. In one line a busy volume would get one window for each pass through it.
+    lines: [Line<T>; 2],
+    /// The lines take turns.
+    next_line: usize,
     /// Each shard's unanswered starts. No volume counts for more than [`WINDOW`].
     unanswered: [usize; Shard::COUNT],
     /// When those were sent that the node has not admitted.
@@ -84,10 +80,23 @@ pub struct Starts<T> {
     trend: Trend,
 }
 
+const QUIET: usize = 0;
+const BUSY: usize = 1;
+
+/// Starts by shard, oldest first.
+struct Line<T> {
+    shards: [BTreeMap<Arrival, Waiter<T>>; Shard::COUNT],
+    /// Each shard that has any, by the age of its first.
+    heads: BTreeSet<(Arrival, Shard)>,
+    joined: u64,
+}
+
+/// When a start was offered, and a number that breaks ties.
+type Arrival = (Instant, u64);
+
 struct Waiter<T> {
     volume: VolumeName,
     since: Instant,
-    has_waited_for_window: bool,
     start: T,
 }
 
@@ -116,22 +125,18 @@ struct Trend {
 
 impl<T> Default for Starts<T> {
     fn default() -> Self {
-        let (volumes, opened, line, aside, ahead, ahead_cut, reached, quickest, trend) =
+        let (volumes, opened, lines, next_line, ahead, ahead_cut, reached, quickest, trend) =
             Default::default();
-        let (busy, busy_count, is_busy_next) = Default::default();
         let (unanswered, ahead_max) = ([0; Shard::COUNT], AHEAD);
         Self {
             volumes,
             opened,
-            line,
-            aside,
+            lines,
+            next_line,
             unanswered,
             ahead,
             ahead_max,
             ahead_cut,
-            busy,
-            busy_count,
-            is_busy_next,
             reached,
             quickest,
             trend,
@@ -143,28 +148,19 @@ impl<T> Starts<T> {
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
     pub fn offer(&mut self, name: &VolumeName, start: T, now: Instant) -> Option<T> {
         self.trend.growth += 1;
-        let (shard, has_room) = (name.shard(), self.line.is_empty() && self.has_room());
-        let is_shard_full = !self.has_room_in(shard);
+        let is_free = self.has_room() && self.has_room_in(name.shard());
         let volume = Self::volume(&mut self.volumes, name);
-        let queue = if volume.waiting.is_empty() && volume.has_room() {
-            volume.in_flight += 1;
-            if is_shard_full {
-                self.aside.entry(shard).or_default()
-            } else if has_room {
-                self.send(name, now);
-                return Some(start);
-            } else {
-                &mut self.line
-            }
-        } else {
-            &mut volume.waiting
-        };
-        queue.push_back(Waiter {
-            volume: name.clone(),
-            since: now,
-            has_waited_for_window: false,
-            start,
-        });
+        let has_place = volume.waiting.is_empty() && volume.has_room();
+        volume.in_flight += usize::from(has_place);
+        if has_place && is_free {
+            self.send(name, now);
+            return Some(start);
+        }
+        let waiter = Waiter { volume: name.clone(), since: now, start };
+        match has_place {
+            true => self.lines[QUIET].push(waiter),
+            false => volume.waiting.push_back(waiter),
+        }
         None
     }
 
@@ -180,6 +176,7 @@ impl<T> Starts<T> {
 
     /// Notes that a call is no longer in flight.
     pub fn ended(&mut self, name: &VolumeName, ending: Ending) {
+        let has_room = self.has_room() && self.has_room_in(name.shard());
         let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
         if let Ending::Started(_) = ending {
             self.unanswered[name.shard().index()] -= usize::from(volume.unanswered <= WINDOW);
@@ -189,9 +186,7 @@ impl<T> Starts<T> {
         volume.window = match ending {
             Ending::Started(took) if took > WAIT_IN_OVERLOAD => shrunk,
             Ending::Lost => shrunk,
-            Ending::Saved if !volume.waiting.is_empty() && self.line.is_empty() => {
-                volume.window + 1
-            }
+            Ending::Saved if !volume.waiting.is_empty() && has_room => volume.window + 1,
             Ending::Started(_) | Ending::Saved | Ending::Failed => volume.window,
         };
         self.trend.saved += u32::from(matches!(ending, Ending::Saved));
@@ -203,13 +198,13 @@ impl<T> Starts<T> {
     /// Notes that a start's caller has stopped waiting. No queue is searched, as a backlog may be very
     /// long: a start that `is_gone` is dropped when it comes to the head.
     pub fn withdraw(&mut self, name: &VolumeName, is_gone: impl Fn(&T) -> bool) {
-        while let Some(queue) = self.aside.get_mut(&name.shard())
-            && let Some(gone) = queue.pop_front_if(|first| is_gone(&first.start))
-        {
-            self.leave_window(&gone.volume);
-        }
         if let Some(Volume { waiting, .. }) = self.volumes.get_mut(name) {
             while waiting.pop_front_if(|first| is_gone(&first.start)).is_some() {}
+        }
+        for line in [QUIET, BUSY] {
+            while let Some(gone) = self.lines[line].pop_if(name.shard(), |it| is_gone(&it.start)) {
+                self.leave_window(&gone.volume);
+            }
         }
     }
 
@@ -237,37 +232,25 @@ impl<T> Starts<T> {
         if let Some(refused) = self.fill_windows(now) {
             return Some(Next::Refuse(refused));
         }
-        self.aside.retain(|_, queue| !queue.is_empty());
-        while let Some(shard) = self.head_of_line().filter(|shard| !self.has_room_in(*shard)) {
-            self.aside.entry(shard).or_default().extend(self.line.pop_front());
-        }
-        let shard = self.aside.keys().copied().find(|shard| self.has_room_in(*shard));
-        let has_room = self.has_room();
-        let queue = shard.and_then(|it| self.aside.get_mut(&it)).unwrap_or(&mut self.line);
-        let first = queue.front()?;
-        let is_busy = first.has_waited_for_window;
-        // Each of its two waits may take that long.
-        let waited = (now - first.since).saturating_sub(WAIT_IN_OVERLOAD * is_busy.into());
-        let is_refused = self.trend.refuses(waited) || is_gone(&first.start);
-        let Waiter { volume, start, .. } = queue.pop_front_if(|_| is_refused || has_room)?;
-        // A refusal does not use up a go.
-        self.is_busy_next = if is_refused { self.is_busy_next || is_busy } else { !is_busy };
+        let (line, shard) = [self.next_line, 1 - self.next_line].into_iter().find_map(|line| {
+            let mut shards = self.lines[line].heads.iter().map(|(_, shard)| *shard);
+            Some((line, shards.find(|shard| self.has_room_in(*shard))?))
+        })?;
+        let (has_room, mut is_refused) = (self.has_room(), false);
+        let Waiter { volume, start, .. } = self.lines[line].pop_if(shard, |first| {
+            // Each of a busy volume's two waits may take that long.
+            let excused = if line == BUSY { WAIT_IN_OVERLOAD } else { Duration::ZERO };
+            let waited = (now - first.since).saturating_sub(excused);
+            is_refused = self.trend.refuses(waited) || is_gone(&first.start);
+            is_refused || has_room
+        })?;
         if is_refused {
             self.leave_window(&volume);
             return Some(Next::Refuse(start));
         }
+        self.next_line = 1 - self.next_line;
         self.send(&volume, now);
         Some(Next::Send(start))
-    }
-
-    fn head_of_line(&mut self) -> Option<Shard> {
-        if (self.is_busy_next || self.line.is_empty())
-            && let Some((_, oldest)) = self.busy.pop_first()
-        {
-            self.line.push_front(oldest);
-            self.is_busy_next = false;
-        }
-        self.line.front().map(|first| first.volume.shard())
     }
 
     /// Gives starts the free places in their windows, until one is to be refused. It never looks at a
@@ -285,9 +268,7 @@ impl<T> Starts<T> {
                     self.leave_window(&waiter.volume);
                     return Some(waiter.start);
                 }
-                self.busy_count += 1;
-                let key = (waiter.since, self.busy_count);
-                self.busy.insert(key, Waiter { has_waited_for_window: true, ..waiter });
+                self.lines[BUSY].push(waiter);
             } else {
                 self.opened.pop();
             }
@@ -328,6 +309,38 @@ impl<T> Starts<T> {
     ) -> &'a mut Volume<T> {
         let (waiting, in_flight, unanswered) = Default::default();
         all.entry(name.clone()).or_insert(Volume { waiting, window: WINDOW, in_flight, unanswered })
+    }
+}
+
+impl<T> Default for Line<T> {
+    fn default() -> Self {
+        Self { shards: std::array::from_fn(|_| BTreeMap::new()), heads: BTreeSet::new(), joined: 0 }
+    }
+}
+
+impl<T> Line<T> {
+    fn push(&mut self, waiter: Waiter<T>) {
+        let (shard, arrival) = (waiter.volume.shard(), (waiter.since, self.joined));
+        self.joined += 1;
+        self.head(shard).inspect(|head| _ = self.heads.remove(head));
+        self.shards[shard.index()].insert(arrival, waiter);
+        self.heads.extend(self.head(shard));
+    }
+
+    fn pop_if(
+        &mut self,
+        shard: Shard,
+        is_due: impl FnOnce(&Waiter<T>) -> bool,
+    ) -> Option<Waiter<T>> {
+        let first = self.shards[shard.index()].first_entry().filter(|it| is_due(it.get()))?;
+        let (arrival, waiter) = first.remove_entry();
+        self.heads.remove(&(arrival, shard));
+        self.heads.extend(self.head(shard));
+        Some(waiter)
+    }
+
+    fn head(&self, shard: Shard) -> Option<(Arrival, Shard)> {
+        self.shards[shard.index()].keys().next().map(|arrival| (*arrival, shard))
     }
 }
 
@@ -530,6 +543,24 @@ mod tests {
         assert_eq!(offer(&mut starts, 'b', 1, now), 1);
         starts.ended(&away[0], Ending::Started(TICK));
         assert_eq!(poll(&mut starts, now).0, "a");
+    }
+
+    #[test]
+    fn a_busy_volume_does_not_wait_for_the_backlog_of_a_full_shard() {
+        let (mut starts, now) = (Starts::default(), Instant::now());
+        let shops = (0..).map(|number| format!("shop-{number}").parse::<VolumeName>().unwrap());
+        let quiet = shops.filter(|it| it.shard() == name('a').shard()).take(1000);
+        let sales = quiet.flat_map(|shop| [shop, name('a')]);
+        let mut sent = Vec::from_iter(sales.filter_map(|it| starts.offer(&it, it.clone(), now)));
+        for answered in 0..600 {
+            starts.ended(&sent[answered], Ending::Started(TICK));
+            starts.reached(u64::MAX, now);
+            while let Some(Next::Send(shop)) = starts.poll(now, |_| false) {
+                sent.push(shop);
+            }
+        }
+        let busy = sent.iter().filter(|shop| **shop == name('a')).count();
+        assert!((200..=332).contains(&busy), "{busy} of {}", sent.len());
     }
 
     #[test]

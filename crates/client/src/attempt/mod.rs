@@ -161,7 +161,9 @@ impl Client {
             let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { deadline.start_by() };
             let previewed = waiter.and(held).map(|held| Previewed::new(self, volume, held));
             let previewer = previewed.clone().map(Previewed::previewer);
-            let reply = match session.begin(volume, begin, previewer, by).await {
+            let stays = || self.nodes.retries.node_for(Some(volume)) == this.index;
+            let more_time = || (turn.is_none() && stays()).then(|| deadline.start_by());
+            let reply = match session.begin(volume, begin, previewer, by, more_time).await {
                 Err(Fault::Answered(ErrorKind::Overloaded(_)))
                     if waiter.is_some() && asked.elapsed() > REQUEST_TIME_MAX / 2 =>
                 {
