@@ -72,3 +72,22 @@ That is 7 s of all 32 cores after the takeover. So 8 s is out of reach while the
 0.4 and a build with the first changes ran side by side on four cores each, once, at `--nodes 2 --pages 512` with caches of 256 MiB, at a load of 100.
 At `--scale 0.04` with a disk, p99 was 88 and 90 ms, at 398 and 402 µs a commit, and the two nodes' peak memory rose from 964 to 1,197 MiB.
 At `--scale 0.02` without one, 0.4 failed 1,424 sales at 928 µs, and the new build none at 855.
+
+## Why hot volumes ran out of time
+
+We found two causes in the client, by reading.
+
+- A start that had waited for 11 s ended its try, and the next try joined the queue's end. So a longer backlog failed its oldest sales. It now keeps its place, unless its node is mute or the client has left that node.
+- Starts of a full shard were set aside in one queue, where a hot volume got one window for each pass. Each shard now has a line for busy volumes and one for the others, and they take turns.
+
+One pair ran side by side on four cores each, at `--scale 0.2 --nodes 2 --warmup 12 --seconds 2 --behind 30`. Hot volumes' p99.9 fell from 7.8 to 7.0 s, and level from 9.2 to 8.3 s, but reads rose from 4.8 to 6.1.
+That is within the noise, and no sale failed in either. **The change has not run at `--scale 1`.**
+
+Three of the changes above were also switched off singly, in pairs at `--scale 0.18 --nodes 4 --warmup 10 --seconds 2 --behind 15` on a busy machine. The same build's backlog lasted from 12 to 29 s, so these decide nothing.
+
+| with; without | the backlog's end, s | reads a subscriber | failed |
+|---|---|---|---|
+| Two misses load a volume | 12.3; 12.2 | 6.3; 5.1 | 0; 0 |
+| The same again | 29.1; 22.0 | 7.2; 6.0 | 19; 0 |
+| The early flush | 15.3; 12.3 | 3.7; 3.7 | 0; 0 |
+| Checkpoints wait | 16.5; 30.1 | 4.4; 6.7 | 0; 0 |
