@@ -52,7 +52,8 @@ struct Caller {
 /// How a call passes the [queue of starts](Starts).
 enum Passage<'a> {
     Direct,
-    Start(&'a VolumeName),
+    /// With when its caller began to wait.
+    Start(&'a VolumeName, Instant),
     StartWithTurn(Option<Previewer>),
     Finish(&'a VolumeName),
 }
@@ -144,11 +145,12 @@ impl Session {
         volume: &VolumeName,
         begin: proto::Begin,
         previewer: Option<Previewer>,
+        since: Instant,
         by: Instant,
         more_time: impl Fn() -> Option<Instant>,
     ) -> impl Future<Output = Result<Reply, Fault>> {
         let passage = match begin.turn_ms {
-            0 => Passage::Start(volume),
+            0 => Passage::Start(volume, since),
             _ => Passage::StartWithTurn(previewer),
         };
         self.exchange(call::Kind::Begin(begin), passage, by, more_time)
@@ -172,7 +174,7 @@ impl Session {
         mut by: Instant,
         more_time: impl Fn() -> Option<Instant>,
     ) -> impl Future<Output = Result<Reply, Fault>> {
-        let starts_on = if let Passage::Start(volume) = passage { Some(volume) } else { None };
+        let starts_on = if let Passage::Start(volume, _) = passage { Some(volume) } else { None };
         let (sender, mut reply) = oneshot::channel();
         let entered = self.waiting.lock().enter(kind, passage, sender);
         // If the stream has just broken, the router fails the caller.
@@ -241,11 +243,12 @@ impl Waiting {
         self.last_number += 1;
         let (number, now) = (self.last_number, Instant::now());
         let (call, is_start) =
-            (Call { number, kind: Some(kind) }, matches!(passage, Passage::Start(_)));
+            (Call { number, kind: Some(kind) }, matches!(passage, Passage::Start(..)));
         let (due, volume, previewer) = match passage {
             Passage::Direct => (Some(call), None, None),
-            Passage::Start(volume) => {
-                let (volume, due) = self.starts.offer(volume, (volume.clone(), call), now).unzip();
+            Passage::Start(volume, since) => {
+                let (volume, due) =
+                    self.starts.offer(volume, (volume.clone(), call), since, now).unzip();
                 (due, volume, None)
             }
             Passage::StartWithTurn(previewer) => {
@@ -395,8 +398,14 @@ mod tests {
         let deadline = Deadline::of_transaction(Duration::from_secs(60));
         let more_time = || stays.then(|| deadline.start_by());
         let start = |_| {
-            let start =
-                session.begin(&shop, Default::default(), None, deadline.start_by(), more_time);
+            let start = session.begin(
+                &shop,
+                Default::default(),
+                None,
+                began,
+                deadline.start_by(),
+                more_time,
+            );
             start.map(|reply| (began.elapsed().as_secs(), reply.is_ok()))
         };
         let answer = async {

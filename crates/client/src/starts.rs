@@ -146,7 +146,14 @@ impl<T> Default for Starts<T> {
 
 impl<T> Starts<T> {
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
-    pub fn offer(&mut self, name: &VolumeName, start: T, now: Instant) -> Option<T> {
+    /// Its wait counts from `since`, so the sales that an outage has held back go oldest first.
+    pub fn offer(
+        &mut self,
+        name: &VolumeName,
+        start: T,
+        since: Instant,
+        now: Instant,
+    ) -> Option<T> {
         self.trend.growth += 1;
         let is_free = self.has_room() && self.has_room_in(name.shard());
         let volume = Self::volume(&mut self.volumes, name);
@@ -156,7 +163,7 @@ impl<T> Starts<T> {
             self.send(name, now);
             return Some(start);
         }
-        let waiter = Waiter { volume: name.clone(), since: now, start };
+        let waiter = Waiter { volume: name.clone(), since, start };
         match has_place {
             true => self.lines[QUIET].push(waiter),
             false => volume.waiting.push_back(waiter),
@@ -390,7 +397,7 @@ mod tests {
     }
 
     fn offer(starts: &mut Starts<char>, volume: char, count: usize, now: Instant) -> usize {
-        (0..count).filter_map(|_| starts.offer(&name(volume), volume, now)).count()
+        (0..count).filter_map(|_| starts.offer(&name(volume), volume, now, now)).count()
     }
 
     /// Those that are sent, and those that are refused.
@@ -503,7 +510,7 @@ mod tests {
             let busy = (0..10 * busy_volumes).map(|sale| format!("busy-{}", sale / 10));
             for shop in (0..60).map(|sale| format!("quiet-{step}-{sale}")).chain(busy) {
                 let shop = shop.parse::<VolumeName>().unwrap();
-                sent.extend(starts.offer(&shop, shop.clone(), now));
+                sent.extend(starts.offer(&shop, shop.clone(), now, now));
             }
             for shop in &sent[answered..answered + 20] {
                 starts.committing(shop);
@@ -535,7 +542,7 @@ mod tests {
         let away = Vec::from_iter(shops.filter(|it| it.shard() == name('a').shard()).take(200));
         let mut sent = 0;
         for shop in &away {
-            sent += starts.offer(shop, 'a', now).into_iter().count();
+            sent += starts.offer(shop, 'a', now, now).into_iter().count();
             starts.reached(u64::MAX, now);
             sent += poll(&mut starts, now).0.len();
         }
@@ -551,7 +558,8 @@ mod tests {
         let shops = (0..).map(|number| format!("shop-{number}").parse::<VolumeName>().unwrap());
         let quiet = shops.filter(|it| it.shard() == name('a').shard()).take(1000);
         let sales = quiet.flat_map(|shop| [shop, name('a')]);
-        let mut sent = Vec::from_iter(sales.filter_map(|it| starts.offer(&it, it.clone(), now)));
+        let mut sent =
+            Vec::from_iter(sales.filter_map(|it| starts.offer(&it, it.clone(), now, now)));
         for answered in 0..600 {
             starts.ended(&sent[answered], Ending::Started(TICK));
             starts.reached(u64::MAX, now);
@@ -561,6 +569,19 @@ mod tests {
         }
         let busy = sent.iter().filter(|shop| **shop == name('a')).count();
         assert!((200..=332).contains(&busy), "{busy} of {}", sent.len());
+    }
+
+    #[test]
+    fn the_oldest_start_goes_first_whenever_it_was_offered() {
+        let (mut starts, began) = (Starts::default(), Instant::now());
+        let now = began + 9 * PERIOD;
+        (0..AHEAD).for_each(|_| starts.passed(now));
+        for (volume, start, second) in [('a', '2', 2), ('a', '4', 4), ('b', '3', 3), ('b', '1', 1)]
+        {
+            starts.offer(&name(volume), start, began + second * PERIOD, now);
+        }
+        starts.reached(u64::MAX, now);
+        assert_eq!(poll(&mut starts, now).0, "1234");
     }
 
     #[test]

@@ -133,6 +133,7 @@ impl Client {
         deadline: Deadline,
     ) -> Result<Attempt> {
         let (pages, mut tries) = (along(pages), Tries::of_transaction(deadline, volume));
+        let since = Instant::now();
         self.nodes.retries.wait_out_outage(&tries).await?;
         let turn_ms = turn.map_or(0, milliseconds);
         let mut held = uses_cache.then(|| self.cache.held(volume, pages));
@@ -163,7 +164,7 @@ impl Client {
             let previewer = previewed.clone().map(Previewed::previewer);
             let stays = || self.nodes.retries.node_for(Some(volume)) == this.index;
             let more_time = || (turn.is_none() && stays()).then(|| deadline.start_by());
-            let reply = match session.begin(volume, begin, previewer, by, more_time).await {
+            let reply = match session.begin(volume, begin, previewer, since, by, more_time).await {
                 Err(Fault::Answered(ErrorKind::Overloaded(_)))
                     if waiter.is_some() && asked.elapsed() > REQUEST_TIME_MAX / 2 =>
                 {

@@ -100,11 +100,12 @@ impl Till {
         deadline: Deadline,
     ) -> Result<Attempt> {
         let mut tries = Tries::of_transaction(deadline, order.volume);
+        let since = Instant::now();
         self.retries.wait_out_outage(&tries).await?;
         loop {
             let (place, by) = (self.place_for(&tries).await, deadline.start_by());
             let (session, pages) = (&self.route[place].1, order.sale.reads());
-            let Ok(start) = timeout_at(by, session.queue(order.volume)).await else {
+            let Ok(start) = timeout_at(by, session.queue(order.volume, since)).await else {
                 session.withdraw(order.volume);
                 self.pause(&mut tries, silence()).await?;
                 continue;
