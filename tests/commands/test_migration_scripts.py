@@ -62,7 +62,8 @@ def test_a_script_that_cannot_run_as_written_saves_nothing(shop, script, cause):
         f"{RAISE}\ufeffCREATE TRIGGER t AFTER DELETE ON kinds BEGIN SELECT 1; END;",
         f"PRAGMA defer_foreign_keys = ON; BEGIN; {ORPHAN} INSERT INTO kinds VALUES (1); COMMIT;",
         f"{RAISE}{REBUILD.format('true')}{UNDEFER}",
-        f"-- down\n-- migrate down the list\n{RAISE}",
+        f"-- prices go down\n-- migrate down the list\n{RAISE}",
+        f"CREATE TABLE votes(\n-- down\nn DEFAULT ';\n-- down\n'); -- undo\n{RAISE}",
         f"{RAISE}{THIRD}CREATE INDEX i ON prices(third, round(cents, 0));",
         f"{RAISE}CREATE INDEX i ON prices(cents) WHERE kind = x'9f8cff';",
         f"{RAISE}CREATE INDEX i ON prices(round(max(cents, 1)), printf('%05d', kind));",
@@ -88,6 +89,39 @@ def test_a_script_cannot_take_the_record_away(shop, statement):
 def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
     code, printed = shop.migrate({"1_price.up.sql": RAISE, name: "DELETE FROM prices"})
     assert (code, shop.values(CENTS)) == (1, [100]), printed
+
+
+@pytest.mark.parametrize(
+    ("up", "down"),
+    [("1.up", "1.down"), ("V1__x", "U1__x"), ("1-x-up", "1-x-down"), ("1_upgrade", "1_downgrade")],
+)
+def test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too(shop, up, down):
+    up, down = (shop.folder / f"{name}.sql" for name in (up, down))
+    up.write_text(RAISE)
+    down.write_text("DELETE FROM prices")
+    for files in [up, down], [down]:
+        code, printed = shop.run("migrate", *files, "--volume", shop.volume)
+        assert (code, shop.values(CENTS)) == (1, [100]), printed
+        assert f"{down.name}: by its name" in printed
+
+
+@pytest.mark.parametrize(
+    "mark",
+    [
+        "-- down",
+        "-- downgrade --",
+        "-- migrate: down",
+        "-- migrate:down transaction:false",
+        "-- ===== ROLL BACK =====",
+        "-- 2. Down migration (rollback)",
+        "/* Revert */",
+        "/*\n * UNDO\n */;",
+    ],
+)
+def test_statements_below_a_comment_that_only_says_back_are_refused(shop, mark):
+    code, printed = shop.migrate({"1.sql": f"{RAISE}{mark}\nDELETE FROM prices"})
+    assert (code, shop.values(CENTS)) == (1, [100]), printed
+    assert "the migration back" in printed
 
 
 @pytest.mark.parametrize("name", ["V{}__price.sql", "1.{}-price.sql"])

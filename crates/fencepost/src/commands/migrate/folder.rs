@@ -15,15 +15,17 @@ pub fn files(folder: &Path) -> Result<Vec<PathBuf>> {
     files.retain(|file| !name_of(file).starts_with("._"));
     ensure!(!files.is_empty(), "the folder has no .sql file");
     files.sort_by_cached_key(|file| (rank(&name_of(file)), name_of(file)));
-    let names = HashSet::from_iter(files.iter().map(|file| name_of(file)));
-    for file in &files {
-        ensure!(
-            !undoes(&name_of(file), &names),
-            "by its name, {} takes a migration back; name the other files instead of the folder",
-            file.display()
-        );
-    }
     Ok(files)
+}
+
+/// The names of all that lies in the file's folder.
+pub fn names_beside(file: &Path) -> Result<HashSet<String>> {
+    Path::new(".")
+        .join(file)
+        .with_file_name("")
+        .read_dir()?
+        .map(|it| Ok(name_of(&it?.path())))
+        .collect()
 }
 
 pub fn name_of(file: &Path) -> String {
@@ -35,22 +37,8 @@ pub fn folded(name: &str) -> String {
     ComposingNormalizerBorrowed::new_nfc().normalize(&name.to_lowercase()).into()
 }
 
-/// As golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway name such a file. After another sign
-/// than a dot, as with db-migrate, the word counts only beside the file that it undoes.
-fn undoes(name: &str, names: &HashSet<String>) -> bool {
-    let is_of_flyway = flyway_version(name, "u").is_some();
-    let has_twin = |(at, word): (usize, &str)| {
-        let (before, after) = (&name[..at], &name[at + word.len()..]);
-        let Some(stem) = before.strip_suffix(['-', '_', ' ']) else { return false };
-        names.contains(&format!("{before}up{after}")) || names.contains(&format!("{stem}{after}"))
-    };
-    let is_marked =
-        |word| name.split('.').any(|part| part == word) || name.match_indices(word).any(has_twin);
-    is_of_flyway || ["down", "undo", "rollback"].into_iter().any(is_marked)
-}
-
 /// The start of a name such as `v1_2__prices`, up to the two underscores.
-fn flyway_version<'a>(name: &'a str, letter: &str) -> Option<&'a str> {
+pub fn flyway_version<'a>(name: &'a str, letter: &str) -> Option<&'a str> {
     let (version, _) = name.split_once("__")?;
     let is_version = |c: char| c.is_ascii_digit() || c == '.' || c == '_';
     (version.len() > 1 && version.trim_end_matches(is_version) == letter).then_some(version)

@@ -7,6 +7,7 @@ mod sharing;
 mod shop;
 mod step;
 mod transactions;
+mod undoing;
 
 use std::cell::Cell;
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use fencepost_dbfile::index;
 use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
-use super::{folder, transactions::Transactions};
+use super::{folder, transactions::Transactions, undoing};
 use crate::commands::output::printable;
 use crate::commands::sql::text::Splitter;
 
@@ -53,13 +53,14 @@ impl Script {
         let facts = file.metadata()?;
         ensure!(facts.is_file(), "a script must be a file, as it is known by the file's name");
         ensure!(facts.len() <= SCRIPT_BYTES_MAX, "a script has at most 8 MiB");
+        undoing::check_name(file, &folder::names_beside(file)?)?;
         let text = String::from_utf8(std::fs::read(file)?).ok().filter(|text| !text.contains('\0'));
         Self::parse(folder::name_of(file), &text.context("a script must be text in UTF-8")?)
     }
 
     fn parse(name: String, text: &str) -> Result<Self> {
         let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
-        check_only_goes_up(&text)?;
+        undoing::check_text(&text)?;
         let mut splitter = Splitter::default();
         let mut all = splitter.push(&text);
         all.extend(splitter.finish()?);
@@ -99,35 +100,6 @@ impl Script {
         check_last_indexes(&statements)?;
         Ok(Self { name, checksum, statements, foreign_keys, is_of_folder: false })
     }
-}
-
-/// Many tools keep what takes a migration back in its file, below a comment. One that does not name
-/// its tool counts only after its twin.
-fn check_only_goes_up(text: &str) -> Result<()> {
-    let (mut rest, mut has_gone_up) = (text, false);
-    while let Some((line, below)) = rest.split_once('\n') {
-        if let Some(comment) = line.trim().strip_prefix("--").map(str::to_ascii_lowercase) {
-            let words = comment.split(|c: char| !c.is_alphanumeric());
-            let words = Vec::from_iter(words.filter(|word| !["", "migration"].contains(word)));
-            has_gone_up |= matches!(words[..], ["up" | "ups"]);
-            let goes_down = match words[..] {
-                ["goose" | "migrate", "down", ..] => {
-                    comment.trim_start().starts_with('+') || comment.contains(":down")
-                }
-                ["create", "above", "drop", "below"] => true,
-                ["undo"] if comment.contains('@') => true,
-                ["down" | "downs" | "undo" | "rollback"] => has_gone_up,
-                _ => false,
-            };
-            ensure!(
-                !goes_down || tokens(below).all(|token| token == ";"),
-                "the statements below `{}` would take the migration back; remove them",
-                line.trim()
-            );
-        }
-        rest = below;
-    }
-    Ok(())
 }
 
 /// Each of these is compiled alone, so a name that comes twice would show only with one saved.

@@ -1,0 +1,16 @@
+# `migrate` ran a migration's way down
+
+**Found by** an independent trial of the commands by the manual, by a model.
+
+**How it showed.** `fencepost migrate migrations/*.sql` ran `1.down.sql` too, dropped every shop's tables, and exited with 0. So did one file with `-- upgrade --` and `-- downgrade --`, or with `-- migrate: down`.
+
+**Cause.** Only a folder's files had their names checked. And the marks inside a file were a list of tools' exact spellings, most of which counted only after their twin.
+
+**Fix.** `migrate/undoing.rs` checks every script, however it was named. A twin is looked for in the file's folder, whether or not it is on the command line.
+Any comment line between two statements that only names a way back is a mark, whatever its signs and numbers. The comments now come from the tokenizer, so a line inside a text or a statement is none.
+
+**Tests.** `test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too` and `test_statements_below_a_comment_that_only_says_back_are_refused`.
+`test_a_sound_script_runs_once` had a case that began with a bare `-- down`. That is now refused, so two other cases of harmless comments took its place.
+
+**Cost.** A script whose header has a line such as `-- Rollback:` is refused until that line is reworded. Comments are not in a script's checksum, so that is safe for one that has run.
+A down file that is meant to run must be copied under another name.
