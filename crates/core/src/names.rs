@@ -103,6 +103,19 @@ impl CommitId {
     }
 }
 
+/// Refuses a prefix that no name can start with, since it would match nothing for ever.
+///
+/// # Errors
+/// [`Error::Invalid`].
+pub fn check_prefix(text: &str) -> Result<()> {
+    if text.is_empty() {
+        return Ok(());
+    }
+    check_name(text).map_err(|why| {
+        Error::Invalid(format!("a prefix is the start of a name, with no wildcard: {why}"))
+    })
+}
+
 fn check_name(text: &str) -> Result<()> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     let starts_well = text.starts_with(|first: char| first.is_ascii_alphanumeric());

@@ -3,8 +3,10 @@
 #[allow(unsafe_code, reason = "it manages memory")]
 mod allocator;
 mod commands;
+#[allow(unsafe_code, reason = "it changes the environment")]
+mod variables;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
@@ -26,25 +28,12 @@ fn main() -> anyhow::Result<()> {
         std::process::abort()
     }));
     keep_freed_memory();
-    trim_variables();
+    // SAFETY: the process has no other thread yet.
+    #[allow(unsafe_code)]
+    unsafe {
+        variables::clean(&Cli::command())
+    };
     Cli::parse().command.run()
-}
-
-/// A file of settings with CRLF line ends leaves a carriage return in each value. This cleans them
-/// for all readers: the options, the libraries, and the processes that a command starts.
-#[allow(unsafe_code)]
-fn trim_variables() {
-    for (name, value) in std::env::vars_os() {
-        let Some((name, value)) = name.to_str().zip(value.to_str()) else { continue };
-        let trimmed = match name.starts_with("FENCEPOST_") {
-            true => value.trim(),
-            false => value.trim_end_matches('\r'),
-        };
-        if trimmed != value {
-            // SAFETY: the process has no other thread yet.
-            unsafe { std::env::set_var(name, trimmed) };
-        }
-    }
 }
 
 /// Buffers come and go at hundreds of MiB a second. If their memory went back to the system after

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::{net::TcpListener, time::Instant, time::sleep};
 
 use super::output::{Output, printable, remark};
-use super::{signals::interruption, store_options::StoreOptions, token::lifetime};
+use super::{signals::interruption, store_options::StoreOptions, values};
 
 /// How often a copy that takes long says how far it has come.
 const PROGRESS_GAP: Duration = Duration::from_secs(5);
@@ -33,11 +33,11 @@ pub struct Args {
     follow: bool,
 
     /// With --follow, the time from one generation to the next.
-    #[arg(long, env = "FENCEPOST_BACKUP_EVERY", default_value = "5s", value_parser = lifetime)]
+    #[arg(long, env = "FENCEPOST_BACKUP_EVERY", default_value = "5s", value_parser = values::duration)]
     every: Duration,
 
     /// How far back a recovery can go. The newest generation always stays.
-    #[arg(long, env = "FENCEPOST_BACKUP_KEEP", default_value = "7d", value_parser = lifetime)]
+    #[arg(long, env = "FENCEPOST_BACKUP_KEEP", default_value = "7d", value_parser = values::period)]
     keep: Duration,
 
     /// Serve /metrics for Prometheus on this address, such as 127.0.0.1:7390.

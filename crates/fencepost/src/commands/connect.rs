@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use clap::builder::FalseyValueParser;
+use clap::builder::BoolishValueParser;
 use fencepost::{Client, Options};
 use reqwest::{Certificate, header::AUTHORIZATION};
 
@@ -44,7 +44,7 @@ pub struct Connect {
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     pub timeout: u64,
     /// Prints JSON, one value a line.
-    #[arg(long, env = "FENCEPOST_JSON", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_JSON", value_parser = BoolishValueParser::new())]
     pub json: bool,
 }
 
@@ -85,18 +85,22 @@ impl Connect {
     }
 
     fn fail(&self, error: &anyhow::Error) -> ! {
-        let code = error_code(error);
-        let message = format!("{error:#}");
-        if self.json {
-            remark(json_text(&serde_json::json!({"error": code, "message": message})));
-        } else {
-            remark(format_args!("Error: {}", printable(&message)));
-        }
-        std::process::exit(match code {
+        report(error, self.json);
+        std::process::exit(match error_code(error) {
             "outcome_unknown" => EXIT_UNKNOWN,
             OUTPUT_LOST => EXIT_OUTPUT_LOST,
             _ => 1,
         })
+    }
+}
+
+/// Writes an error to standard error.
+pub fn report(error: &anyhow::Error, as_json: bool) {
+    let message = format!("{error:#}");
+    if as_json {
+        remark(json_text(&serde_json::json!({"error": error_code(error), "message": message})));
+    } else {
+        remark(format_args!("Error: {}", printable(&message)));
     }
 }
 

@@ -21,6 +21,7 @@ mod store;
 mod store_options;
 mod token;
 mod upgrade;
+mod values;
 mod verify;
 
 #[derive(clap::Subcommand)]

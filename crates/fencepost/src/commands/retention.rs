@@ -7,7 +7,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_consumers::{retention, set_prefix_retention, set_retention};
 use fencepost_core::VolumeName;
 
-use super::{output::show_setting, store_options::StoreOptions, token::lifetime};
+use super::{output::show_setting, store_options::StoreOptions, values};
 
 /// Less is more likely a slip, such as 6m for six months, and what expires is gone for good.
 const USUAL_MIN: Duration = Duration::from_secs(24 * 3600);
@@ -79,7 +79,7 @@ fn setting(text: &str) -> anyhow::Result<Setting> {
     Ok(match &*text.trim().to_lowercase() {
         "off" => Setting::Keep(None),
         "default" => Setting::Default,
-        text => Setting::Keep(Some(lifetime(text)?)),
+        _ => Setting::Keep(Some(values::duration(text)?)),
     })
 }
 

@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_core::{Author, VolumeName};
 use fencepost_node::access::{self, Grant, Keys, Scope};
 
-use super::{output::show_setting, store_options::StoreOptions};
+use super::{output::show_setting, store_options::StoreOptions, values};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -47,7 +47,7 @@ pub struct Args {
     rotate: bool,
 
     /// How long the tokens and the authority from before --rotate go on working, such as 30d.
-    #[arg(long, env = "FENCEPOST_TOKEN_OVERLAP", requires = "rotate", value_parser = lifetime)]
+    #[arg(long, env = "FENCEPOST_TOKEN_OVERLAP", requires = "rotate", value_parser = values::period)]
     overlap: Option<Duration>,
 
     /// Issue no token, but end that overlap within 10 seconds.
@@ -72,7 +72,7 @@ pub struct Args {
     consumer: Option<VolumeName>,
 
     /// How long the token lasts, such as 90s, 12h or 30d.
-    #[arg(long, env = "FENCEPOST_TOKEN_EXPIRES", default_value = "24h", value_parser = lifetime)]
+    #[arg(long, env = "FENCEPOST_TOKEN_EXPIRES", default_value = "24h", value_parser = values::duration)]
     expires: Duration,
 }
 
@@ -128,12 +128,4 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ..Grant::new(scope, expires.as_secs_f64().ceil() as u64)
     };
     Ok(writeln!(stdout(), "{}", keys.issue(&grant))?)
-}
-
-pub fn lifetime(text: &str) -> anyhow::Result<Duration> {
-    let advice = "give a positive time with its unit, such as 90s, 12h or 30d";
-    let span: jiff::Span = text.trim().to_lowercase().parse().context(advice)?;
-    anyhow::ensure!(span.is_positive(), advice);
-    let now = jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC);
-    Ok(span.to_duration(&now)?.unsigned_abs())
 }

@@ -7,6 +7,7 @@ mod copies;
 mod files;
 mod format;
 mod migrate;
+mod options;
 mod verify;
 #[path = "../shared/waiting.rs"]
 mod waiting;

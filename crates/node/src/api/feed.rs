@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use fencepost_core::{
     Changes, Commit, Cursor, Error, PageNo, PageSet, Patch, Result, VolumeName, Write, WriteRef,
+    check_prefix,
 };
 use fencepost_service::{CursorTable, FeedItem, Follow};
 use futures::{StreamExt, future::Either, stream::BoxStream};
 
 use super::rows::{Merge, RowOptions, take_snapshots};
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, RowPart, delivery::Delivery};
-use crate::bounds::check_name_part;
 
 /// What a feed counts as beside its cursors: its buffers, while its client keeps up.
 const FEED_BYTES: usize = 24 << 10;
@@ -135,7 +135,7 @@ impl Caller {
         table: Option<(Arc<dyn CursorTable>, u64)>,
     ) -> Result<Delivery> {
         if let Some(prefix) = &mut request.prefix {
-            check_name_part("prefix", prefix)?;
+            check_prefix(prefix)?;
             *prefix = self.grant().narrow_feed(prefix)?.into();
         }
         request.cursors.iter().try_for_each(|(volume, _)| self.grant().may_read(volume))?;

@@ -19,7 +19,7 @@ use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
     Base, Changes, Commit, CommitId, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, PageSet, Proposal,
-    Resize, Result, VolumeName, Write,
+    Resize, Result, VolumeName, Write, check_prefix,
 };
 use fencepost_service::{At, ForkRequest, Service};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -198,7 +198,7 @@ impl Caller {
         limit: usize,
         partial: bool,
     ) -> Result<(Listing, Option<Error>)> {
-        check_name_part("prefix", prefix).and(check_name_part("after", after))?;
+        check_prefix(prefix).and(check_name_part("after", after))?;
         let (prefix, limit) = (self.grant().narrow(prefix)?, entries(limit));
         let (mut volumes, damage) = self
             .answer(limit * ENTRY_BYTES, self.service().list_partly(prefix, after, limit + 1))

@@ -57,7 +57,7 @@ impl Params {
         self.take(name)
             .iter()
             .flat_map(|text| text.split(','))
-            .map(|text| parse(name, text))
+            .map(|text| parse(name, text.trim()))
             .collect()
     }
 

@@ -1,7 +1,7 @@
 //! `fencepost consumers`.
 
 use anyhow::{Result, ensure};
-use clap::builder::FalseyValueParser;
+use clap::builder::BoolishValueParser;
 use fencepost::{Client, Consumer, Gap, Position};
 use serde_json::{Value, json};
 
@@ -13,15 +13,15 @@ pub struct Args {
     /// Shows this consumer's place in each of its volumes, and what it has skipped.
     name: Option<String>,
     /// Forgets the consumer and its cursors.
-    #[arg(long, env = "FENCEPOST_REMOVE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_REMOVE", value_parser = BoolishValueParser::new())]
     remove: bool,
     /// Lets the consumer go on from its saved cursors, after the bucket was copied or put back.
     ///
     /// First make it forget whatever it has handled beyond them: those commits may be lost.
-    #[arg(long, env = "FENCEPOST_CONFIRM", requires = "name", conflicts_with = "remove", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_CONFIRM", requires = "name", conflicts_with = "remove", value_parser = BoolishValueParser::new())]
     confirm: bool,
     /// The same for every consumer, those that do not exist yet included.
-    #[arg(long, env = "FENCEPOST_CONFIRM_ALL", conflicts_with_all = ["name", "remove"], value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_CONFIRM_ALL", conflicts_with_all = ["name", "remove"], value_parser = BoolishValueParser::new())]
     confirm_all: bool,
 }
 

@@ -6,7 +6,8 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 
 use super::{Run, When};
-use crate::commands::output::{Output, printable, remark};
+use crate::commands::connect::{Refusal, report};
+use crate::commands::output::Output;
 
 const AT_ONCE: usize = 64;
 
@@ -43,12 +44,15 @@ impl Run for Args {
         failures.sort_by_key(|(_, it)| matches!(it.kind(), ErrorKind::OutcomeUnknown { .. }));
         let mut failures = failures.into_iter().map(|(volume, error)| match error.kind() {
             ErrorKind::Conflict { .. } => {
-                anyhow!("{volume} exists; a fork needs a new or deleted name")
+                anyhow!(Refusal {
+                    code: error.kind().code().into(),
+                    message: format!("{volume} exists; a fork needs a new or deleted name")
+                })
             }
             _ => anyhow!(error).context(format!("cannot make {volume}")),
         });
         let last = failures.next_back();
-        failures.for_each(|it| remark(format_args!("Error: {}", printable(&format!("{it:#}")))));
+        failures.for_each(|it| report(&it, out.json));
         last.map_or(Ok(()), Err)
     }
 }

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::{Run, When, events, pages};
 use crate::commands::output::{Output, table};
+use crate::commands::values;
 
 /// Commits that `log` asks for at once.
 const LOG_BATCH_MAX: u64 = 1000;
@@ -17,7 +18,7 @@ const LOG_BATCH_MAX: u64 = 1000;
 #[derive(clap::Args)]
 pub struct Volumes {
     /// Only those whose names start with this.
-    #[arg(long, env = "FENCEPOST_PREFIX")]
+    #[arg(long, env = "FENCEPOST_PREFIX", value_parser = values::prefix)]
     prefix: Option<String>,
 }
 

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use super::connect::{Connect, Refusal, error_code};
 use super::output::{Output, printable, remark};
 use super::sql::stream::{Nodes, Stream};
+use crate::commands::values;
 use shop::Shop;
 use step::Step;
 
@@ -31,10 +32,11 @@ pub struct Args {
     #[arg(required = true)]
     scripts: Vec<PathBuf>,
     /// Every volume whose name starts with this.
-    #[arg(long, env = "FENCEPOST_PREFIX", required_unless_present = "volume")]
+    #[arg(long, env = "FENCEPOST_PREFIX", value_parser = values::prefix, required_unless_present = "volume")]
     prefix: Option<String>,
     /// A volume, which is created if need be. Repeat the option, or separate names by commas.
     #[arg(long, env = "FENCEPOST_VOLUME", value_delimiter = ',', conflicts_with = "prefix")]
+    #[arg(value_parser = values::item::<VolumeName>)]
     volume: Vec<VolumeName>,
     /// How many volumes to work on at once.
     #[arg(long, env = "FENCEPOST_AT_ONCE", value_name = "N", default_value_t = 32)]

@@ -63,7 +63,7 @@ pub struct Args {
     /// How long to go on serving after the signal to stop, while /readyz fails. It applies only if
     /// something has asked for /readyz in the last minute.
     #[arg(long, env = "FENCEPOST_DRAIN", default_value = "10s")]
-    #[arg(value_parser = crate::commands::token::lifetime)]
+    #[arg(value_parser = crate::commands::values::duration)]
     pub drain: std::time::Duration,
 
     /// Threads that serve requests [default: one for each core, up to 16. More than 4 only

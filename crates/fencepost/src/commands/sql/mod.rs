@@ -16,6 +16,7 @@ use serde_json::json;
 use super::client::When;
 use super::connect::{Connect, OUTPUT_LOST, Refusal};
 use super::output::{Output, printable, remark, table};
+use crate::commands::values;
 use control::Control;
 use stream::{Nodes, Stream};
 use text::Splitter;
@@ -36,7 +37,7 @@ pub struct Args {
     /// Statements to run. Without them, it reads standard input.
     sql: Option<String>,
     /// In the place of VOLUME: puts one query to every volume whose name starts with this.
-    #[arg(long, env = "FENCEPOST_SQL_PREFIX", conflicts_with_all = ["sql", "lsn"])]
+    #[arg(long, env = "FENCEPOST_SQL_PREFIX", value_parser = values::prefix, conflicts_with_all = ["sql", "lsn"])]
     prefix: Option<String>,
     #[command(flatten)]
     when: When,

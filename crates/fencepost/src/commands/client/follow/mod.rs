@@ -11,7 +11,7 @@ mod source;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clap::builder::{FalseyValueParser, NonEmptyStringValueParser};
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use fencepost::{Client, Cursor, Detail, Follow, Lsn};
 use futures::future::OptionFuture;
 use tokio::time::Instant;
@@ -21,6 +21,7 @@ use self::recipient::{Recipient, prints_into_pipe};
 pub use self::source::{Cursors, Source};
 use super::{Run, events, interruption};
 use crate::commands::output::{Output, printable, remark, unless_pipe_closed};
+use crate::commands::values;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +34,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_AFTER", value_name = "LSN[-CHECKSUM]")]
     after: Option<Cursor>,
     /// Follows every volume whose name starts with this, those made later included.
-    #[arg(long, env = "FENCEPOST_PREFIX")]
+    #[arg(long, env = "FENCEPOST_PREFIX", value_parser = values::prefix)]
     prefix: Option<String>,
     /// Goes on from the cursors saved under this name, and saves them as commits are handled.
     ///
@@ -50,13 +51,13 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_BATCH", value_name = "COMMITS", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..))]
     batch: u64,
     /// Counts a commit as handled once it is in the pipe. A reader that crashes then misses commits.
-    #[arg(long, env = "FENCEPOST_SAVE_PRINTED", requires = "consumer", conflicts_with = "exec", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_SAVE_PRINTED", requires = "consumer", conflicts_with = "exec", value_parser = BoolishValueParser::new())]
     save_printed: bool,
     /// Starts from now if the consumer does not exist yet, and not from the first commits.
-    #[arg(long, env = "FENCEPOST_START_AT_HEAD", requires = "consumer", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_START_AT_HEAD", requires = "consumer", value_parser = BoolishValueParser::new())]
     start_at_head: bool,
     /// Shares the consumer's volumes with its other workers, and takes over from one that dies.
-    #[arg(long, env = "FENCEPOST_WORKER", requires = "consumer", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_WORKER", requires = "consumer", value_parser = BoolishValueParser::new())]
     worker: bool,
     /// A worker whose handler runs, or whose output is not read, for this long gives its volumes to the others.
     #[arg(long, env = "FENCEPOST_HUNG_AFTER", value_name = "SECONDS", default_value_t = fencepost::HUNG_AFTER.as_secs(), value_parser = clap::value_parser!(u64).range(1..))]
@@ -68,13 +69,13 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ROWS", value_parser = clap::builder::BoolishValueParser::new())]
     rows: bool,
     /// Like --rows, but only those of this table. Repeat it, or use commas, for several.
-    #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',')]
+    #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',', value_parser = values::item::<String>)]
     table: Vec<String>,
     /// Like --rows, and a volume without a cursor starts with all the rows that it has.
-    #[arg(long, env = "FENCEPOST_SNAPSHOT", conflicts_with = "start_at_head", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_SNAPSHOT", conflicts_with = "start_at_head", value_parser = BoolishValueParser::new())]
     snapshot: bool,
     /// Like --rows, and every row of an altered or renamed table is printed again.
-    #[arg(long, env = "FENCEPOST_RESTATE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_RESTATE", value_parser = BoolishValueParser::new())]
     restate: bool,
     /// Stops after this many commits.
     #[arg(long, env = "FENCEPOST_LIMIT")]

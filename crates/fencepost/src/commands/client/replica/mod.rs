@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::{ops::ControlFlow, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use clap::builder::FalseyValueParser;
+use clap::builder::BoolishValueParser;
 use fencepost::{At, Client, Detail, ErrorKind, Follow, Lsn, VolumeName};
 use futures::{TryStreamExt, future::OptionFuture};
 use serde_json::json;
@@ -34,10 +34,10 @@ pub struct Args {
     /// Other programs may read it at any time. FILE-replica says which state it has.
     file: PathBuf,
     /// Stops once the file has every commit that was acknowledged before the start.
-    #[arg(long, env = "FENCEPOST_ONCE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_ONCE", value_parser = BoolishValueParser::new())]
     once: bool,
     /// Also takes indexes that belong to the nodes, in which a reader with another SQLite may miss rows.
-    #[arg(long, env = "FENCEPOST_ANY_INDEX", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_ANY_INDEX", value_parser = BoolishValueParser::new())]
     any_index: bool,
 }
 

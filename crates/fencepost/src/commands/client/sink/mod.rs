@@ -17,7 +17,7 @@ mod target;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::builder::{BoolishValueParser, FalseyValueParser};
+use clap::builder::BoolishValueParser;
 use fencepost::{Client, ErrorKind, Feed, Follow, HUNG_AFTER, Lease, Lsn, Share, VolumeName};
 use futures::FutureExt;
 use tokio::time::sleep;
@@ -27,6 +27,7 @@ use self::checkpoint::{Role, Wish};
 use self::{run::Sink, selection::Selection, target::Target};
 use super::{Run, follow::warn, interruption};
 use crate::commands::output::Output;
+use crate::commands::values;
 
 /// The wait after no node answered at the start, or after the bucket failed.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -42,10 +43,10 @@ pub struct Args {
     #[arg(required_unless_present = "prefix")]
     volume: Vec<VolumeName>,
     /// Takes every volume whose name starts with this, those made later included.
-    #[arg(long, env = "FENCEPOST_PREFIX")]
+    #[arg(long, env = "FENCEPOST_PREFIX", value_parser = values::prefix)]
     prefix: Option<String>,
     /// Takes only these tables, with commas between. One that is added later starts with its rows.
-    #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',')]
+    #[arg(long, env = "FENCEPOST_TABLE", value_delimiter = ',', value_parser = values::item::<String>)]
     table: Vec<String>,
     /// How long rows wait for others to share their files.
     #[arg(long, env = "FENCEPOST_EVERY", value_name = "SECONDS", default_value = "10", value_parser = seconds)]
@@ -54,19 +55,19 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_CONSUMER", value_name = "NAME")]
     consumer: Option<VolumeName>,
     /// Starts from now if the target is new, and not from the first commits.
-    #[arg(long, env = "FENCEPOST_START_AT_HEAD", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_START_AT_HEAD", value_parser = BoolishValueParser::new())]
     start_at_head: bool,
     /// Starts each volume that the target lacks with its current rows, and not with its first commit.
-    #[arg(long, env = "FENCEPOST_SNAPSHOT", conflicts_with = "start_at_head", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_SNAPSHOT", conflicts_with = "start_at_head", value_parser = BoolishValueParser::new())]
     snapshot: bool,
     /// Shares the target and the volumes with the consumer's other workers.
-    #[arg(long, env = "FENCEPOST_WORKER", requires = "consumer", conflicts_with = "once", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_WORKER", requires = "consumer", conflicts_with = "once", value_parser = BoolishValueParser::new())]
     worker: bool,
     /// A worker that waits this long for the target gives its volumes to the others.
     #[arg(long, env = "FENCEPOST_HUNG_AFTER", value_name = "SECONDS", default_value_t = HUNG_AFTER.as_secs(), value_parser = clap::value_parser!(u64).range(1..))]
     hung_after: u64,
     /// Stops once it has written every commit that was acknowledged before the start.
-    #[arg(long, env = "FENCEPOST_ONCE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "FENCEPOST_ONCE", value_parser = BoolishValueParser::new())]
     once: bool,
     /// Without keys for the bucket, ask the cloud's metadata service for this machine's role.
     #[arg(long, env = "FENCEPOST_ROLE_CREDENTIALS", value_parser = BoolishValueParser::new())]
