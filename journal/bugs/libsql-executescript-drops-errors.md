@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_a_script_that_is_refused_raises_in_python` in `crates/sql/tests/test_sql_migrations.py`.
+
+**Looked at again for 0.6.** On `:memory:`, `executescript("selec 1")` returns `None`, so the error is dropped whatever its source, and no status, body or broken connection could get through.
+drizzle-kit's exit code is likewise its own choice, after it has been given the error. The test's case `connection` is back, as expected to fail, and this is a known issue.

@@ -38,3 +38,5 @@ A baton of another store, or of a stream with only stored SQL, gets the status a
 **Test.** `test_sql_serverless.py`, with both real drivers.
 
 **Cost.** A balancer does not retry these refusals. A request without a valid token has up to 16 KiB of its body kept, for 2 s at most. The path of a commit is unchanged.
+
+Broken connections have [a later entry](commit-after-a-request-that-broke-off.md), and so has [the baton of a refused first request](refused-begin-lets-the-rest-commit.md).

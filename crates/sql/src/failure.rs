@@ -195,6 +195,26 @@ impl Failure {
         Self::new("STREAM_EXPIRED", Error::Invalid, message)
     }
 
+    /// The same, but no node can tell now whether an earlier request has committed its transaction.
+    pub(crate) fn unsettled() -> Self {
+        let message = "the stream is out of reach, and this request was not run. If you have sent \
+                       COMMIT, send that again to learn its outcome; otherwise roll its transaction \
+                       back, and run that again";
+        Error::Unavailable(message.into()).into()
+    }
+
+    /// A statement would run by itself, which its client may mean as part of a transaction.
+    pub(crate) fn never_began() -> Self {
+        let message = "the request that began this transaction has failed; send ROLLBACK, and run \
+                       the transaction again from its BEGIN";
+        Self::new(&Self::expired().code, Error::Invalid, message)
+    }
+
+    /// With `false`, no run of the request has saved anything, or ever will.
+    pub(crate) fn may_be_saved(&self) -> bool {
+        matches!(self.error, Error::OutcomeUnknown { .. } | Error::Identical { .. })
+    }
+
     /// See [`Failure::expired`].
     pub fn is_expired(&self) -> bool {
         self.code == Self::expired().code
@@ -217,8 +237,8 @@ impl Failure {
     }
 
     pub(crate) fn setting_lost() -> Self {
-        let message = "foreign keys would be on again for the next statement, as this request closes \
-                       its stream; nothing was saved, so send the whole migration as one script that \
+        let message = "foreign keys would be on again for the next statement, as libSQL's clients \
+                       close their streams; nothing was saved, so send the whole migration as one script that \
                        ends with PRAGMA foreign_keys = ON, or use migrate() in JavaScript";
         Self::new("FOREIGN_KEYS", Error::Invalid, message)
     }

@@ -20,7 +20,7 @@
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
 //! | `mixing` | Keeping sales out of a commit that migrates. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
-//! | `pipeline`, `words` | The meaning of Hrana's requests. |
+//! | `pipeline`, `words`, `nesting` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
 //! | `costs` | Each volume's costliest statements. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
@@ -33,6 +33,7 @@ mod likely;
 pub mod limits;
 pub mod meters;
 mod mixing;
+mod nesting;
 mod patience;
 mod pauses;
 mod pipeline;
@@ -50,6 +51,7 @@ mod words;
 
 pub use failure::Failure;
 pub use libsql_hrana::proto as hrana;
+pub use nesting::Nesting;
 pub use recovery::{Terms, only_reads};
 pub use runner::{Attach, Reply, Request, Runner};
 pub use streams::{Baton, Number, Settings};

@@ -18,7 +18,7 @@ use crate::session::Session;
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::transcript::Step;
-use crate::words::after_read_only_begin;
+use crate::words::{after_read_only_begin, is_rollback, starts};
 use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -33,6 +33,8 @@ pub struct Pipeline<'a> {
     /// Whether the request starts outside a transaction and closes its stream. It then needs no
     /// transcript, as it can simply start again.
     pub stands_alone: bool,
+    /// See [`Request::may_drop_stream`](crate::Request::may_drop_stream).
+    pub may_drop_stream: bool,
     /// The results so far.
     pub charge: &'a mut AnswerCharge,
 }
@@ -60,6 +62,7 @@ impl Pipeline<'_> {
         };
         let results: Vec<_> = requests.iter().map(result).collect::<Result<_, Failure>>()?;
         let had_expired = self.stream.expired.take().is_some();
+        let had_keys = self.stream.settings.foreign_keys;
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
         self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
         self.stream.settings.total_changes = self.session.connection.total_changes();
@@ -68,7 +71,9 @@ impl Pipeline<'_> {
         self.stream.settings.has_had_writer |= self.may_write.is_ok();
         self.stream.durable = self.session.durable;
         // libSQL's clients close streams unasked, while their users count on the setting to last.
-        let loses_setting = self.stream.is_closed && !self.stream.settings.foreign_keys;
+        let may_end = self.stream.is_closed
+            || (self.may_drop_stream && had_keys && self.session.connection.is_autocommit());
+        let loses_setting = may_end && !self.stream.settings.foreign_keys;
         if loses_setting && !had_expired && ran_without_error(&results) {
             return Err(Failure::setting_lost());
         }
@@ -341,6 +346,9 @@ impl Pipeline<'_> {
         statement: &mut Statement,
         wants_rows: bool,
     ) -> Result<hrana::StmtResult, Stop> {
+        if self.stream.settings.lacks_begin {
+            self.check_without_begin(statement)?;
+        }
         if self.session.needs_turn_for(statement)? {
             self.enter_turn()?;
         }
@@ -349,6 +357,20 @@ impl Pipeline<'_> {
         let (time, volume) = (began.elapsed(), &self.session.connection.disk().remote.volume);
         costs::note(volume, || costs::without_values(&statement.sql()), time);
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
+    }
+
+    /// Lets nothing commit until the client has given up the transaction that never began. A new
+    /// BEGIN shows that too, as drivers do not roll back after one that failed.
+    fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Failure> {
+        let sql = statement.sql();
+        if is_rollback(&sql) {
+            self.session.connection.begin()?;
+        } else if !starts(&sql, &["BEGIN"]) {
+            let frames = ["COMMIT", "END", "SAVEPOINT"].iter().any(|word| starts(&sql, &[word]));
+            return if frames || statement.writes() { Err(Failure::never_began()) } else { Ok(()) };
+        }
+        self.stream.settings.lacks_begin = false;
+        Ok(())
     }
 
     fn step_to_end(
@@ -381,6 +403,10 @@ impl Pipeline<'_> {
             let message = "the transaction is rolled back, but it had expired, and commits that it \
                            saw have not been saved; disregard its results and errors, and run it again";
             return Err(Stop::statement("STREAM_EXPIRED", message));
+        }
+        if let Some(Expired::InDoubt(number)) = self.stream.expired {
+            let Failure { code, message, .. } = Failure::unknown(number.commit_id());
+            return Err(Stop::statement(&code, message));
         }
         self.session.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();

@@ -14,7 +14,7 @@ use futures::FutureExt;
 
 use crate::runner::Seat;
 use crate::source::{Remote, Source, Turn};
-use crate::words::{cannot_commit, only_roll_back, only_select};
+use crate::words::{cannot_commit, only_roll_back, only_select, run_statements};
 use crate::{Baton, Failure, Request};
 
 /// The turns in which a request may commit.
@@ -50,8 +50,8 @@ impl Request {
 
     /// The answer if it cannot run now. An earlier sending with the same baton may have been saved.
     pub fn put_off(&self, why: Error) -> Failure {
-        let may_be_saved =
-            self.might_be_a_commit() && !self.only_selects() && !self.only_rolls_back();
+        let is_query = self.only_selects() && run_statements(&self.requests);
+        let may_be_saved = self.might_be_a_commit() && !is_query && !self.only_rolls_back();
         match self.baton.commit_id().filter(|_| may_be_saved) {
             Some(id) => Failure::unknown(id),
             None => why.into(),

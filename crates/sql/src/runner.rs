@@ -34,7 +34,7 @@ use crate::session::Session;
 use crate::source::{Remote, Source};
 use crate::sqlite::memory::{AnswerCharge, Overdraft, Pace};
 use crate::sqlite::stop_late_statements;
-use crate::streams::{Baton, Number, Streams, gone};
+use crate::streams::{Baton, Number, Stream, Streams, gone};
 use crate::volumes::{Volume, Volumes};
 use crate::words::{leave_open, run_no_query};
 use attempt::{Attempt, BRIEF_TIME_MAX, Misses, Ran};
@@ -60,6 +60,8 @@ pub struct Request {
     pub will_write: bool,
     /// Whether its open transaction is answered at once, even from commits that may yet be lost.
     pub shows_unsaved: bool,
+    /// Whether its client may start a new stream unasked, whenever no transaction is open.
+    pub may_drop_stream: bool,
     /// The id of its commit, if it makes one.
     pub id: CommitId,
     /// Its stream.
@@ -164,7 +166,19 @@ impl Runner {
         deadline: Instant,
     ) -> Result<Reply, Failure> {
         let remote = Remote { past: request.past, ..self.remote(&request.volume) };
-        let (mut stream, mut open) = self.streams.resume(request, &remote, deadline).await?;
+        let (mut stream, open) = self.streams.resume(request, &remote, deadline).await?;
+        let outcome = self.run_on(request, remote, &mut stream, open, deadline).await;
+        outcome.inspect_err(|failure| self.streams.note_failure(&stream, failure))
+    }
+
+    async fn run_on(
+        self: &Arc<Self>,
+        request: &Arc<Request>,
+        remote: Remote,
+        stream: &mut Stream,
+        mut open: Option<Box<Session>>,
+        deadline: Instant,
+    ) -> Result<Reply, Failure> {
         let is_in_turn = open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let will_queue = request.will_write && request.may_write.is_ok() && !is_in_turn;
         if let Some(ticket) = stream.ticket.as_mut().filter(|_| will_queue) {

@@ -5,6 +5,7 @@
 
 pub mod gone;
 
+use std::collections::hash_map::{Entry, OccupiedEntry};
 use std::{collections::VecDeque, sync::Arc};
 
 use fencepost_core::{CommitId, Error, Head, Lsn, VolumeName};
@@ -26,8 +27,8 @@ use crate::{Failure, Request, only_reads};
 pub use gone::Ticket;
 use gone::{Run, Runs};
 
-/// So many streams are remembered that have ended without another request.
-const UNUSED_KEPT: usize = 4096;
+/// So many transactions are remembered that have ended here unsaved.
+const UNSAVED_KEPT: usize = 4096;
 
 /// What a client sends in order to go on with a stream.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -60,11 +61,13 @@ impl Baton {
         &mut settings.total_changes
     }
 
-    /// A baton of the same transaction, under which its stream is never held again.
+    /// A baton of the same transaction, under which that cannot go on. If its stream is free, the
+    /// transaction never began.
     #[must_use]
     pub fn spent(mut self) -> Self {
-        if let Self::Held { number, .. } = &mut self {
-            *number = number.step(-1);
+        match &mut self {
+            Self::Free(settings) => settings.lacks_begin = true,
+            Self::Held { number, .. } => *number = number.step(-1),
         }
         self
     }
@@ -92,11 +95,15 @@ impl Number {
 
     /// See [`Baton::commit_id`].
     pub fn commit_id(self) -> CommitId {
-        CommitId::from_random(self.0 & !u128::from(u16::MAX))
+        CommitId::from_random(self.transaction())
+    }
+
+    fn transaction(self) -> u128 {
+        self.0 & !u128::from(u16::MAX)
     }
 
     fn step(self, by: i16) -> Self {
-        Self(self.0 & !u128::from(u16::MAX) | u128::from((self.0 as u16).wrapping_add_signed(by)))
+        Self(self.transaction() | u128::from((self.0 as u16).wrapping_add_signed(by)))
     }
 }
 
@@ -109,6 +116,8 @@ pub struct Settings {
     pub(crate) defers_keys: bool,
     /// Whether a token that writes has used the stream.
     pub(crate) has_had_writer: bool,
+    /// Whether its client may believe in a transaction, as the request that began one was refused.
+    pub(crate) lacks_begin: bool,
     pub(crate) last_insert_rowid: i64,
     /// It is not serialized with the rest. See [`Baton::total_changes`].
     pub(crate) total_changes: i64,
@@ -119,6 +128,7 @@ impl Settings {
         foreign_keys: true,
         defers_keys: false,
         has_had_writer: false,
+        lacks_begin: false,
         last_insert_rowid: 0,
         total_changes: 0,
     };
@@ -130,6 +140,7 @@ impl From<(u8, i64)> for Settings {
             foreign_keys: flags & 1 != 0,
             defers_keys: flags & 2 != 0,
             has_had_writer: flags & 4 != 0,
+            lacks_begin: flags & 8 != 0,
             last_insert_rowid,
             total_changes: 0,
         }
@@ -138,11 +149,11 @@ impl From<(u8, i64)> for Settings {
 
 impl From<Settings> for (u8, i64) {
     fn from(settings: Settings) -> Self {
-        let Settings { foreign_keys, defers_keys, has_had_writer, last_insert_rowid, .. } =
-            settings;
-        let flags =
-            u8::from(foreign_keys) | u8::from(defers_keys) << 1 | u8::from(has_had_writer) << 2;
-        (flags, last_insert_rowid)
+        let flags = u8::from(settings.foreign_keys)
+            | u8::from(settings.defers_keys) << 1
+            | u8::from(settings.has_had_writer) << 2
+            | u8::from(settings.lacks_begin) << 3;
+        (flags, settings.last_insert_rowid)
     }
 }
 
@@ -168,6 +179,8 @@ pub struct Stream {
 pub enum Expired {
     OnSavedState,
     OnUnsavedState,
+    /// The same, but the transaction may have been saved on another.
+    InDoubt(Number),
 }
 
 impl Stream {
@@ -187,6 +200,8 @@ impl Stream {
 }
 
 struct Held {
+    /// That of the one baton with which it can go on.
+    number: Number,
     volume: VolumeName,
     stream: Stream,
     /// The connection with its open transaction.
@@ -207,9 +222,10 @@ pub struct Share {
 
 #[derive(Clone, Default)]
 pub struct Streams {
-    held: Arc<Mutex<FxHashMap<Number, Held>>>,
-    /// The last numbers whose streams have ended before any request came with them.
-    unused: Arc<Mutex<VecDeque<Number>>>,
+    /// By their [transactions](Number::transaction).
+    held: Arc<Mutex<FxHashMap<u128, Held>>>,
+    /// The last transactions that this node, as their holder, has seen end unsaved.
+    unsaved: Arc<Mutex<VecDeque<u128>>>,
     runs: Runs,
     patience: Arc<Mutex<Patience>>,
 }
@@ -230,7 +246,7 @@ impl Streams {
         let (mut held, now) = (self.take(&request.volume, number)?, Instant::now());
         let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
         if held.take_if(|_| expires_at.is_some_and(|end| now >= end)).is_some() {
-            self.note_unused(number);
+            self.note_unsaved(number);
         }
         let stream = match held {
             Some(Held { stream, session, since, .. }) => {
@@ -245,51 +261,100 @@ impl Streams {
                 stream
             }
             None if only_roll_back(&request.requests) => Stream::new(settings),
-            None if !request.might_be_a_commit() || self.unused.lock().contains(&number) => {
-                return Err(Failure::expired());
-            }
-            // Such a token may neither take a turn nor recall a commit.
-            None if only_reads(&request.may_write) && settings.has_had_writer => {
-                return Err(Failure::unknown(number.commit_id()));
-            }
-            None if only_reads(&request.may_write) => return Err(Failure::expired()),
-            None => {
-                let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
-                return Err(self.runs.verdict(number, is_open, remote, deadline).await);
-            }
+            None => return Err(self.verdict(request, number, settings, remote, deadline).await),
         };
         let has_saved = |state| timeout_at(deadline, remote.has_saved(state));
         let expired = match provisional {
             Some(state) if !has_saved(state).await.map_err(|_| Failure::late())?? => {
-                Expired::OnUnsavedState
+                // If it is gone, it may have been replayed on a later state, and saved there.
+                let verdict = self.verdict(request, number, settings, remote, deadline);
+                if stream.run.is_some() || verdict.await.is_expired() {
+                    Expired::OnUnsavedState
+                } else {
+                    Expired::InDoubt(number)
+                }
             }
             _ => Expired::OnSavedState,
         };
         Ok((Stream { expired: Some(expired), ..stream }, None))
     }
 
-    /// A request to another volume fails, and leaves the stream as it is.
+    /// The answer to a request whose stream is not held here. Its client takes `STREAM_EXPIRED` to
+    /// be about the transaction, so no request's words are a ground for that.
+    async fn verdict(
+        &self,
+        request: &Request,
+        number: Number,
+        settings: Settings,
+        remote: &Remote,
+        deadline: Instant,
+    ) -> Failure {
+        let is_reader = only_reads(&request.may_write);
+        if self.unsaved.lock().contains(&number.transaction())
+            || (is_reader && !settings.has_had_writer)
+        {
+            return Failure::expired();
+        }
+        // Such a token may neither take a turn nor recall a commit.
+        if is_reader {
+            return Failure::unknown(number.commit_id());
+        }
+        let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
+        match timeout_at(deadline, self.runs.settle(number, is_open, remote)).await {
+            Ok(Ok(None)) => Failure::expired(),
+            Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
+            _ if request.might_be_a_commit() => Failure::unknown(number.commit_id()),
+            _ => Failure::unsettled(),
+        }
+    }
+
+    /// A request to another volume fails, and leaves the stream as it is. One with an earlier baton
+    /// ends the transaction, as its client has missed an answer.
     fn take(&self, volume: &VolumeName, number: Number) -> Result<Option<Held>, Failure> {
         let mut all = self.held.lock();
-        if all.get(&number).is_some_and(|held| held.volume != *volume) {
+        let Entry::Occupied(held) = all.entry(number.transaction()) else { return Ok(None) };
+        if held.get().volume != *volume {
             return Err(Failure::expired());
         }
-        let mut held = all.remove(&number);
-        held.iter_mut().for_each(|held| held.stream.run = Some(self.runs.start(number)));
-        Ok(held)
+        let mut held = held.remove();
+        if held.number == number {
+            held.stream.run = Some(self.runs.start(number));
+            return Ok(Some(held));
+        }
+        drop(all);
+        self.note_unsaved(number);
+        Ok(None)
+    }
+
+    fn if_current<T>(
+        &self,
+        number: Number,
+        work: impl FnOnce(OccupiedEntry<u128, Held>) -> Option<T>,
+    ) -> Option<T> {
+        match self.held.lock().entry(number.transaction()) {
+            Entry::Occupied(held) if held.get().number == number => work(held),
+            _ => None,
+        }
     }
 
     /// Ends a stream that this node holds, unless it is another volume's.
     pub fn end(&self, volume: &VolumeName, number: Number) {
         if let Ok(Some(_)) = self.take(volume, number) {
-            self.note_unused(number);
+            self.note_unsaved(number);
         }
     }
 
-    fn note_unused(&self, number: Number) {
-        let mut unused = self.unused.lock();
-        unused.truncate(UNUSED_KEPT - 1);
-        unused.push_front(number);
+    /// Spares the client's next statements an inquiry, if a request that resumed `stream` has failed.
+    pub fn note_failure(&self, stream: &Stream, failure: &Failure) {
+        if let Some(run) = stream.run.as_ref().filter(|_| !failure.may_be_saved()) {
+            self.note_unsaved(run.number());
+        }
+    }
+
+    fn note_unsaved(&self, number: Number) {
+        let mut unsaved = self.unsaved.lock();
+        unsaved.truncate(UNSAVED_KEPT - 1);
+        unsaved.push_front(number.transaction());
     }
 
     /// Refuses a request that would leave one stream too many. It comes before that commits.
@@ -358,21 +423,18 @@ impl Streams {
         let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(gives_way_at.min(expires_at)).await;
-            let turn = this
-                .held
-                .lock()
-                .get_mut(&number)
-                .and_then(|held| held.session.as_mut()?.give_way());
+            let turn =
+                this.if_current(number, |mut held| held.get_mut().session.as_mut()?.give_way());
             METERS.gave_way.inc_by(turn.is_some().into());
             drop(turn);
             sleep_until(expires_at).await;
-            let Some(held) = this.held.lock().remove(&number) else { return };
-            this.note_unused(number);
+            let Some(held) = this.if_current(number, |held| Some(held.remove())) else { return };
+            this.note_unsaved(number);
             METERS.expired.inc_by(held.session.is_some().into());
         }));
         locked.insert(
-            number,
-            Held { volume: volume.clone(), stream, session, since, share, _open, _expiry },
+            number.transaction(),
+            Held { number, volume: volume.clone(), stream, session, since, share, _open, _expiry },
         );
         Some(Baton::Held { number, settings, provisional, is_open })
     }

@@ -76,10 +76,7 @@ pub fn run_statements(requests: &[StreamRequest]) -> bool {
 /// Whether all that the requests do is to run one ROLLBACK, or to close their stream.
 pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
     use StreamRequest::{Batch, Close, CloseSql, Execute, GetAutocommit, Sequence};
-    let rolls_back = |sql: &Option<String>| {
-        let sql = sql.as_deref().unwrap_or_default();
-        spells(sql, &["ROLLBACK"]) || spells(sql, &["ROLLBACK", "TRANSACTION"])
-    };
+    let rolls_back = |sql: &Option<String>| sql.as_deref().is_some_and(is_rollback);
     let mut work =
         requests.iter().filter(|it| !matches!(it, GetAutocommit(_) | CloseSql(_) | Close(_)));
     match (work.next(), work.next()) {
@@ -91,6 +88,11 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
         ),
         _ => false,
     }
+}
+
+/// Whether the text is a ROLLBACK, and not one to a savepoint.
+pub fn is_rollback(sql: &str) -> bool {
+    spells(sql, &["ROLLBACK"]) || spells(sql, &["ROLLBACK", "TRANSACTION"])
 }
 
 /// A batch's steps, without the last if that only shows whether a transaction is open. A cursor has
@@ -107,14 +109,20 @@ fn steps(batch: &hrana::Batch) -> &[BatchStep] {
 }
 
 /// Whether the requests cannot commit, if they start in an open transaction. Of two statements, the
-/// first could roll that back and the second commit by itself.
+/// first could roll that back and the second commit by itself. A statement that is described counts too,
+/// as libSQL's Python client reports an error there as that of its run.
 pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
     let stays_inside = |sql: &&str| {
         let queries = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
         let others = ["CREATE", "ALTER", "DROP", "BEGIN", "SAVEPOINT", "ROLLBACK"];
         queries.iter().chain(&others).any(|it| starts(sql, &[it]))
     };
-    statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
+    let mut described = requests.iter().filter_map(|request| match request {
+        StreamRequest::Describe(describe) => Some(describe.sql.as_deref().unwrap_or_default()),
+        _ => None,
+    });
+    described.all(|sql| stays_inside(&sql))
+        && statements(requests).is_some_and(|all| all.len() <= 1 && all.iter().all(stays_inside))
 }
 
 /// Whether the requests close their stream.

@@ -146,3 +146,9 @@ def test_the_python_client_raises_a_refusal_of_its_commit(cluster, volume, till)
         db.commit()
     db.rollback()
     assert db.execute(TEA).fetchall() == [(9,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="libSQL sends it as a double")
+def test_the_python_client_keeps_a_long_integer(cluster, volume):
+    db = libsql.connect(url(cluster.urls[0], volume))
+    assert db.execute("SELECT ?", (2**53 + 1,)).fetchall() == [(2**53 + 1,)]

@@ -1,5 +1,7 @@
 """A migration that keeps its rows on a file keeps them here, or fails before it deletes any."""
 
+import json
+
 import libsql
 import pytest
 from hrana import RICE, SELL, SHOP, TEA, SqlError
@@ -41,6 +43,23 @@ def test_a_client_that_closes_its_streams_must_send_one_script(shop, cluster, vo
     ]
 
 
+@pytest.mark.parametrize("node", [0, 1])
+def test_so_must_one_whose_pool_closes_them_in_a_request_of_its_own(shop, stream, node):
+    """As Go's does, in version 2 of the protocol."""
+
+    def send(sql, baton=None):
+        body = {"baton": baton, "requests": [{"type": "sequence", "sql": sql}]}
+        return json.loads(stream(node).post("v2/pipeline", json.dumps(body).encode()))["baton"]
+
+    shop.run("CREATE TABLE gives_it_a_home AS SELECT zeroblob(4000000)")
+    with pytest.raises(SqlError, match="FOREIGN_KEYS"):
+        send(OFF)
+    reload = "DELETE FROM items; INSERT INTO items VALUES (1)"
+    send(f"{reload}; COMMIT", send(f"{OFF}; BEGIN"))
+    send(f"{OFF}; {reload}; {ON}")
+    assert shop.one(SOLD) == 1
+
+
 @pytest.mark.parametrize("start", [[], ["BEGIN", OFF]])
 def test_a_table_is_not_dropped_with_the_rows_that_refer_to_it(shop, start):
     for _ in range(2):
@@ -78,10 +97,18 @@ def test_a_node_has_the_functions_of_a_usual_build(stream):
     assert stream().run(f"SELECT {calls}") == [[(1, 2, 1, 8, 2, 0, 3, "A000")]]
 
 
-def test_a_script_that_is_refused_raises_in_python(shop, cluster, volume):
+@pytest.mark.parametrize(
+    "runner",
+    [
+        lambda db: db.cursor(),
+        pytest.param(lambda db: db, marks=pytest.mark.xfail(strict=True, reason="libSQL drops it")),
+    ],
+    ids=["cursor", "connection"],
+)
+def test_a_script_that_is_refused_raises_in_python(shop, cluster, volume, runner):
     db = libsql.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
     with pytest.raises(ValueError, match="FOREIGN_KEYS"):
-        db.cursor().executescript(";".join([OFF, *REBUILD]))
+        runner(db).executescript(";".join([OFF, *REBUILD]))
 
 
 def test_an_alter_column_of_libsql_is_named_as_such(till):

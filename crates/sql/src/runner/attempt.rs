@@ -107,8 +107,15 @@ impl Attempt {
                 session.start(source, deadline)?;
                 let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
                 let stands_alone = close(&request.requests) && !was_open;
-                let mut pipeline =
-                    Pipeline { session: &mut session, stream, may_write, stands_alone, charge };
+                let may_drop_stream = request.may_drop_stream;
+                let mut pipeline = Pipeline {
+                    session: &mut session,
+                    stream,
+                    may_write,
+                    stands_alone,
+                    may_drop_stream,
+                    charge,
+                };
                 let results = match pipeline.run(&request.requests) {
                     // Tills send sales again at any time, which must not cost a shop its cache.
                     Err(failure)

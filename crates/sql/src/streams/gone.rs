@@ -9,7 +9,6 @@ use fencepost_core::{Commit, Error, Lsn, Result};
 use fencepost_outcome::{BanWatch, Inquiry, Permit};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::Number;
@@ -72,30 +71,33 @@ impl Runs {
         Run(self.clone(), number).into()
     }
 
-    /// Says `STREAM_EXPIRED`, which has clients run the transaction again, only if it was not saved.
-    pub async fn verdict(
+    /// The commit of a stream's transaction. With `None` there never will be one.
+    pub async fn settle(
         &self,
         number: Number,
         is_open: bool,
         remote: &Remote,
-        deadline: Instant,
-    ) -> Failure {
-        let (id, run) = (number.commit_id(), self.0.lock().get(&number).cloned());
-        let settled = async {
-            if let Some(run) = run {
-                run.cancelled().await;
-            } else if is_open {
-                // An earlier sending may be running on a node that this one cannot reach. If it has
-                // a turn, this comes after its commit.
-                remote.begin().await?;
-            }
-            cancel(number, remote).await
-        };
-        match timeout_at(deadline, settled).await {
-            Ok(Ok(None)) => Failure::expired(),
-            Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
-            Ok(Err(_)) | Err(_) => Failure::unknown(id),
+    ) -> Result<Option<Arc<Commit>>> {
+        let run = self.0.lock().get(&number).cloned();
+        if let Some(run) = run {
+            run.cancelled().await;
+        } else if is_open {
+            // An earlier sending may be running on a node that this one cannot reach. If it has a
+            // turn, this comes after its commit.
+            remote.begin().await?;
         }
+        let commit = cancel(number, remote).await?;
+        // The search began past the head, so it proves nothing. In release 0.3 all of a number was random.
+        if commit.is_none() && remote.snapshot().await?.head.lsn < number.after() {
+            return Err(Error::OutcomeUnknown { id: number.commit_id() });
+        }
+        Ok(commit)
+    }
+}
+
+impl Run {
+    pub fn number(&self) -> Number {
+        self.1
     }
 }
 
@@ -106,7 +108,7 @@ impl Drop for Run {
     }
 }
 
-/// The commit of a stream's transaction. With `None` there never will be one.
+/// Stops a stream's transaction from committing, and gives its commit if that came first.
 pub async fn cancel(number: Number, remote: &Remote) -> Result<Option<Arc<Commit>>> {
     let id = &number.commit_id();
     let (volume, unknown) = (&remote.volume, || Error::OutcomeUnknown { id: id.clone() });

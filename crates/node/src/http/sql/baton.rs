@@ -22,10 +22,12 @@ pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
 }
 
-/// The baton with which a client goes on after a refusal, if it can, and what it is told.
+/// The baton with which a client goes on after a refusal, if it can, and what it is told. `begins`
+/// says whether the request was meant to leave a new transaction open.
 pub fn after_refusal(
     sent: String,
     refused: Refused,
+    begins: bool,
     keys: Option<&Keys>,
 ) -> (Option<String>, Failure) {
     let is_ended = matches!(refused, Refused::Ended(_));
@@ -34,7 +36,7 @@ pub fn after_refusal(
     let id = match unchecked(bare) {
         Some(Baton::Held { number, is_open: true, .. }) => number.commit_id(),
         Some(Baton::Free(_)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
-            return (Some(sent), failure);
+            return (Some(if begins { format!("{SPENT}{bare}") } else { sent }), failure);
         }
         // Its stored SQL is gone, or it is of another store. It would fail its stream for ever.
         _ => return (None, failure),

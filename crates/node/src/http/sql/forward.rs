@@ -11,6 +11,7 @@ use fencepost_outcome::{Forwarding, Inquiry, Permit, Verdict};
 use fencepost_service::Homes;
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
 use fencepost_sql::{Baton, Failure, Terms, only_reads};
+use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -38,6 +39,7 @@ struct Question {
     purpose: Purpose,
     /// The part of the call's time that has passed.
     spent: Duration,
+    may_drop_stream: Added<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -266,7 +268,8 @@ impl Sql {
             homes.suspect(place).await;
         };
         let is_beyond_recall = matches!(purpose, Purpose::Resume(None));
-        let question = Question { call: call.clone(), purpose, spent: began.elapsed() };
+        let (spent, may_drop_stream) = (began.elapsed(), Added(call.may_drop_stream));
+        let question = Question { call: call.clone(), purpose, spent, may_drop_stream };
         let question = pack(&question);
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
         let post = self.network.post(SQL_ROUTE, place, question, patience);
@@ -311,7 +314,8 @@ impl Sql {
     }
 
     async fn run_for_peer(self: &Arc<Self>, question: Question) -> Result<Answered, Failure> {
-        let Question { call, purpose, spent } = question;
+        let Question { call, purpose, spent, may_drop_stream: Added(may_drop_stream) } = question;
+        let call = Call { may_drop_stream, ..call };
         let began = Instant::now().checked_sub(spent).unwrap_or_else(Instant::now);
         if let Purpose::End(baton) = purpose {
             self.runner.end(&call.volume, baton);

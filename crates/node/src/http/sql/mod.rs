@@ -11,6 +11,7 @@ mod refusal;
 mod requests;
 mod results;
 mod searched;
+mod unanswered;
 
 use std::{convert::Infallible, sync::Arc, sync::atomic::AtomicBool};
 
@@ -39,7 +40,8 @@ use crate::bounds::{Budget, Budgets, Hold, Priority, SMALL_BYTES_MAX, Starts, Ti
 use crate::{Parts, PeerNetwork};
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
-use searched::{BATON_KEY, Searched, first_field};
+use searched::{BATON_KEY, SQL_KEY, Searched, first_field};
+use unanswered::{Missing, Unanswered};
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
@@ -56,6 +58,7 @@ pub struct Sql {
     keys: Keys,
     network: PeerNetwork,
     is_draining: AtomicBool,
+    missing: Missing,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -73,6 +76,9 @@ struct Call {
     past: Option<Lsn>,
     author: Option<Author>,
     shows_unsaved: bool,
+    /// It travels at the end of a question, where an older node ignores it.
+    #[serde(skip)]
+    may_drop_stream: bool,
     id: CommitId,
     body: Bytes,
 }
@@ -111,19 +117,20 @@ pub fn router(sql: Arc<Sql>) -> Router {
     // a query, so the option is a part of the path.
     for part in ["/sql/unsaved", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
         let shows_unsaved = part.ends_with("unsaved");
-        let answer = |endpoint| {
+        let answer = |endpoint, may_drop_stream| {
             post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
                 // Or each layer around it would copy this large future.
-                Box::pin(sql.serve(endpoint, shows_unsaved, caller, params, body))
+                Box::pin(sql.serve(endpoint, shows_unsaved, may_drop_stream, caller, params, body))
             })
         };
         let path = |end| format!("/v1/volumes/{{volume}}{part}/{end}");
         router = router
             .route(&path("v2"), get(()))
             .route(&path("v3"), get(()))
-            .route(&path("v2/pipeline"), answer(Endpoint::Pipeline))
-            .route(&path("v3/pipeline"), answer(Endpoint::Pipeline))
-            .route(&path("v3/cursor"), answer(Endpoint::Cursor));
+            // Go's client speaks this version. Its pool closes streams, and ignores that answer.
+            .route(&path("v2/pipeline"), answer(Endpoint::Pipeline, true))
+            .route(&path("v3/pipeline"), answer(Endpoint::Pipeline, false))
+            .route(&path("v3/cursor"), answer(Endpoint::Cursor, false));
     }
     router.route("/v1/volumes/{volume}/status", get(diagnosis::report)).with_state(sql)
 }
@@ -145,6 +152,7 @@ impl Sql {
             address: address.clone(),
             keys: keys.clone(),
             is_draining: false.into(),
+            missing: Missing::default(),
             network: PeerNetwork::new(
                 address.clone(),
                 keys.clone(),
@@ -158,6 +166,7 @@ impl Sql {
         self: Arc<Self>,
         endpoint: Endpoint,
         shows_unsaved: bool,
+        may_drop_stream: bool,
         caller: Caller,
         params: Params,
         body: Body,
@@ -176,16 +185,18 @@ impl Sql {
             past: None,
             author: caller.grant().subject().cloned(),
             shows_unsaved,
+            may_drop_stream,
             id,
             body: Bytes::new(),
         };
         let searched = Searched::new(body);
+        let unanswered = Unanswered::new(&self, &call, &searched);
         let read = async {
             let at = params.in_path("at").map(String::from);
             params.finish()?;
             let body = Body::new(searched.clone());
-            let (body, hold) =
-                request::bytes(&caller, body, BODY_BYTES_MAX, "send several").await?;
+            let whole = request::bytes(&caller, body, BODY_BYTES_MAX, "send several");
+            let (body, hold) = unanswered.during(whole).await?;
             let arrived_at = Instant::now();
             let baton = searched.clone().baton().await;
             call.body = body.into();
@@ -193,6 +204,8 @@ impl Sql {
             if let Some(at) = &at {
                 call.past = Some(Box::pin(past::lsn_of(&caller, &volume, at)).await?);
             }
+            let has_gap = baton.as_ref().is_some_and(|baton| self.missing.has(baton))
+                && !Box::pin(self.end_stream(call.clone(), searched.clone())).await;
             // Its token may have ended meanwhile.
             let lapse = match caller.grant().may_read(&volume) {
                 Err(lapse) if lapse.is_transient() => Some(lapse),
@@ -203,14 +216,15 @@ impl Sql {
             } else {
                 caller.grant().may_write(&volume)
             };
-            let first_sql = || first_field(&call.body, b"\"sql\"").flatten();
+            let first_sql = || first_field(&call.body, SQL_KEY).flatten();
             let is_small = call.body.len() <= SMALL_BYTES_MAX;
             let is_new_writer = baton.is_none() && lapse.is_none() && call.may_write.is_ok();
             if is_new_writer && is_small && first_sql().is_some_and(|sql| plainly_writes(&sql)) {
                 return Ok((Admitted::Undecoded(ticket), hold, arrived_at));
             }
             let decoded = self.decode(&call, Admitted::Undecoded(ticket)).await?;
-            match lapse {
+            let gap = || Error::Unavailable("an earlier request with this baton broke off".into());
+            match lapse.or(has_gap.then(gap)) {
                 Some(lapse) => Err(decoded.request.put_off(lapse)),
                 None => Ok::<_, Failure>((Admitted::Decoded(decoded.into()), hold, arrived_at)),
             }
@@ -221,7 +235,7 @@ impl Sql {
                 let is_ended = Box::pin(self.end_stream(call.clone(), searched.clone())).await;
                 let refused = if is_ended { Refused::Ended } else { Refused::Unended };
                 let outline = Outline::guess(endpoint, searched, &call.body).await;
-                return outline.refuse(refused(failure), Some(&self.keys));
+                return unanswered.answer(outline.refuse(refused(failure), Some(&self.keys)));
             }
         };
         let outline = match &admitted {
@@ -233,9 +247,13 @@ impl Sql {
         let body = call.body.clone();
         let answered = self.route(call, admitted, arrived_at).await;
         let responded = answered.and_then(|it| self.respond(&caller, &volume, it, began));
-        responded.unwrap_or_else(|refused| {
-            let outline = outline.unwrap_or_else(|| Outline::of_body(endpoint, &body));
-            outline.refuse(refused, Some(&self.keys))
+        unanswered.answer(match responded {
+            Ok(response) => response,
+            Err(refused) => {
+                let outline = outline.unwrap_or_else(|| Outline::of_body(endpoint, &body));
+                let begins = refusal::begins(&body).await;
+                Outline { begins, ..outline }.refuse(refused, Some(&self.keys))
+            }
         })
     }
 
@@ -302,8 +320,17 @@ impl Sql {
             Admitted::Decoded(decoded) => return Ok(*decoded),
         };
         let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
-        let Call { endpoint, volume, may_write, past, author, shows_unsaved, id, body } =
-            call.clone();
+        let Call {
+            endpoint,
+            volume,
+            may_write,
+            past,
+            author,
+            shows_unsaved,
+            may_drop_stream,
+            id,
+            body,
+        } = call.clone();
         let decode = move || {
             let PipelineReqBody { baton: sent_baton, requests } =
                 requests::decode(endpoint, &body)?;
@@ -321,12 +348,13 @@ impl Sql {
                 author,
                 will_write,
                 shows_unsaved,
+                may_drop_stream,
                 id: baton.commit_id().unwrap_or(id),
                 baton,
                 requests,
                 terms: Terms::Any,
             };
-            if is_spent && !request.only_rolls_back() {
+            if is_spent && (holder.is_none() || !request.only_rolls_back()) {
                 (request.baton, holder) = (baton.spent(), None);
             }
             Ok::<_, Error>(Decoded { request, holder, sent_baton, is_spent, _ticket })

@@ -7,18 +7,19 @@
 use std::iter::once;
 
 use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_core::Error;
-use fencepost_sql::{Baton, Failure, hrana::StreamRequest};
+use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::searched::{SEARCH_TIME_MAX, Searched};
-use super::{Endpoint, baton, requests};
+use super::searched::{SEARCH_TIME_MAX, SQL_KEY, Searched, fields};
+use super::{Endpoint, baton, off_thread_if, requests};
 use crate::access::Keys;
+use crate::bounds::SMALL_BYTES_MAX;
 use crate::http::{Refusal, error};
 
 /// What is kept of a body whose sender has not been let in.
@@ -43,11 +44,13 @@ pub struct Outline {
     pub parts: Option<usize>,
     /// Whether it is known not to close its stream.
     pub goes_on: bool,
+    /// Whether it was meant to leave a new transaction open.
+    pub begins: bool,
 }
 
 impl Outline {
     /// Of a request that was not decoded. `body` is empty unless it has been read whole.
-    pub async fn guess(endpoint: Endpoint, searched: Searched, body: &[u8]) -> Self {
+    pub async fn guess(endpoint: Endpoint, searched: Searched, body: &Bytes) -> Self {
         #[derive(Deserialize)]
         struct Parts {
             #[serde(default, alias = "steps")]
@@ -55,18 +58,19 @@ impl Outline {
             batch: Option<Box<Parts>>,
         }
         let count = |it: Parts| it.batch.map_or(it.requests, |batch| batch.requests).len();
-        let baton = searched.baton().await;
+        let baton = searched.clone().baton().await;
+        let begins = if body.is_empty() { searched.has_seen(b"BEGIN") } else { begins(body).await };
         // Without a baton the refusal has no parts.
         let parts = baton.as_ref().and_then(|_| serde_json::from_slice(body).ok()).map(count);
         let parts = parts.filter(|count| (1..=MESSAGES_MAX).contains(count));
-        Self { endpoint, baton, parts, goes_on: false }
+        Self { endpoint, baton, parts, goes_on: false, begins }
     }
 
     /// Of a request that starts a stream, and was passed on undecoded.
     pub fn of_body(endpoint: Endpoint, body: &[u8]) -> Self {
         match requests::decode(endpoint, body) {
             Ok(body) => Self::of(endpoint, &body.requests, body.baton),
-            Err(_) => Self { endpoint, baton: None, parts: None, goes_on: false },
+            Err(_) => Self { endpoint, baton: None, parts: None, goes_on: false, begins: false },
         }
     }
 
@@ -76,7 +80,7 @@ impl Outline {
             _ => requests.len(),
         };
         let goes_on = !requests.iter().any(|request| matches!(request, StreamRequest::Close(_)));
-        Self { endpoint, baton, parts: Some(parts), goes_on }
+        Self { endpoint, baton, parts: Some(parts), goes_on, begins: false }
     }
 
     /// A node that is still starting has no `keys`.
@@ -85,7 +89,7 @@ impl Outline {
         let first =
             || keys.filter(|_| self.goes_on).map(|it| baton::seal(it, Baton::default(), None));
         let (baton, failure) = match self.baton.or_else(first) {
-            Some(sent) => baton::after_refusal(sent, refused, keys),
+            Some(sent) => baton::after_refusal(sent, refused, self.begins, keys),
             None => match refused {
                 Refused::Ended(failure) | Refused::Unended(failure) => (None, failure),
             },
@@ -127,6 +131,16 @@ impl Outline {
         };
         Response::from_parts(parts, text.into())
     }
+}
+
+/// Whether a body's SQL would leave a new transaction open. The body need not be valid.
+pub async fn begins(body: &Bytes) -> bool {
+    let (body, mut nesting) = (body.clone(), Nesting::default());
+    off_thread_if(body.len() > SMALL_BYTES_MAX, move || {
+        fields(&body, SQL_KEY).flatten().for_each(|sql| nesting.follow(&sql));
+        nesting.is_open()
+    })
+    .await
 }
 
 /// Refuses a request for `path` that does not reach its route.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 pub const BATON_KEY: &[u8] = b"\"baton\"";
+pub const SQL_KEY: &[u8] = b"\"sql\"";
 /// The key, its value and the spaces between them.
 const FIELD_BYTES_MAX: usize = 1024;
 /// How long a refusal waits for the part of the body that has the baton.
@@ -24,7 +25,8 @@ pub struct Searched(Arc<Mutex<(Body, Search)>>);
 enum Search {
     /// With the last bytes, in which the field may have begun.
     Going(Vec<u8>),
-    Done(Option<String>),
+    /// With the baton, and the bytes around it.
+    Done(Option<String>, Vec<u8>),
 }
 
 impl Searched {
@@ -32,11 +34,23 @@ impl Searched {
         Self(Arc::new(Mutex::new((body, Search::Going(Vec::new())))))
     }
 
+    /// The baton, if it has arrived.
+    pub fn found(&self) -> Option<String> {
+        let Search::Done(baton, _) = &self.0.lock().1 else { return None };
+        baton.clone()
+    }
+
+    /// Whether this word, in any letter case, came together with the baton.
+    pub fn has_seen(&self, word: &[u8]) -> bool {
+        let Search::Done(_, seen) = &self.0.lock().1 else { return false };
+        seen.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word))
+    }
+
     /// Reads on until it knows the request's baton.
     pub async fn baton(mut self) -> Option<String> {
         let search = async {
             loop {
-                if let Search::Done(baton) = &self.0.lock().1 {
+                if let Search::Done(baton, _) = &self.0.lock().1 {
                     return baton.clone();
                 }
                 poll_fn(|cx| Pin::new(&mut self).poll_frame(cx)).await?.ok()?;
@@ -58,7 +72,7 @@ impl HttpBody for Searched {
         let next = ready!(Pin::new(body).poll_frame(cx));
         match next.as_ref().map(|frame| frame.as_ref().map(Frame::data_ref)) {
             Some(Ok(data)) => data.into_iter().for_each(|data| search.read(data)),
-            _ if matches!(search, Search::Going(_)) => *search = Search::Done(None),
+            _ if matches!(search, Search::Going(_)) => *search = Search::Done(None, Vec::new()),
             _ => {}
         }
         Poll::Ready(next)
@@ -76,7 +90,7 @@ impl Search {
             text.drain(..text.len().saturating_sub(FIELD_BYTES_MAX));
             text.extend_from_slice(piece);
             if let Some(baton) = first_field(text, BATON_KEY) {
-                *self = Self::Done(baton);
+                *self = Self::Done(baton, std::mem::take(text));
             }
         }
     }
@@ -84,7 +98,12 @@ impl Search {
 
 /// The first text or null that follows a `key` with its quotes. Inside a string those would be escaped.
 pub fn first_field(json: &[u8], key: &[u8]) -> Option<Option<String>> {
-    memchr::memmem::find_iter(json, key).find_map(|at| value(&json[at + key.len()..]))
+    fields(json, key).next()
+}
+
+/// All of those, in order.
+pub fn fields(json: &[u8], key: &[u8]) -> impl Iterator<Item = Option<String>> {
+    memchr::memmem::find_iter(json, key).filter_map(|at| value(&json[at + key.len()..]))
 }
 
 fn value(after_key: &[u8]) -> Option<Option<String>> {
@@ -103,7 +122,7 @@ mod tests {
         for length in 1..body.len() {
             let mut search = Search::Going(Vec::new());
             body.as_bytes().chunks(length).for_each(|piece| search.read(piece));
-            assert!(matches!(search, Search::Done(Some(baton)) if baton == "a-b_"));
+            assert!(matches!(search, Search::Done(Some(baton), _) if baton == "a-b_"));
         }
     }
 }
