@@ -15,6 +15,9 @@ const NO_TURN: &str = "NO_TURN";
 
 const TOO_SLOW: &str = "SQLITE_INTERRUPT";
 
+/// Why a write to a past state is forbidden.
+pub const PAST_ONLY_READS: &str = "SQL on a past state only reads; fork that state to change it";
+
 /// The end of a whole request, and of its stream. Nothing of it is saved, unless `error` is
 /// [`Error::OutcomeUnknown`]. [`Error::Identical`] says that an earlier sending was saved.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -49,7 +49,7 @@ mod unsaved;
 mod volumes;
 mod words;
 
-pub use failure::Failure;
+pub use failure::{Failure, PAST_ONLY_READS};
 pub use libsql_hrana::proto as hrana;
 pub use nesting::Nesting;
 pub use recovery::{Terms, only_reads};

@@ -14,6 +14,9 @@ const EXIT_UNKNOWN: i32 = 3;
 pub const OUTPUT_LOST: &str = "output_lost";
 const EXIT_OUTPUT_LOST: i32 = 4;
 
+/// A machine that is off neither accepts a connection nor refuses it.
+pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
+
 /// An error of the HTTP face.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
@@ -62,7 +65,10 @@ impl Connect {
 
     /// A client for the HTTP face, with the token and the certificates.
     pub fn http(&self, patience: Duration) -> anyhow::Result<reqwest::Client> {
-        let mut http = reqwest::Client::builder().no_proxy().timeout(patience);
+        let mut http = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(patience)
+            .connect_timeout(CONNECT_TIME_MAX);
         if let Some(path) = &self.ca_file {
             http = http.tls_certs_only(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
         }

@@ -97,6 +97,9 @@ fn escaped(text: &str, escape: impl Fn(&mut String, char)) -> String {
     out
 }
 
+/// A longer cell pushes the rest of its own line aside, so that it does not widen every other.
+const COLUMN_CHARS_MAX: usize = 128;
+
 /// Columns as wide as their widest cell.
 pub fn table<'a>(
     heading: impl IntoIterator<Item = &'a str>,
@@ -104,9 +107,11 @@ pub fn table<'a>(
 ) -> String {
     let heading: Vec<_> = heading.into_iter().map(String::from).collect();
     let rows: Vec<_> = std::iter::once(heading).chain(rows.map(Into::into)).collect();
-    let width = |at: usize| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0);
-    // A format's width has 16 bits.
-    let widths: Vec<_> = (0..rows[0].len()).map(|at| width(at).min(u16::MAX.into())).collect();
+    let width = |at: usize| {
+        let cells = rows.iter().map(|row| row[at].chars().count());
+        cells.filter(|chars| *chars <= COLUMN_CHARS_MAX).max().unwrap_or(0)
+    };
+    let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
     let line = |row: &Vec<String>| {
         let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"));
         cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()

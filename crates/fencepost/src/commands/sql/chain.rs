@@ -1,16 +1,17 @@
 //! `fencepost sql --prefix`: puts one query to many volumes.
 
-use std::time::{Duration, Instant};
 use std::{collections::BTreeSet, io, iter::once, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use fencepost::{At, Client, Follow, Head, VolumeName};
+use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use serde_json::json;
 
-use super::stream::{Nodes, Stream, may_pass};
-use super::{as_json, as_text, distinct, text::Splitter};
+use super::print::{as_json, as_text, distinct};
+use super::stream::{Nodes, Stream, may_pass, of_a_read};
+use super::text::Splitter;
 use crate::commands::connect::{Connect, Refusal, error_code};
 use crate::commands::output::{Output, json_text, printable, remark};
 
@@ -18,7 +19,6 @@ use crate::commands::output::{Output, json_text, printable, remark};
 const AT_ONCE_PER_NODE: usize = 128;
 /// Each takes a connection, and many systems allow a process 1,024 files.
 const AT_ONCE_MAX: usize = 512;
-const PAUSE: Duration = Duration::from_millis(250);
 
 pub async fn ask(
     connect: &Connect,
@@ -31,18 +31,25 @@ pub async fn ask(
     let [sql] = &statements[..] else { bail!("with --prefix, give exactly one query") };
     let (mut volumes, damage) = client.list_partly(prefix).await?;
     if at != At::Head && damage.is_none() {
-        volumes.extend(deleted_since(client, (prefix, at), &volumes).await?);
+        volumes.extend(deleted(client, prefix, &volumes).await?);
     }
     ensure!(!volumes.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
     // A shard's volumes lie side by side in the bucket, so one node reads them at one time.
     volumes.sort_by_key(|(volume, _)| volume.shard());
-    let (nodes, count) = (Nodes::new(connect)?.each_first(), volumes.len());
+    let (nodes, mut count) = (Nodes::new(connect)?.each_first(), volumes.len());
     let ask = |(volume, head): (VolumeName, Head)| {
-        // An LSN makes it read-only, whatever the token may do.
-        let at = if at == At::Head { At::Lsn(head.lsn) } else { at };
         let nodes = Arc::clone(&nodes[volume.shard().index() % nodes.len()]);
-        let stream = Stream::new(nodes, volume.clone()).at(at);
-        tokio::spawn(query(stream, sql.clone(), connect.timeout)).map(|answer| (volume, answer))
+        let (client, name, sql) = (client.clone(), volume.clone(), sql.clone());
+        let answer = async move {
+            let state = match at {
+                At::Head => head,
+                past => *client.snapshot(name.as_str(), past).await?.head(),
+            };
+            // An LSN makes it read-only, whatever the token may do.
+            let stream = Stream::new(nodes, name).at(At::Lsn(state.lsn));
+            OptionFuture::from(state.exists().then(|| query(stream, sql))).await.transpose()
+        };
+        tokio::spawn(answer).map(|answer| (volume, answer))
     };
     let at_once = AT_ONCE_MAX.min(AT_ONCE_PER_NODE * nodes.len());
     let mut answers =
@@ -51,7 +58,11 @@ pub async fn ask(
     while let Some(answers) = answers.next().await {
         for (volume, answer) in answers {
             match answer? {
-                Ok(result) => rows.print(&volume, &result)?,
+                Ok(Some(result)) => rows.print(&volume, &result)?,
+                Ok(None) => count -= 1,
+                Err(error) if error.to_string().contains(PAST_ONLY_READS) => {
+                    bail!("--prefix only reads; to change many volumes, use `fencepost migrate`")
+                }
                 Err(error) => {
                     failed += 1;
                     report(&volume, &error, connect.json);
@@ -63,45 +74,32 @@ pub async fn ask(
     if let Some(damage) = damage {
         return Err(anyhow::Error::from(damage).context("a damaged shard's volumes were not asked"));
     }
+    ensure!(count > 0, "no volume whose name starts with {prefix:?} existed then");
     let message = format!("{failed} of {count} volumes gave no answer");
     if failed > 0 { Err(Refusal { code: "incomplete".into(), message }.into()) } else { Ok(()) }
 }
 
-/// The volumes that existed at a time, and are not `listed`. Only a feed names deleted ones.
-async fn deleted_since(
+/// The volumes that are not `listed`, as they are deleted now. Only a feed names them.
+async fn deleted(
     client: &Client,
-    (prefix, at): (&str, At),
+    prefix: &str,
     listed: &[(VolumeName, Head)],
 ) -> Result<Vec<(VolumeName, Head)>> {
     let feed = client.follow(Follow::new().prefix_from_now(prefix)).await?;
     let mut deleted = BTreeSet::from_iter(feed.cursors().map(|(volume, _)| volume.clone()));
-    drop(feed);
     listed.iter().for_each(|(volume, _)| _ = deleted.remove(volume));
-    let look = async |volume: VolumeName| match client.snapshot(volume.as_str(), at).await {
-        Ok(then) if !then.head().exists() => None,
-        // If that is unknown, its query says why.
-        _ => Some((volume, Head::default())),
-    };
-    let looks = stream::iter(deleted).map(look).buffer_unordered(AT_ONCE_PER_NODE);
-    Ok(looks.flat_map(stream::iter).collect().await)
+    Ok(deleted.into_iter().map(|volume| (volume, Head::default())).collect())
 }
 
-async fn query(mut stream: Stream, sql: String, timeout_s: u64) -> Result<StmtResult> {
-    let (began, mut tries) = (Instant::now(), 0);
+async fn query(mut stream: Stream, sql: String) -> Result<StmtResult> {
+    let mut tries = stream.tries();
     loop {
-        tries += 1;
-        let error = match stream.once([Stmt::new(&sql, true)]).await {
-            Ok(_) if stream.has_read_nothing => return Ok(StmtResult::default()),
+        match stream.once([Stmt::new(&sql, true)]).await.map_err(of_a_read) {
             Ok((_, Some(error))) => bail!(error.message),
             Ok((mut results, None)) => return Ok(results.pop().unwrap_or_default()),
-            Err(error) => error,
-        };
-        // One node that hangs can use up all the time, so each gets a try.
-        let is_over = began.elapsed().as_secs() >= timeout_s && tries >= stream.node_count();
-        if is_over || !may_pass(error_code(&error)) {
-            return Err(error);
+            Err(error) if may_pass(error_code(&error)) && tries.pause().await => {}
+            Err(error) => return Err(error),
         }
-        tokio::time::sleep(PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }
 

@@ -1,41 +1,85 @@
 //! One stream of SQL over HTTP, through the first node that can be reached.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use fencepost::{At, ErrorKind, VolumeName};
+use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::hrana::{
     self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
     StreamResponse, StreamResult,
 };
 use reqwest::Response;
 
-use crate::commands::connect::{Connect, Refusal};
+use crate::commands::connect::{CONNECT_TIME_MAX, Connect, Refusal, error_code};
 
 /// A node answers within 10 s of getting the request.
 const PATIENCE: Duration = Duration::from_secs(20);
+const PAUSE: Duration = Duration::from_millis(250);
 const TEXT_STATEMENTS_MAX: usize = 100;
+const MAY_BE_SAVED: &str = ", so the statements may or may not be saved";
 
 /// What streams share: the connections, and which node to try first.
 pub struct Nodes {
     http: reqwest::Client,
     urls: Vec<String>,
     preferred: AtomicUsize,
+    /// For each node, whether it has answered the last request.
+    is_alive: Arc<[AtomicBool]>,
+    timeout: Duration,
 }
 
 impl Nodes {
     pub fn new(connect: &Connect) -> anyhow::Result<Arc<Self>> {
         let (http, urls) = (connect.http(PATIENCE)?, connect.urls()?);
-        Ok(Arc::new(Self { http, urls, preferred: AtomicUsize::new(0) }))
+        let is_alive = urls.iter().map(|_| false.into()).collect();
+        let timeout = Duration::from_secs(connect.timeout);
+        Ok(Arc::new(Self { http, urls, preferred: AtomicUsize::new(0), is_alive, timeout }))
     }
 
     /// For each node, the same with that one tried first.
     pub fn each_first(&self) -> Vec<Arc<Self>> {
-        let Self { http, urls, .. } = self;
-        let nodes =
-            |first: usize| Self { http: http.clone(), urls: urls.clone(), preferred: first.into() };
-        (0..urls.len()).map(|first| nodes(first).into()).collect()
+        let nodes = |first: usize| Self {
+            http: self.http.clone(),
+            urls: self.urls.clone(),
+            preferred: first.into(),
+            is_alive: self.is_alive.clone(),
+            timeout: self.timeout,
+        };
+        (0..self.urls.len()).map(|first| nodes(first).into()).collect()
+    }
+
+    /// SQL that goes to a frozen node is in doubt. So while there is a choice, a node must first
+    /// answer a request that changes nothing.
+    async fn check_alive(&self, at: usize, url: &str) -> reqwest::Result<()> {
+        if self.urls.len() > 1 && !self.is_alive[at].load(Relaxed) {
+            self.http.get(url).timeout(CONNECT_TIME_MAX).send().await?.bytes().await?;
+        }
+        Ok(())
+    }
+}
+
+/// The tries of one piece of work.
+pub struct Tries {
+    nodes: Arc<Nodes>,
+    count: usize,
+    first_failure: Option<Instant>,
+}
+
+impl Tries {
+    /// Follows a failure that [may pass](may_pass). Says whether to try again.
+    pub async fn pause(&mut self) -> bool {
+        self.count += 1;
+        // One node that hangs can use up all the time, so each gets a try.
+        let is_over = self.first_failure.get_or_insert_with(Instant::now).elapsed()
+            >= self.nodes.timeout
+            && self.count >= self.nodes.urls.len();
+        if !is_over {
+            tokio::time::sleep(PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+        !is_over
     }
 }
 
@@ -43,8 +87,6 @@ pub struct Stream {
     nodes: Arc<Nodes>,
     /// The volume, and any past state, as a part of a URL.
     place: String,
-    /// Whether the last answer was of LSN 0.
-    pub has_read_nothing: bool,
     baton: Option<String>,
     pub is_in_transaction: bool,
     /// Whether the baton is of a transaction in which a whole request has failed.
@@ -56,7 +98,6 @@ impl Stream {
         Self {
             nodes,
             place: volume.to_string(),
-            has_read_nothing: false,
             baton: None,
             is_in_transaction: false,
             must_roll_back: false,
@@ -70,6 +111,10 @@ impl Stream {
             At::Time(time) => format!("{}/at/{time}", self.place),
         };
         Self { place, ..self }
+    }
+
+    pub fn tries(&self) -> Tries {
+        Tries { nodes: self.nodes.clone(), count: 0, first_failure: None }
     }
 
     pub fn node_count(&self) -> usize {
@@ -125,12 +170,15 @@ impl Stream {
     /// Runs statements up to the first that fails. Gives their results, and its error.
     pub async fn batch(
         &mut self,
-        statements: Vec<String>,
+        statements: impl Iterator<Item = &str> + Clone,
     ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
-        self.recover().await?;
-        let batch = statements.into_iter().map(|sql| Stmt::new(sql, true)).collect();
+        self.recover().await.map_err(of_a_read)?;
+        let only_reads = self.place.contains("/at/") || statements.clone().all(is_query);
+        let batch = statements.map(|sql| Stmt::new(sql, true)).collect();
         let batch = StreamRequest::Batch(hrana::BatchStreamReq { batch });
         let autocommit = StreamRequest::GetAutocommit(hrana::GetAutocommitStreamReq {});
+        let sent = self.send(vec![batch, autocommit]).await;
+        let results = if only_reads { sent.map_err(of_a_read) } else { sent }?;
         let Ok(
             [
                 StreamResult::Ok {
@@ -138,7 +186,7 @@ impl Stream {
                 },
                 StreamResult::Ok { response: StreamResponse::GetAutocommit(state) },
             ],
-        ) = <[_; 2]>::try_from(self.send(vec![batch, autocommit]).await?)
+        ) = <[_; 2]>::try_from(results)
         else {
             bail!("that is no node's answer; check --node");
         };
@@ -173,26 +221,34 @@ impl Stream {
     async fn send(&mut self, requests: Vec<StreamRequest>) -> anyhow::Result<Vec<StreamResult>> {
         let request = PipelineReqBody { baton: self.baton.clone(), requests };
         self.must_roll_back |= std::mem::take(&mut self.is_in_transaction);
-        let (Nodes { http, urls, preferred }, mut failures) = (&*self.nodes, Vec::new());
+        let (Nodes { http, urls, preferred, is_alive, .. }, mut failures) =
+            (&*self.nodes, Vec::new());
         let first = preferred.load(Relaxed);
         for at in (first..urls.len()).chain(0..first) {
-            let url = format!("{}/v1/volumes/{}/sql/v3/pipeline", urls[at], self.place);
-            let answer = match http.post(url).json(&request).send().await {
-                Err(error) if error.is_connect() => {
-                    failures.push(format!("{:#}", anyhow::Error::from(error)));
-                    continue;
-                }
-                response => {
-                    let lsn =
-                        response.as_ref().ok().and_then(|it| it.headers().get("fencepost-lsn"));
-                    self.has_read_nothing = lsn.is_some_and(|lsn| lsn == "0");
-                    answer(response, &mut self.baton).await
+            let url = format!("{}/v1/volumes/{}/sql/v3", urls[at], self.place);
+            let sent = async {
+                self.nodes.check_alive(at, &url).await?;
+                match http.post(format!("{url}/pipeline")).json(&request).send().await {
+                    Err(unsent) if unsent.is_connect() => Err(unsent),
+                    response => Ok(response),
                 }
             };
-            if answer.as_ref().is_err_and(|refusal| may_pass(&refusal.code)) {
-                // Of all the streams that meet one failure, only the first moves on.
-                _ = preferred.compare_exchange(first, (at + 1) % urls.len(), Relaxed, Relaxed);
-            }
+            let response = match sent.await {
+                Ok(response) => response,
+                Err(unsent) => {
+                    failures.push(format!("{:#}", anyhow::Error::from(unsent)));
+                    continue;
+                }
+            };
+            is_alive[at].store(response.is_ok(), Relaxed);
+            // Outside a transaction a refusal leaves the stream as it was.
+            let mut unused = None;
+            let baton = if self.must_roll_back { &mut self.baton } else { &mut unused };
+            let answer = answer(response, baton).await;
+            let has_failed = answer.as_ref().is_err_and(|refusal| may_pass(&refusal.code));
+            // Of all the streams that meet one failure, only the first moves on.
+            let next = (at + usize::from(has_failed)) % urls.len();
+            _ = preferred.compare_exchange(first, next, Relaxed, Relaxed);
             let answer = answer?;
             (self.baton, self.must_roll_back) = (answer.baton, false);
             return Ok(answer.results);
@@ -200,6 +256,23 @@ impl Stream {
         let why = format!("no node can be reached ({}); check --node", failures.join("; "));
         Err(fencepost::Error::from(ErrorKind::Unavailable(why)).into())
     }
+}
+
+/// A request that can save nothing has no unknown outcome.
+pub fn of_a_read(error: anyhow::Error) -> anyhow::Error {
+    if error_code(&error) != "outcome_unknown" {
+        return error;
+    }
+    let message = error.to_string().replace(MAY_BE_SAVED, "");
+    Refusal { code: "unavailable".into(), message }.into()
+}
+
+fn is_query(sql: &str) -> bool {
+    let is_among =
+        |words: &[&str], word: &str| words.iter().any(|it| it.eq_ignore_ascii_case(word));
+    let writes = || tokens(sql).any(|word| is_among(&["INTO", "UPDATE", "DELETE"], word));
+    tokens(sql).next().is_some_and(|word| is_among(&["SELECT", "VALUES", "EXPLAIN"], word))
+        || (starts_with(sql, &["WITH"]) && !writes())
 }
 
 /// Whether an error with this code may pass by itself, or through another node.
@@ -222,9 +295,7 @@ async fn answer(
 ) -> Result<PipelineRespBody, Refusal> {
     let unknown = |cause: &str| Refusal {
         code: "outcome_unknown".into(),
-        message: format!(
-            "the node's answer was lost, so the statements may or may not be saved: {cause}"
-        ),
+        message: format!("the node's answer was lost{MAY_BE_SAVED}: {cause}"),
     };
     let lost = |error| unknown(&format!("{:#}", anyhow::Error::from(error)));
     let response = response.map_err(lost)?;

@@ -40,7 +40,12 @@ pub async fn report(
     params: Params,
 ) -> Answer<Json<Diagnosis>> {
     let volume = params.volume()?;
-    params.finish().and(caller.observe())?;
+    params.finish().and(caller.observe()).map_err(|error| match error {
+        Error::Forbidden(why) => {
+            Error::Forbidden(format!("a volume's status needs a token for --all, and {why}"))
+        }
+        error => error,
+    })?;
     Ok(Json(since(Instant::now(), sql.diagnose(&caller, volume)).await?))
 }
 

@@ -14,5 +14,5 @@ pub async fn lsn_of(caller: &Caller, volume: &VolumeName, when: &str) -> Result<
 }
 
 pub fn read_only() -> Error {
-    Error::Forbidden("SQL on a past state only reads; fork that state to change it".into())
+    Error::Forbidden(fencepost_sql::PAST_ONLY_READS.into())
 }

@@ -1,0 +1,64 @@
+//! Prints a statement's result.
+
+use std::{collections::HashSet, io};
+
+use fencepost_sql::hrana::{StmtResult, Value};
+use serde_json::json;
+
+use crate::commands::output::{Output, printable, table};
+
+/// A table for people, or an object for each row. The schema keeps its line breaks.
+pub fn print(out: &mut Output, StmtResult { cols, rows, .. }: &StmtResult) -> io::Result<()> {
+    let names = || cols.iter().map(|column| column.name.as_deref().unwrap_or_default());
+    if out.json {
+        let keys = distinct(&Vec::from_iter(names()));
+        let object = |row: &[Value]| keys.iter().zip(row.iter().map(as_json)).collect();
+        return rows.iter().try_for_each(|row| out.result(|| object(&row.values), ""));
+    }
+    if cols.is_empty() {
+        return Ok(());
+    }
+    if names().eq([".schema"]) {
+        let texts = rows.iter().flat_map(|row| &row.values).filter_map(|value| match value {
+            Value::Text { value } => Some(value),
+            _ => None,
+        });
+        let mut lines = texts.flat_map(|text| text.lines());
+        return lines.try_for_each(|line| {
+            out.result(|| json!(null), printable(&line.replace('\t', "    ")))
+        });
+    }
+    let heading: Vec<_> = names().map(printable).collect();
+    let cells = rows.iter().map(|row| row.values.iter().map(as_text).collect::<Vec<_>>());
+    out.result(|| json!(null), table(heading.iter().map(String::as_str), cells))
+}
+
+/// An object has each key once, so a name that comes again is numbered, as SQLite does in a view.
+pub fn distinct(names: &[&str]) -> Vec<String> {
+    let mut taken = HashSet::<String>::from_iter(names.iter().copied().map(String::from));
+    let key = |(at, name): (usize, &&str)| match names[..at].contains(name) {
+        true => (1..).map(|n| format!("{name}:{n}")).find(|key| taken.insert(key.clone())),
+        false => Some(name.to_string()),
+    };
+    names.iter().enumerate().filter_map(key).collect()
+}
+
+pub fn as_json(value: &Value) -> serde_json::Value {
+    match value {
+        Value::None | Value::Null => json!(null),
+        Value::Integer { value } => json!(value),
+        Value::Float { value } => json!(value),
+        Value::Text { value } => json!(**value),
+        Value::Blob { .. } => json!(as_text(value)),
+    }
+}
+
+pub fn as_text(value: &Value) -> String {
+    match value {
+        Value::None | Value::Null => "NULL".into(),
+        Value::Integer { value } => value.to_string(),
+        Value::Float { value } => format!("{value:?}"),
+        Value::Text { value } => printable(value),
+        Value::Blob { value } => format!("x'{value:x}'"),
+    }
+}

@@ -1,0 +1,178 @@
+//! Runs statements so that each transaction has its own outcome and limits.
+//!
+//! A request for each would wait for the bucket thousands of times. So transactions share a request
+//! while that succeeds. If a node refuses it as a whole, none of them is saved, and they go again in
+//! smaller requests, until the one at fault is alone.
+
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use fencepost_dbfile::words::starts_with;
+use fencepost_sql::Nesting;
+
+use super::print::print;
+use super::stream::{Stream, may_pass};
+use crate::commands::connect::{Refusal, error_code};
+use crate::commands::output::Output;
+
+pub const ABORTED: &str = "the transaction has failed, so nothing runs until you type ROLLBACK;";
+/// After a refusal, a request gets one in this many of the transactions.
+const REFUSED_SHARE: usize = 8;
+/// After an answer within this, it gets twice as many.
+const QUICK: Duration = Duration::from_secs(1);
+
+pub struct Statement {
+    pub sql: String,
+    /// Where its first word is.
+    pub line: usize,
+}
+
+/// An error, and the lines of the statements that it is about.
+type Stop = (anyhow::Error, RangeInclusive<usize>);
+
+pub struct Script {
+    pub stream: Stream,
+    pub out: Output,
+    /// The transaction that the statements so far mean to be open.
+    nesting: Nesting,
+    /// How many transactions may share a request.
+    together_max: usize,
+    /// How many statements have run, and how many of those were in transactions that have ended.
+    ran: usize,
+    ended: usize,
+    /// The line of the first of the others.
+    open_line: Option<usize>,
+}
+
+impl Script {
+    pub fn new(stream: Stream, out: Output) -> Self {
+        let (nesting, ran, ended, open_line) = Default::default();
+        Self { stream, out, nesting, together_max: usize::MAX, ran, ended, open_line }
+    }
+
+    /// Runs statements up to the first error.
+    pub async fn run(&mut self, statements: &[Statement]) -> Result<(), Stop> {
+        let (cuts, ends_open) = cuts(statements, self.nesting.clone());
+        let (mut start, mut cuts, mut tries) = (0, &cuts[..], self.stream.tries());
+        while !cuts.is_empty() {
+            // A transaction that spans requests cannot be sent again, and so shares none.
+            let was_open = self.stream.is_in_transaction;
+            let most = if was_open { 1 } else { self.together_max };
+            let count = most.min(cuts.len() - usize::from(ends_open)).max(1);
+            let (batch, began) = (&statements[start..cuts[count - 1]], Instant::now());
+            match self.stream.batch(batch.iter().map(|it| it.sql.as_str())).await {
+                Ok((results, error)) => {
+                    self.out.or_go_on(|out| results.iter().try_for_each(|it| print(out, it)));
+                    batch.iter().take(results.len()).for_each(|it| self.note(it));
+                    if let Some(error) = error {
+                        let line = batch[results.len().min(batch.len() - 1)].line;
+                        return Err((anyhow!(error.message), line..=line));
+                    }
+                    if count == self.together_max && began.elapsed() < QUICK {
+                        self.together_max *= 2;
+                    }
+                    (start, cuts, tries) = (cuts[count - 1], &cuts[count..], self.stream.tries());
+                }
+                Err(error) => {
+                    let code = error_code(&error);
+                    if count > 1 && (!may_pass(code) || began.elapsed() > QUICK) {
+                        self.together_max = count.div_ceil(REFUSED_SHARE);
+                    }
+                    let goes_again = match code {
+                        _ if was_open => false,
+                        "outcome_unknown" => false,
+                        _ if may_pass(code) => tries.pause().await,
+                        _ => count > 1,
+                    };
+                    if !goes_again {
+                        return Err((error, batch[0].line..=batch[batch.len() - 1].line));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, done: &Statement) {
+        self.nesting.follow(&done.sql);
+        self.ran += 1;
+        if self.nesting.is_open() {
+            self.open_line.get_or_insert(done.line);
+        } else {
+            (self.ended, self.open_line) = (self.ran, None);
+        }
+    }
+
+    /// Says where the script has stopped and how much of it stands, unless that is plain.
+    pub fn stopped(&self, error: anyhow::Error, lines: RangeInclusive<usize>) -> anyhow::Error {
+        let place = match lines.into_inner() {
+            (_, ..=1) if self.ended == 0 => return error,
+            (first, last) if first == last => format!("line {first}"),
+            (first, last) => format!("lines {first} to {last}"),
+        };
+        let open = self.open_line.map(|line| format!(", in the transaction from line {line}"));
+        let place = format!("stopped at {place}{}", open.unwrap_or_default());
+        self.with_earlier(error).context(place)
+    }
+
+    /// A node speaks only of the request that it has refused.
+    fn with_earlier(&self, error: anyhow::Error) -> anyhow::Error {
+        let earlier = match self.ended {
+            0 => return error,
+            1 => "The first statement stays".into(),
+            count => format!("The first {count} statements stay"),
+        };
+        let cause = format!("{error:#}").replace("nothing was saved", "this part was not saved");
+        Refusal { code: error_code(&error).into(), message: format!("{cause}. {earlier} saved") }
+            .into()
+    }
+
+    /// Runs what a person has entered at once. They may go on after an error.
+    pub async fn run_typed(&mut self, statements: &[Statement]) -> Result<()> {
+        let mut meant = self.nesting.clone();
+        (self.ran, self.ended) = (0, 0);
+        let Err((error, _)) = self.run(statements).await else { return Ok(()) };
+        if !self.stream.is_in_transaction {
+            statements.iter().for_each(|statement| meant.follow(&statement.sql));
+            self.nesting = meant;
+        }
+        Err(self.with_earlier(error))
+    }
+
+    /// Whether the person's transaction is gone. What they type up to its end must not run alone.
+    pub fn is_aborted(&self) -> bool {
+        self.nesting.is_open() && !self.stream.is_in_transaction
+    }
+
+    /// Takes a statement of that transaction.
+    pub async fn skip(&mut self, sql: &str) -> Result<()> {
+        self.nesting.follow(sql);
+        ensure!(!self.nesting.is_open(), ABORTED);
+        ensure!(starts_with(sql, &["ROLLBACK"]), "the transaction had failed; nothing was saved");
+        self.stream.recover().await?.map_or(Ok(()), |error| bail!(error.message))
+    }
+}
+
+/// After how many statements a request may end, and whether the last leaves a transaction open.
+fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
+    let (mut cuts, mut first_of_schema, mut alters) = (Vec::new(), None, false);
+    for (at, Statement { sql, .. }) in statements.iter().enumerate() {
+        let is = |words: &[&str]| starts_with(sql, words);
+        nesting.follow(sql);
+        // A note goes with the commit of its request.
+        if nesting.is_open() || is(&["SELECT", "fencepost_note"]) {
+            continue;
+        }
+        alters |= is(&["ALTER"]) || is(&["DROP", "TABLE"]);
+        if alters || is(&["CREATE", "TABLE"]) {
+            first_of_schema.get_or_insert(at);
+        }
+        cuts.push(at + 1);
+    }
+    // Prisma and drizzle-kit rebuild a table without a transaction. No sale may come in between.
+    let last = first_of_schema.filter(|_| alters).unwrap_or(usize::MAX);
+    cuts.retain(|cut| *cut <= last && *cut < statements.len());
+    cuts.extend((!statements.is_empty()).then_some(statements.len()));
+    (cuts, nesting.is_open())
+}

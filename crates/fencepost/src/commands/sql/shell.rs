@@ -1,0 +1,156 @@
+//! Reads statements from a script, or from a person.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use fencepost_dbfile::words::{starts_with, tokens};
+
+use super::script::{ABORTED, Script, Statement};
+use super::stream::Stream;
+use super::text::Splitter;
+use crate::commands::connect::{OUTPUT_LOST, Refusal};
+use crate::commands::output::{Output, printable, remark};
+
+/// A script is read, and sent, in pieces of about this size.
+const PIECE_BYTES: usize = 256 << 10;
+const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema, .quit";
+const TABLES: &str = "SELECT name FROM sqlite_schema \
+    WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
+const SCHEMA: &str = "SELECT sql || ';' AS [.schema] FROM sqlite_schema WHERE sql NOT NULL";
+
+pub struct Shell {
+    script: Script,
+    /// Whether a person types. A script ends at its first error.
+    is_interactive: bool,
+    /// The number of the last line read.
+    line: usize,
+    /// The start of a statement, and whole ones that are not sent yet.
+    partial: Splitter,
+    whole: Vec<Statement>,
+}
+
+impl Shell {
+    pub fn new(stream: Stream, out: Output, is_interactive: bool) -> Self {
+        let (line, partial, whole) = Default::default();
+        Self { script: Script::new(stream, out), is_interactive, line, partial, whole }
+    }
+
+    pub async fn run(mut self, input: impl Read) -> Result<()> {
+        let ran =
+            self.read(input).await.and_then(|()| match self.script.stream.is_in_transaction {
+                true => Err(self
+                    .stop(anyhow!("the input ended inside a transaction, which was rolled back"))),
+                false => Ok(()),
+            });
+        let closed = self.script.stream.close().await;
+        ran.and(closed)?;
+        self.script.out.failure().map_or(Ok(()), |error| {
+            let message = format!("all statements have run, but their results are lost: {error}");
+            Err(Refusal { code: OUTPUT_LOST.into(), message }.into())
+        })
+    }
+
+    async fn read(&mut self, input: impl Read) -> Result<()> {
+        let mut input = BufReader::with_capacity(PIECE_BYTES, input);
+        if self.is_interactive {
+            remark(HELP);
+        }
+        loop {
+            let has_more = self.read_piece(&mut input);
+            // What came before an error in the input runs first.
+            self.send().await?;
+            if !has_more.map_err(|error| self.stop(error))? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Reads what is there without waiting for more, and says whether the input goes on.
+    fn read_piece(&mut self, input: &mut BufReader<impl Read>) -> Result<bool> {
+        let (mut line, mut bytes) = (String::new(), 0);
+        loop {
+            self.prompt();
+            line.clear();
+            let read = input.read_line(&mut line);
+            if matches!(read, Ok(0)) {
+                break;
+            }
+            self.line += 1;
+            bytes += read.context("cannot read the SQL, which must be UTF-8")?;
+            let command = line.trim_start_matches('\u{feff}').trim().trim_end_matches(';');
+            match command.strip_prefix('.').filter(|_| self.partial.is_idle()) {
+                None => self.partial.push(&line).into_iter().try_for_each(|sql| self.add(sql))?,
+                Some("quit" | "exit") => break,
+                Some("tables") => self.add(TABLES.into())?,
+                Some("schema") => self.add(SCHEMA.into())?,
+                Some(_) if self.is_interactive => remark(HELP),
+                Some(_) => bail!("there is no command {command}. {HELP}"),
+            }
+            if input.buffer().is_empty() || bytes > PIECE_BYTES {
+                return Ok(true);
+            }
+        }
+        std::mem::take(&mut self.partial)
+            .finish()?
+            .into_iter()
+            .try_for_each(|sql| self.add(sql))?;
+        Ok(false)
+    }
+
+    /// Takes a statement that ends in the last line.
+    fn add(&mut self, sql: String) -> Result<()> {
+        if !self.is_interactive {
+            // A dump of sqlite3 has these, to make a table that SQLite makes by itself when needed.
+            if starts_with(&sql, &["PRAGMA", "writable_schema", "="])
+                || starts_with(&sql, &["CREATE", "TABLE", "IF", "NOT", "EXISTS", "sqlite_sequence"])
+            {
+                return Ok(());
+            }
+            let fills = |table| starts_with(&sql, &["INSERT", "INTO", table]);
+            ensure!(
+                !fills("sqlite_schema") && !fills("sqlite_master"),
+                "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
+                 load the dump into a file, and use `fencepost import`"
+            );
+        }
+        let start =
+            tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
+        let line = (self.line + 1).saturating_sub(sql[start..].lines().count());
+        self.whole.push(Statement { sql, line });
+        Ok(())
+    }
+
+    fn stop(&self, error: anyhow::Error) -> anyhow::Error {
+        if self.is_interactive { error } else { self.script.stopped(error, self.line..=self.line) }
+    }
+
+    fn prompt(&self) {
+        if self.is_interactive {
+            _ = write!(io::stderr(), "{}> ", if self.partial.is_idle() { "sql" } else { "..." });
+        }
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let mut statements = std::mem::take(&mut self.whole).into_iter();
+        if !self.is_interactive {
+            let ran = self.script.run(statements.as_slice()).await;
+            return ran.map_err(|(error, lines)| self.script.stopped(error, lines));
+        }
+        while self.script.is_aborted()
+            && let Some(statement) = statements.next()
+        {
+            self.script.skip(&statement.sql).await.unwrap_or_else(show);
+        }
+        if let Err(error) = self.script.run_typed(statements.as_slice()).await {
+            show(error);
+            if self.script.is_aborted() {
+                show(anyhow!(ABORTED));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn show(error: anyhow::Error) {
+    remark(format_args!("Error: {}", printable(&format!("{error:#}"))));
+}

@@ -1,0 +1,154 @@
+"""Each transaction of a script has its own outcome, and the shell says how far it came."""
+
+import json
+import os
+import pty
+import socket
+import threading
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+
+SHOP = "CREATE TABLE prices(cents); INSERT INTO prices VALUES (100)"
+RAISE = "UPDATE prices SET cents = cents + 1;\n"
+CENTS = "SELECT cents FROM prices"
+
+
+def run_file(commands, script):
+    path = commands.folder / "script.sql"
+    path.write_bytes(script)
+    with path.open() as file, commands.start("sql", commands.volume, stdin=file) as shell:
+        _, errors = shell.communicate(timeout=60)
+    return shell.returncode, errors
+
+
+@pytest.mark.parametrize("earlier", [3, 9000])
+@pytest.mark.parametrize(
+    "mistake",
+    [b"SELECT\n9e999;", b"SELECT * FROM nowhere;", b"SELECT 'Cr\xe8me';", b".print done"],
+    ids=["refused", "failed", "latin-1", "command"],
+)
+def test_a_script_keeps_all_before_its_first_error(commands, earlier, mistake):
+    commands.values(SHOP)
+    code, errors = run_file(commands, RAISE.encode() * earlier + mistake + b"\n" + RAISE.encode())
+    assert code == 1 and f"stopped at line {earlier + 1}:" in errors
+    assert f"first {earlier} statements stay saved" in errors and "nothing was" not in errors
+    assert commands.values(CENTS) == [100 + earlier]
+
+
+def test_an_error_names_the_start_of_the_transaction_that_it_undoes(commands):
+    commands.values(SHOP)
+    script = f"{RAISE}-- A sale\nSAVEPOINT a;\n{RAISE * 9000}SELECT 9e999;\nRELEASE a;"
+    _, errors = run_file(commands, script.encode())
+    assert "in the transaction from line 3" in errors and "first statement stays" in errors
+    assert commands.values(CENTS) == [101]
+
+
+def test_transactions_do_not_share_a_limit(commands):
+    commands.values(f"{SHOP}; CREATE TABLE ids(n)")
+    sale = "BEGIN; SELECT fencepost_id('0-{0:_>32}'); INSERT INTO ids VALUES ({0}); COMMIT;"
+    # A request may commit only one id.
+    assert commands.run("sql", commands.volume, "".join(map(sale.format, range(3))))[0] == 0
+    assert commands.values("SELECT n FROM ids") == [0, 1, 2]
+
+
+def test_a_table_is_not_rebuilt_in_pieces(commands):
+    commands.values(SHOP)
+    rebuild = "CREATE TABLE new(cents);\nDROP TABLE prices;\nSELECT 9e999;\n"
+    code, errors = run_file(commands, (RAISE + rebuild).encode())
+    assert code == 1 and "lines 2 to 4" in errors
+    assert commands.values(CENTS) == [101]
+
+
+def test_the_prompt_knows_that_a_release_has_committed(commands):
+    commands.values(SHOP)
+    keys, terminal = pty.openpty()
+    os.write(keys, f"SAVEPOINT a; {RAISE[:-1]} RELEASE a; SELECT oops;\n{RAISE}.quit\n".encode())
+    with commands.start("sql", commands.volume, stdin=terminal) as shell:
+        _, errors = shell.communicate(timeout=60)
+    os.close(keys)
+    os.close(terminal)
+    assert "first 3 statements stay saved" in errors and "has failed" not in errors
+    assert commands.values(CENTS) == [102]
+
+
+@pytest.mark.parametrize("queued", [0, 3], ids=["frozen", "off"])
+def test_sql_passes_a_node_that_is_silent(commands, cluster, queued):
+    commands.values(SHOP)
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as silent, ExitStack() as queue:
+        for _ in range(queued):
+            waiting = queue.enter_context(socket.socket())
+            waiting.setblocking(False)
+            waiting.connect_ex(silent.getsockname())
+        nodes = f"127.0.0.1:{silent.getsockname()[1]},{cluster.urls[0]}"
+        assert commands.run("sql", commands.volume, RAISE, "--node", nodes) == (0, "")
+    assert commands.values(CENTS) == [101]
+
+
+@pytest.mark.parametrize(
+    ("status", "error", "sql", "code"),
+    [
+        (503, "unavailable", RAISE, 0),
+        (504, "outcome_unknown", CENTS, 0),
+        (504, "outcome_unknown", RAISE, 3),
+    ],
+)
+def test_sql_is_sent_again_only_if_it_cannot_be_saved(commands, cluster, status, error, sql, code):
+    class Refusing(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps({"error": error, "message": "not now"}).encode())
+
+    commands.values(SHOP)
+    with HTTPServer(("127.0.0.1", 0), Refusing) as node:
+        threading.Thread(target=node.serve_forever, args=[0.05], daemon=True).start()
+        nodes = f"127.0.0.1:{node.server_port},{cluster.urls[0]}"
+        ran = commands.run("sql", commands.volume, sql, "--node", nodes)
+        node.shutdown()
+    assert ran[0] == code, ran
+    assert commands.values(CENTS) == [101 if status == 503 else 100]
+
+
+def test_a_dump_with_autoincrement_loads_and_one_with_a_virtual_table_names_import(commands):
+    dump = """PRAGMA foreign_keys=OFF;
+        BEGIN TRANSACTION;
+        CREATE TABLE items(id INTEGER PRIMARY KEY AUTOINCREMENT);
+        PRAGMA writable_schema=ON;
+        {}
+        PRAGMA writable_schema=OFF;
+        COMMIT;"""
+    virtual = "INSERT INTO sqlite_schema VALUES('table', 'f', 'f', 0, 'CREATE VIRTUAL TABLE f');"
+    code, printed = commands.run("sql", commands.volume, typed=dump.format(virtual))
+    assert code == 1 and "fencepost import" in printed
+    sequence = """CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq);
+        DELETE FROM sqlite_sequence; INSERT INTO sqlite_sequence VALUES('items', 7);"""
+    commands.values(dump.format(sequence))
+    assert commands.values("INSERT INTO items DEFAULT VALUES RETURNING id") == [8]
+
+
+def test_one_long_value_widens_no_other_line(commands):
+    _, printed = commands.run("sql", commands.volume, "VALUES (zeroblob(9000), 1), ('tea', 2)")
+    assert printed.splitlines()[-1] == "tea      2"
+
+
+def test_a_query_of_the_past_leaves_out_a_shop_that_was_deleted_then(commands, cluster, volume):
+    for shop in "open", "closed":
+        cluster.run("sql", f"{volume}-{shop}", SHOP)
+    cluster.run("delete", f"{volume}-closed")
+    then = json.loads(cluster.run("log", f"{volume}-closed", "--json").splitlines()[-1])["time"]
+    cluster.run("sql", f"{volume}-closed", SHOP)
+    ran = commands.run("sql", "--prefix", volume, "--time", then, CENTS)
+    assert ran == (0, f"volume\tcents\n{volume}-open\t100\n")
+
+
+def test_a_refusal_names_what_would_work(commands, guarded, volume):
+    commands.values(SHOP)
+    code, printed = commands.run("sql", "--prefix", volume, RAISE)
+    assert code == 1 and "fencepost migrate" in printed and "fork" not in printed
+    commands.env = guarded.env | {"FENCEPOST_NODE": guarded.urls[0]}
+    token = guarded.run("token", "--volume", volume).strip()
+    code, printed = commands.run("status", volume, "--token", token)
+    assert code == 1 and "--all" in printed
