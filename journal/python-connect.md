@@ -10,7 +10,15 @@ lose a sale. The options were reasoned, and the last was built.
 | A plain `BEGIN` before any statement, as PEP 249 has it | Safe. But a program that polls a price sees one snapshot for ever. |
 | **`with db:` is a whole transaction; elsewhere reads are fresh, and a write after a stale read is refused** | It refuses what PEP 249 would. The first read after a transaction costs one more round trip, for `PRAGMA data_version`. |
 
-The guard sorts statements by their first word. `executescript` and a cursor class of the user's own go past it.
+## What a statement does
+
+Until 0.5 the guard used nine patterns and a cached `EXPLAIN`, and [each](bugs/query-taken-for-a-write.md) [way](bugs/definition-passes-the-guard.md) [failed](bugs/python-till-crashes-after-a-migration.md).
+Now only the verb comes from the text. The extension tells the rest from the program that SQLite makes: which databases it reads and writes, and whether it gets or sets `user_version`.
+
+| other source | why not |
+|---|---|
+| An authorizer | It is not called for a cached statement, and Python drops a signal's exception inside one. |
+| The locks that the statement took | `BEGIN IMMEDIATE` has taken them already. And a check after the write leaves a moment in which a signal would keep the write. |
 
 ## The wheel
 

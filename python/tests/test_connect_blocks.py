@@ -109,7 +109,7 @@ def test_nor_after_a_write_is_refused_for_a_stale_read(connect):
     sides(db)
     other.executescript("INSERT INTO visits VALUES (1)")
     with undone(), db:
-        db.execute("DROP TABLE visits")
+        db.execute("CREATE TEMP TABLE notes(x)")
         with pytest.raises(sqlite3.OperationalError, match="database is locked"):
             book(db, "debit")
         book(db, "credit")

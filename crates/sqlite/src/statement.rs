@@ -60,7 +60,7 @@ pub fn may_call_changes(text: impl Iterator<Item = u8>) -> bool {
 }
 
 /// What follows any spaces and comments.
-fn skip_blanks(mut sql: &str) -> &str {
+pub fn skip_blanks(mut sql: &str) -> &str {
     loop {
         sql = sql.trim_start_matches(|c: char| c.is_whitespace() || ";\u{feff}".contains(c));
         let end = match sql.get(..2) {

@@ -43,7 +43,7 @@ class Blob:
 class ReadBlob:
     """A blob that is open for reading. Like a query's rows, it can be set aside."""
 
-    _guarded_sql = ""
+    _query = None
     # The database in memory that has its copy.
     _aside: Any = None
     # Why it could not be copied.
@@ -110,5 +110,6 @@ class ReadBlob:
         aside.execute("CREATE TABLE copy AS SELECT ? AS data", [data])
         copy = aside.blobopen("copy", "data", 1, readonly=True)
         copy.seek(place)
-        self.close()
-        self._blob, self._aside = copy, aside
+        own, self._blob, self._aside = self._blob, copy, aside
+        own.close()
+        self._db._unfinished.discard(self)

@@ -1,18 +1,21 @@
 """An `sqlite3` connection that loses no update and hides no failure."""
 
+import functools
 import itertools
+import re
 import sqlite3
 import sys
-from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
-from typing import Any, Literal, cast
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
+from typing import Any, Literal, TypeVar, cast
 
+from ._asking import Statement
 from ._blobs import Blob, ReadBlob
-from ._blocks import Blocks
+from ._blocks import Block, Blocks, Exit
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._guard import Guard, StaleError
-from ._statements import kind, makes_copy, only_asks, quoted, rolls_back, split
+from ._statements import quoted, split
 
 _ABORT_ROLLBACK = 516
 _BUSY_SNAPSHOT = 517
@@ -21,8 +24,13 @@ _BARE_MESSAGES = ("disk I/O error", "SQL logic error")
 _COMMITTING_SETTINGS: list[tuple[str, object]] = [("isolation_level", None)]
 if sys.version_info >= (3, 12):
     _COMMITTING_SETTINGS.append(("autocommit", True))
+_COMMITS = ("COMMIT", "END", "RELEASE")
 _SAVEPOINT = "fencepost_block"
 _SERIALS = itertools.count()
+# No script makes a temporary table without this word.
+_TEMP = re.compile(r"\btemp(orary)?\b", re.I)
+
+T = TypeVar("T")
 
 
 class Connection(Guard):
@@ -31,9 +39,9 @@ class Connection(Guard):
     `with connection:` is one transaction from its first line, which waits for its turn to write.
     Elsewhere a read sees the latest commits, and a write begins a transaction for `commit` to end.
     However a transaction begins, its first write fails if the volume has changed since a read that
-    came between it and the last transaction. `CREATE TEMP TABLE ... AS` counts as such a read. A
-    query of no table does not, and `PRAGMA user_version` or `application_id` counts only if that
-    number changes.
+    came between it and the last transaction. `CREATE TEMP TABLE ... AS`, `backup` and `serialize`
+    count as such reads. A query of no table does not, and `PRAGMA user_version` or `application_id`
+    counts only if that number changes. A change of those numbers or of the schema is a write.
 
     `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. With
     `autocommit=False`, the end of a transaction fetches unfinished cursors and blobs into memory.
@@ -54,6 +62,8 @@ class Connection(Guard):
         self._is_held = False
         # Whether it was rolled back under them. They then save nothing more.
         self._is_undone = False
+        # The error of a commit that ended its transaction, until the program starts afresh.
+        self._failed_commit: sqlite3.Error | None = None
 
     def __setattr__(self, name: str, value: Any) -> None:
         if (name, value) not in _COMMITTING_SETTINGS or not self.in_transaction:
@@ -65,20 +75,37 @@ class Connection(Guard):
                 self._let_go()
 
     def __enter__(self) -> "Connection":
-        self._owner.enter()
+        block = Block.entering(self._end_left_blocks)
+        self._end_left_blocks()
         try:
+            self._owner.enter(block)
             self._begin_block()
+        except sqlite3.Error:
+            self._owner.leave(block)
+            raise
         except BaseException:
-            self._owner.leave()
+            block.is_cut_short = True
+            self._end_left_blocks()
             raise
         return self
 
-    def __exit__(self, *exception: Any) -> Literal[False]:
+    @Exit
+    def __exit__(self, *exception: Any, own: Block) -> Literal[False]:
+        self._end_left_blocks()
+        block = self._owner.ending(own)
+        if block is None:
+            raise _undone()
         try:
             with self._lock:
                 self._end_block(exception[1])
-        finally:
-            self._owner.leave()
+        except sqlite3.Error:
+            self._owner.leave(block)
+            raise
+        except BaseException:
+            block.is_cut_short = True
+            self._end_left_blocks()
+            raise
+        self._owner.leave(block)
         return False
 
     def cursor(self, factory: Any = Cursor) -> Any:
@@ -99,31 +126,35 @@ class Connection(Guard):
         return cast(sqlite3.Cursor, self.cursor().executescript(script))
 
     def blobopen(self, *place: Any, readonly: bool = False, name: str = "main") -> Any:
-        with self._lock, self._call("SELECT" if readonly else ""):
-            self._catch_up()
-            if not readonly:
-                self._resume()
-            volumes = [own for own in self._volumes().values() if own.lower() == name.lower()]
-            if readonly and not self._commits_by_itself():
-                self._remember(frozenset(map(self._look, volumes)))
-            self._confirm_rows()
-            blob = cast(Any, super()).blobopen(*place, readonly=readonly, name=name)
+        def open_blob() -> Any:
             if readonly:
-                return ReadBlob(self, blob, frozenset(map(self._look, volumes)))
+                self._before_copy(name)
+            else:
+                self._catch_up()
+                self._resume()
+            volumes = self._volumes_named(name)
+            self._confirm_rows()
+            blob = plain(*place, readonly=readonly, name=name)
             try:
+                if readonly:
+                    return ReadBlob(self, blob, frozenset(map(self._look, volumes)))
                 self._check(volumes)
                 self._confirm_rows()
+                return Blob(self, blob)
             except BaseException:
                 blob.close()
                 raise
-            return Blob(self, blob)
 
-    def backup(self, *arguments: Any, **named: Any) -> None:
-        self._catch_up()
-        super().backup(*arguments, **named)
+        plain = cast(Any, super()).blobopen
+        with self._lock:
+            return self._call(open_blob, Statement(self, "SELECT") if readonly else None)
+
+    def backup(self, *arguments: Any, name: str = "main", **named: Any) -> None:
+        self._before_copy(name)
+        super().backup(*arguments, name=name, **named)
 
     def serialize(self, *, name: str = "main") -> bytes:
-        self._catch_up()
+        self._before_copy(name)
         try:
             copy: bytes = cast(Any, super()).serialize(name=name)
         except sqlite3.OperationalError:
@@ -138,13 +169,16 @@ class Connection(Guard):
 
     def commit(self) -> None:
         had_transaction = self.in_transaction
-        with self._call():
-            self._commit()
+        if self._failed_commit and not had_transaction and not self._blocks:
+            raise _not_again(self._failed_commit)
+        self._call(self._commit, Statement(self, "COMMIT"))
         # With `autocommit=False`, the next one has begun already.
         if had_transaction:
             self._end_reads(goes_on=bool(self._blocks))
 
     def rollback(self) -> None:
+        self._end_left_blocks()
+        self._failed_commit = None
         self._end_reads(goes_on=False)
         if getattr(self, "autocommit", None) is not True or not self.in_transaction:
             with self._lock:
@@ -168,8 +202,7 @@ class Connection(Guard):
         if is_inner:
             self._run(f"SAVEPOINT {_SAVEPOINT}")
         elif not self.in_transaction:
-            with self._call():
-                self._begin()
+            self._call(self._begin)
         self._blocks.append(is_inner)
         self._hold()
 
@@ -181,10 +214,7 @@ class Connection(Guard):
         self._is_held = self._is_undone = False
         try:
             if failure is None and not is_undone:
-                with self._call():
-                    if not self.in_transaction:
-                        self._confirm()
-                    self._commit_or_roll_back()
+                self._call(self._commit_block, Statement(self, "COMMIT"))
                 self._let_go()
                 is_inner = False
                 return
@@ -201,6 +231,17 @@ class Connection(Guard):
             raise
         if failure is None:
             raise _undone()
+
+    def _end_left_blocks(self) -> None:
+        """Rolls back if an exception has cut a block's start or end short, at whichever step."""
+        for block in self._owner.left():
+            with self._lock:
+                if (others := self._owner.open_beside(block)) is not None:
+                    self._end("rollback")
+                    self._end_reads(goes_on=others > 0)
+                    del self._blocks[others:]
+                    self._is_held, self._is_undone = False, others > 0
+                self._owner.leave(block)
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction
@@ -240,7 +281,9 @@ class Connection(Guard):
             return False
         return True
 
-    def _commit_or_roll_back(self) -> None:
+    def _commit_block(self) -> None:
+        if not self.in_transaction:
+            self._confirm()
         try:
             self._end("commit")
         except BaseException:
@@ -266,61 +309,46 @@ class Connection(Guard):
             self._commit()
             self._end_reads(goes_on=True)
         self._catch_up()
-        return bool(self._pending()) or makes_copy(script)
+        return bool(self._pending() or _TEMP.search(script))
 
     def _run_checked(self, script: str) -> None:
         """Like `executescript`, this commits each statement that is outside a transaction."""
-        for statement in split(script):
-            what = kind(statement)
-            if what == "write":
-                self._run_write(statement)
-                continue
-            if what != "query":  # Nobody sees the rows of a script's query.
-                self._before(statement)
-            self._run(statement)
 
-    def _run_write(self, statement: str) -> None:
-        """Checks last, as a transaction that has read cannot wait for its turn."""
-        is_alone = not self.in_transaction
-        if is_alone:
-            # It may write to an attached file, which a write lock on the volume would forbid.
-            self._run("BEGIN")
-        try:
-            self._run(statement)
-        finally:
-            # A statement that fails has undone its own changes, except with OR FAIL.
-            try:
-                written = list(self._opened(statement, writes=True)) if self.in_transaction else []
-                # A write to no volume has no turn, and a later one may need to wait for it.
-                if written or (is_alone and self.in_transaction):
-                    self._check(written)
-            except BaseException:
-                self._end("rollback")
-                raise
-            if is_alone:
-                self._commit_or_roll_back()
+        def run(sql: str) -> object:
+            # The one would begin a transaction, and the other would end it.
+            return (
+                self._run(sql) if self.in_transaction else sqlite3.Cursor(self).executescript(sql)
+            )
 
-    @contextmanager
-    def _call(self, sql: str = "") -> Iterator[None]:
-        """Goes around whatever may write or end a transaction."""
-        if self._was_undone() and not only_asks(sql):
+        # Nobody sees the rows of a script's query, so that is no read.
+        for sql in split(script):
+            self._apply(Statement(self, sql), functools.partial(run, sql), in_script=True)
+
+    def _call(self, work: Callable[[], T], statement: Statement | None = None) -> T:
+        """Does whatever may write or end a transaction."""
+        self._end_left_blocks()
+        statement = statement or Statement(self, "")
+        if self._was_undone() and not statement.asks:
             raise _undone()
         had_transaction = self.in_transaction
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
         changes = self.total_changes
         try:
-            yield
+            if not statement.asks and statement.verb not in _COMMITS:
+                self._failed_commit = None
+            result = work()
             # A count of 0 tells what is there, as a constraint's error does.
-            if self._confirms_rows and kind(sql) == "write" and self._counts_none(changes):
+            if self._confirms_rows and statement.changes_rows and self._counts_none(changes):
                 self._confirm_rows()
-            if had_transaction and not self.in_transaction and kind(sql) == "other":
-                if rolls_back(sql):
+            if had_transaction and not self.in_transaction:
+                if statement.verb == "ROLLBACK":
                     self._give_up()
-                if not self._is_undone:
+                if not self._is_undone and not statement.asks and not statement.changes_rows:
                     self._let_go()
-                if rolls_back(sql):
+                if statement.verb == "ROLLBACK":
                     self._confirm()
+            return result
         except StaleError:
             self._is_undone |= self._is_held
             self._end("rollback")
@@ -328,6 +356,9 @@ class Connection(Guard):
             self._confirm()
             raise _refusal() from None
         except sqlite3.DatabaseError as error:
+            has_ended = statement.verb in _COMMITS and had_transaction and not self.in_transaction
+            if has_ended and not isinstance(error, sqlite3.IntegrityError):
+                self._failed_commit = error
             self._explain(error)
             # An error gets out only if the commits that it rests on are saved.
             self._confirm()
@@ -369,8 +400,7 @@ class Connection(Guard):
     def _is_interrupted(self, pragma: str) -> bool:
         """Runs it. The extension interrupts open cursors whose commits are lost."""
         try:
-            with self._lock, self._asking():
-                self._run(pragma)
+            self._ask(pragma)
         except sqlite3.OperationalError as error:
             if str(error) != "interrupted":
                 raise
@@ -380,13 +410,27 @@ class Connection(Guard):
         return False
 
 
+def _aborted(message: str) -> sqlite3.OperationalError:
+    error = sqlite3.OperationalError(message)
+    error.sqlite_errorcode, error.sqlite_errorname = _ABORT_ROLLBACK, "SQLITE_ABORT_ROLLBACK"
+    return error
+
+
 def _undone() -> sqlite3.OperationalError:
-    error = sqlite3.OperationalError(
+    return _aborted(
         "the transaction of this `with connection:` block was rolled back, so the block saves "
         "nothing more; run the outermost block again, or call `rollback()` in it to start afresh"
     )
-    error.sqlite_errorcode, error.sqlite_errorname = _ABORT_ROLLBACK, "SQLITE_ABORT_ROLLBACK"
-    return error
+
+
+def _not_again(failure: sqlite3.Error) -> sqlite3.Error:
+    """A loop for a file commits again while the database is locked, so it must hear other words."""
+    if "database is locked" not in str(failure):
+        return failure
+    return _aborted(
+        "the commit failed and its transaction was rolled back, so another commit saves nothing; "
+        "call `rollback()`, and run the transaction again"
+    )
 
 
 def _refusal() -> sqlite3.OperationalError:

@@ -2,63 +2,85 @@
 
 import functools
 import sqlite3
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, cast
 
+from ._asking import Statement
 from ._fetching import Replayed, Rows, own_fetches
-from ._statements import kind
 
 
 class Statements(sqlite3.Cursor):
     """Has each statement checked. It comes before the user's class, and `Rows` comes after."""
 
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
-        rows = self._start()
-        db = rows._db
-        with db._lock, db._call(sql):
-            facts = db._before(sql)
-            result = super().execute(sql, *more, **named)
-            if self.description is not None:
-                rows._guarded_sql, rows._facts = sql, facts
-                db._unfinished.add(rows)
-                try:
-                    db._confirm_rows()
-                except sqlite3.Error:
-                    self._start()
-                    raise
-                if kind(sql) == "write" and db.in_transaction:
-                    rows._facts = db._read(sql)
-                elif kind(sql) == "write":
-                    # It commits after its last row, and `close` would drop that error.
-                    rows._set_aside()
-                    if failure := rows._failure:
-                        self._start()
-                        raise failure
-            return result
+        db = self._start()._db
+        statement, run = Statement(db, sql), functools.partial(super().execute, sql, *more, **named)
+        with db._lock:
+            return db._call(lambda: self._execute_guarded(statement, run), statement)
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        with db._call(sql):
-            db._before(sql)
-            return super().executemany(sql, *more, **named)
+        statement = Statement(db, sql)
+        run = functools.partial(super().executemany, sql, *more, **named)
+        return db._call(lambda: db._apply(statement, run), statement)
 
     def executescript(self, script: str, /) -> Any:
-        db = self._start()._db
-        with db._lock, db._call():
+        db, run = self._start()._db, super().executescript
+
+        def work() -> Any:
             if not db._start_script(script):
-                return super().executescript(script)
+                return run(script)
             db._run_checked(script)
-        return self
+            return self
+
+        with db._lock:
+            return db._call(work)
+
+    def _execute_guarded(self, statement: Statement, run: Callable[[], Any]) -> Any:
+        rows = cast(Rows, self)
+        db = rows._db
+        rows._query = statement if statement.asks else None
+        if rows._query:
+            rows._facts = db._before_query(statement)
+        try:
+            result = run() if rows._query else db._apply(statement, run)
+            if self.description is None:
+                return result
+            db._unfinished.add(rows)
+            db._confirm_rows()
+            if statement.changes_rows and db.in_transaction:
+                rows._facts = db._read(statement)
+            elif statement.changes_rows:
+                # It commits after its last row, and `close` would drop that error.
+                rows._set_aside()
+                if rows._failure:
+                    raise rows._failure
+            return result
+        except BaseException:
+            # A traceback keeps the cursor, and would keep its snapshot.
+            if self.description is not None:
+                with suppress(sqlite3.Error):
+                    self._end_query()
+            raise
 
     def _start(self) -> Rows:
         """Ends the cursor's last query, whose snapshot the checks would otherwise see."""
         rows = cast(Rows, self)
-        was_unfinished = rows in rows._db._unfinished or rows._aside is not None
+        if rows in rows._db._unfinished or rows._aside is not None:
+            self._end_query()
         rows._forget()
-        if was_unfinished:
-            # After an empty statement, Python 3.12 would raise the connection's last error.
-            with rows._db._asking():
-                sqlite3.Cursor.execute(self, "PRAGMA no_such_pragma")
         return rows
+
+    def _end_query(self) -> None:
+        rows = cast(Rows, self)
+        try:
+            # After an empty statement, Python 3.12 would raise the connection's last error.
+            rows._db._past_authorizer(lambda: sqlite3.Cursor.execute(self, "PRAGMA no_such_pragma"))
+        except sqlite3.Error:
+            rows._forget()
+            raise
+        rows._forget()
 
 
 class Cursor(Statements, Rows):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, cast
 
+from ._asking import Statement
 from ._guard import Facts
 from ._statements import quoted
 
@@ -27,12 +28,12 @@ def _until_the_end(fetch: Callable[[], Any]) -> Iterator[Any]:
 class Rows(sqlite3.Cursor):
     """Gives a query's rows, also once they have been set aside to end its snapshot."""
 
-    _guarded_sql = ""
+    _query: Statement | None = None
     # What the rows rest on, if a later write may depend on them.
     _facts: Facts = frozenset()
     _aside: deque[Any] | None = None
     # What ended the query after the rows that are set aside.
-    _failure: Exception | None = None
+    _failure: BaseException | None = None
     # The query may call a function of the user's that runs another.
     _is_stepping = False
     _is_replayed = False
@@ -102,15 +103,25 @@ class Rows(sqlite3.Cursor):
 
     def _set_aside(self) -> None:
         if not self._is_stepping:
+            if self._aside is None:
+                self._drain()
             self._db._unfinished.discard(self)
-            self._drain()
 
     def _drain(self) -> None:
-        self._aside = deque()
+        # No Python runs between these rows, so no signal's handler can cut them short.
+        aside: deque[Any] = deque()
+        ended: list[bool] = []
+        rest = itertools.chain(
+            map(sqlite3.Cursor.__next__, itertools.repeat(self)), filter(ended.append, [True])
+        )
         try:
-            self._aside.extend(_until_the_end(functools.partial(sqlite3.Cursor.__next__, self)))
-        except Exception as failure:
-            self._failure = failure
+            self._aside = aside
+            aside.extend(rest)
+        except BaseException as failure:
+            if not ended:
+                self._failure = failure
+            if ended or not isinstance(failure, Exception):
+                raise
 
 
 class Replayed(Rows):
@@ -163,8 +174,9 @@ class Replayed(Rows):
         columns = ", ".join(f"NULL AS {quoted(column[0])}" for column in super().description)
         counter = f"n(i) AS (SELECT 1 UNION ALL SELECT 1 FROM n LIMIT {count})"
         # The class may also have closed it in its own way.
-        with self._db._asking(), suppress(sqlite3.ProgrammingError):
-            sqlite3.Cursor.execute(self, f"WITH RECURSIVE {counter} SELECT {columns} FROM n")
+        with suppress(sqlite3.ProgrammingError):
+            query = f"WITH RECURSIVE {counter} SELECT {columns} FROM n"
+            self._db._past_authorizer(lambda: sqlite3.Cursor.execute(self, query))
 
 
 def own_fetches(factory: type) -> dict[str, Any]:

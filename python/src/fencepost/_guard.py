@@ -6,19 +6,20 @@ A write is refused if a read that no write has been checked against since is no 
 """
 
 import sqlite3
-import threading
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any, NamedTuple
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from weakref import WeakSet
 
-from ._statements import defines, kind, makes_copy, mark, quoted, unbound
+from ._asking import Asking, Statement
+from ._statements import quoted
 
 if TYPE_CHECKING:
     from ._blobs import ReadBlob
     from ._fetching import Rows
 
 _VERSION = "data_version"
+
+T = TypeVar("T")
 
 
 class Fact(NamedTuple):
@@ -36,30 +37,19 @@ class StaleError(Exception):
     """A write breaks the rule."""
 
 
-class Guard(sqlite3.Connection):
-    """Volumes go by their names in the connection, such as `main`."""
-
+class Guard(Asking):
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
         self._unchecked: set[Fact] = set()
+        # Those that a definition has passed. A migration's later steps need not, but rows do.
+        self._defined_on: set[Fact] = set()
         # The open transaction's own reads, which SQLite keeps true until it ends.
         self._inside: set[Fact] = set()
         # Cursors with rows left, and open blobs, which keep the whole connection at their snapshot.
         self._unfinished: WeakSet[Rows | ReadBlob] = WeakSet()
         # Those whose snapshot was ended. SQLite itself would refuse writes while they have rows.
         self._overtaken: WeakSet[Rows | ReadBlob] = WeakSet()
-        # One thread may set aside the rows that another is fetching.
-        self._lock = threading.RLock()
-        self._is_asking = threading.Event()
         self._is_in_the_past = False
-
-    def set_authorizer(self, authorizer_callback: Any) -> None:
-        is_asking = self._is_asking
-
-        def authorize(*action: Any) -> Any:
-            return sqlite3.SQLITE_OK if is_asking.is_set() else authorizer_callback(*action)
-
-        super().set_authorizer(None if authorizer_callback is None else authorize)
 
     def _remember(self, facts: Facts) -> None:
         """A query is about to run, or has given a row."""
@@ -67,89 +57,154 @@ class Guard(sqlite3.Connection):
             self._inside |= facts
         if self.in_transaction or not self._commits_by_itself():
             self._unchecked |= facts
+            self._defined_on -= facts
 
-    def _check(self, written: Iterable[str]) -> None:
+    def _check(self, written: Iterable[str], *, defines: bool = False) -> None:
         """Raises `StaleError`. An attached volume counts only for a write to it."""
-        facts = self._pending()
-        volumes = {"main", *written} if any(f.volume != "main" for f in facts) else {"main"}
-        due = {fact for fact in facts if fact.volume in volumes}
+        volumes = {"main", *written}
+        due = {fact for fact in self._pending(defines=defines) if fact.volume in volumes}
         if any(self._look(fact.volume, fact.pragma) != fact for fact in due):
             raise StaleError
-        self._unchecked -= due
+        if defines:
+            self._defined_on |= due
+        else:
+            self._unchecked -= due
 
     def _end_reads(self, *, goes_on: bool) -> None:
         """A transaction has ended, and with it all reads, unless its block or script goes on."""
         self._unchecked = self._unchecked | self._inside if goes_on else set()
-        self._inside = set()
+        self._inside, self._defined_on = set(), set()
 
-    def _pending(self) -> set[Fact]:
+    def _forget(self, is_void: Callable[[Fact], bool]) -> None:
+        void = set(filter(is_void, self._unchecked | self._inside))
+        self._unchecked, self._inside = self._unchecked - void, self._inside - void
+
+    def _pending(self, *, defines: bool = False) -> set[Fact]:
         with self._lock:
-            return self._unchecked.union(*(rows._facts for rows in self._overtaken if rows._aside))
+            own = self._unchecked - self._defined_on if defines else self._unchecked
+            return own.union(*(rows._facts for rows in self._overtaken if rows._aside))
 
-    def _before(self, sql: str) -> Facts:
-        """Applies the rule to a statement. Returns what a query's rows will rest on."""
-        what = kind(sql)
-        if what == "query":
-            return self._before_query(sql)
-        if what == "write":
-            if not self.in_transaction and not self._commits_by_itself():
-                self._begin()
-            self._check(self._opened(sql, writes=True))
-        else:
+    def _apply(self, statement: Statement, run: Callable[[], T], *, in_script: bool = False) -> T:
+        """Runs a statement that is no query under the rule."""
+        if not statement.changes_rows:
             self._catch_up()
-            self._drop_own(sql)
-            if not self.in_transaction and defines(sql):
+            # The name of a detached volume may be used again.
+            self._forget(lambda it: it.volume != "main" and not self._volumes_named(it.volume))
+            if statement.defines or statement.verb in ("ANALYZE", "REINDEX", "SAVEPOINT"):
                 self._resume()
-            if makes_copy(sql) and not self.in_transaction:
-                self._read(sql)
-        return frozenset()
+            if not statement.defines:
+                return run()
+        if self.in_transaction:
+            self._check_write(statement, in_script=in_script)
+            return run()
+        if statement.verb == "CREATE" and statement.effects.writes_temp:
+            self._read(statement)
+            return run()
+        if statement.defines or in_script:
+            return self._write_alone(statement, run) if self._pending() else run()
+        if self._commits_by_itself():
+            self._check_write(statement)
+            return run()
+        return self._write_first(statement, run)
+
+    def _check_write(self, statement: Statement, *, in_script: bool = False) -> None:
+        facts = self._pending()
+        if not facts:
+            return
+        if statement.changes_rows and {fact[:2] for fact in facts} == {("main", _VERSION)}:
+            return self._check([])
+        effects = statement.effects
+        # A write to no volume has no turn, and a later one may need to wait for it.
+        if effects.writes_other and not effects.writes and (in_script or statement.defines):
+            return
+        if self.in_transaction and effects.is_known and any(f.pragma != _VERSION for f in facts):
+            # The check reads, and a transaction that has read fails if it must wait for its turn.
+            # This is the one statement that takes the turn and needs no table.
+            for volume in effects.writes:
+                self._ask(f"PRAGMA {quoted(volume)}.incremental_vacuum(1)")
+        self._check(effects.writes, defines=statement.defines)
+        self._forget(lambda it: it.pragma == effects.sets and it.volume in effects.writes)
+
+    def _write_first(self, statement: Statement, run: Callable[[], T]) -> T:
+        """Begins a transaction for `commit` to end. A write that could not run leaves none."""
+        changes = self.total_changes
+        try:
+            self._begin()
+            self._check_write(statement)
+            return run()
+        except BaseException as error:
+            has_run = isinstance(error, sqlite3.IntegrityError) or self.total_changes != changes
+            if self.in_transaction and not has_run:
+                self._run("ROLLBACK")
+            raise
+
+    def _write_alone(self, statement: Statement, run: Callable[[], T]) -> T:
+        """Puts a statement that would commit by itself in one transaction with its check."""
+        try:
+            # It may write to an attached file, which a write lock on the volume would forbid.
+            self._ask("BEGIN")
+            if statement.defines and not (
+                statement.effects.writes or statement.effects.writes_other
+            ):
+                # `IF EXISTS` has found nothing to do, but by a schema that may be out of date.
+                for volume in statement.effects.reads:
+                    self._ask(f"SELECT 1 FROM {quoted(volume)}.sqlite_master LIMIT 1")
+                statement = Statement(self, statement.sql)
+            if statement.changes_rows or statement.effects.writes:
+                self._check_write(statement)
+            try:
+                result = run()
+            except sqlite3.IntegrityError:
+                if self.in_transaction:  # OR FAIL keeps the rows before.
+                    self._ask("COMMIT")
+                raise
+            self._ask("COMMIT")
+            return result
+        except BaseException:
+            if self.in_transaction:
+                self._ask("ROLLBACK")
+            raise
 
     def _begin(self) -> None:
         self._catch_up()
-        try:
-            self._run("BEGIN IMMEDIATE")
-        except BaseException as error:
-            # A signal that came during the wait raises its exception once the turn is ours.
-            if self.in_transaction and not isinstance(error, sqlite3.Error):
-                self._run("ROLLBACK")
-            raise
+        self._run("BEGIN IMMEDIATE")
 
     def _resume(self) -> None:
         """With `autocommit=False`, Python begins no transaction after a failure has ended one."""
         if getattr(self, "autocommit", None) is False and not self.in_transaction:
             self._run("BEGIN")
 
-    def _before_query(self, sql: str) -> Facts:
+    def _before_query(self, query: Statement) -> Facts:
+        """Returns what its rows will rest on."""
         # A query of no table must not ask for the head: that changes what `fencepost_lsn()` gives.
-        if self._unfinished and not self.in_transaction and any(self._opened(sql)):
+        if self._unfinished and not self.in_transaction and query.effects.reads:
             self._catch_up()
-        return self._read(sql)
+        return self._read(query)
 
-    def _read(self, sql: str) -> Facts:
+    def _before_copy(self, name: str) -> None:
+        """A database is about to be read with no statement."""
+        with self._lock:
+            self._catch_up()
+            if not self._commits_by_itself():
+                self._remember(frozenset(map(self._look, self._volumes_named(name))))
+
+    def _read(self, statement: Statement) -> Facts:
         # In SQLite's own autocommit mode a read and a write are two transactions, as on a file.
         if self._commits_by_itself():
             return frozenset()
         known = self._inside if self.in_transaction else self._unchecked
-        facts = self._facts(sql, known)
+        facts = self._facts(statement, known)
         self._remember(facts)
         return facts
 
-    def _facts(self, sql: str, known: Iterable[Fact] = ()) -> Facts:
+    def _facts(self, query: Statement, known: Iterable[Fact] = ()) -> Facts:
         """What a query rests on. A fact that is known saves a round trip, and is no newer."""
-        pragma = (not self.in_transaction and mark(sql)) or _VERSION
+        is_lone_pragma = query.verb == "PRAGMA" and not self.in_transaction
+        pragma = (is_lone_pragma and query.effects.gets) or _VERSION
         facts = {fact.volume: fact for fact in known if fact.pragma == pragma}
         if "main" in facts and len(self._volumes()) == 1:
             return frozenset([facts["main"]])
-        return frozenset(facts.get(n) or self._look(n, pragma) for n in set(self._opened(sql)))
-
-    def _drop_own(self, sql: str) -> None:
-        """The statement may set a number that was read, or reuse the name of a detached volume."""
-        for fact in list(self._unchecked | self._inside):
-            is_set = fact.pragma != _VERSION and fact.pragma in sql.lower()
-            is_gone = fact.volume != "main" and fact.volume not in self._volumes().values()
-            if is_gone or (is_set and self._look(fact.volume, fact.pragma) == fact):
-                self._unchecked.discard(fact)
-                self._inside.discard(fact)
+        return frozenset(facts.get(n) or self._look(n, pragma) for n in query.effects.volumes)
 
     def _catch_up(self) -> None:
         """Ends the snapshot of unfinished cursors, if a volume has moved on from it."""
@@ -168,10 +223,10 @@ class Guard(sqlite3.Connection):
 
     def _set_all_aside(self) -> None:
         for rows in list(self._unfinished):
-            if not rows._facts and kind(rows._guarded_sql) == "query":
-                rows._facts = self._facts(rows._guarded_sql)
-            rows._set_aside()
+            if not rows._facts and rows._query:
+                rows._facts = self._facts(rows._query)
             self._overtaken.add(rows)
+            rows._set_aside()
 
     def _is_behind(self) -> bool:
         query = "SELECT fencepost_head(?) = fencepost_lsn(?)"
@@ -181,34 +236,6 @@ class Guard(sqlite3.Connection):
         except sqlite3.OperationalError:
             return True  # Should no node answer, the statement itself will say so.
 
-    def _opened(self, sql: str, *, writes: bool = False) -> Iterator[str]:
-        """The volumes that a statement reads, or writes. It looks only once it is iterated."""
-        volumes = self._volumes()
-        try:
-            with self._in_bytes():
-                program = self._run(f"EXPLAIN {unbound(sql)}")
-        except sqlite3.Error as error:
-            if str(error) == "disk I/O error":
-                raise
-            yield from volumes.values()
-            return
-        for _, opcode, database, is_write, *_ in program:
-            if opcode == b"Transaction" and database in volumes and (is_write or not writes):
-                yield volumes[database]
-            # A virtual or temporary table may hold what was read from the volume.
-            elif opcode == b"VOpen" or (
-                opcode == b"Transaction" and not (is_write or self.in_transaction)
-            ):
-                yield "main"
-
-    def _volumes(self) -> dict[int, str]:
-        """By their numbers. A local file's path has a slash."""
-        return {
-            number: name.decode()
-            for number, name, path in self._ask("PRAGMA database_list")
-            if number == 0 or (path and b"/" not in path)
-        }
-
     def _look(self, volume: str, pragma: str = _VERSION) -> Fact:
         [(value,)] = self._ask(f"PRAGMA {quoted(volume)}.{pragma}")
         return Fact(volume, pragma, value)
@@ -216,28 +243,3 @@ class Guard(sqlite3.Connection):
     def _commits_by_itself(self) -> bool:
         mode = getattr(self, "autocommit", None)
         return mode if isinstance(mode, bool) else self.isolation_level is None
-
-    def _run(self, sql: str, parameters: Any = ()) -> list[Any]:
-        return sqlite3.Cursor(self).execute(sql, parameters).fetchall()
-
-    def _ask(self, sql: str, parameters: Any = ()) -> list[Any]:
-        with self._in_bytes(), self._asking():
-            return self._run(sql, parameters)
-
-    @contextmanager
-    def _asking(self) -> Iterator[None]:
-        """For queries of the guard's own, which the user's authorizer does not know of."""
-        self._is_asking.set()
-        try:
-            yield
-        finally:
-            self._is_asking.clear()
-
-    @contextmanager
-    def _in_bytes(self) -> Iterator[None]:
-        with self._lock:
-            own_texts, self.text_factory = self.text_factory, bytes
-            try:
-                yield
-            finally:
-                self.text_factory = own_texts

@@ -79,6 +79,9 @@ def connect(
         detect_types=detect_types,
         check_same_thread=check_same_thread,
     )
+    if not db._effects("PRAGMA busy_timeout").is_known:
+        db.close()
+        raise Invalid(f"the SQLite extension {extension_path()} is older than this package")
     db._is_in_the_past = any(parameters.get(name) is not None for name in ("lsn", "time"))
     db._confirms_rows = unsaved is None
     return db

@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use fencepost_dbfile::file::{Reporting, call, file, methods};
 use libsqlite3_sys as sys;
 
-use super::{api, give, report, text};
+use super::{api, effects, give, report, text};
 use crate::{database::Database, fault::Fault, journal::Journal, pragma};
 
 impl Reporting for Journal {
@@ -153,6 +153,12 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
             return sys::SQLITE_OK;
         }
         let outcome = match (name.as_str(), text(*words.add(2))) {
+            ("fencepost_effects", Some(sql)) => {
+                let connection = file::<Database>(handle).connection.clone();
+                return reply(words, connection.effects(&sql).map(Some));
+            }
+            // It tells a failure only once.
+            ("fencepost_confirm", _) if effects::is_explaining() => Ok(None),
             ("fencepost_confirm", _) => confirm(file(handle)).map(|()| Some("ok")),
             _ if !pragma::OWN.contains(&name.as_str())
                 && let Err(fault) = file::<Database>(handle).check_pragma() =>
@@ -182,9 +188,15 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
                 pragma::intercept(&name, &value)
             }
         };
+        reply(words, outcome)
+    }
+}
+
+unsafe fn reply(words: *mut *mut c_char, outcome: Result<Option<impl AsRef<str>>, Fault>) -> c_int {
+    unsafe {
         let (code, answer) = match outcome {
             Ok(None) => return sys::SQLITE_NOTFOUND,
-            Ok(Some(answer)) => (sys::SQLITE_OK, give(answer)),
+            Ok(Some(answer)) => (sys::SQLITE_OK, give(answer.as_ref())),
             // Programs know this failure by SQLite's words for it.
             Err(fault) if fault.is_lost() => {
                 (fault.code, give(&format!("database is locked: {}", fault.message)))

@@ -8,6 +8,7 @@ pub mod callers;
 mod connection;
 mod databases;
 mod decimals;
+mod effects;
 mod functions;
 pub mod javascript;
 mod methods;

@@ -1,0 +1,9 @@
+# After a signal, `with` blocks succeeded and saved nothing
+
+- **Found by:** An independent test of the clients, by a model.
+- **How it showed:** A timer's handler raised just as a block began or ended. Every later block took itself for an inner one, and 101 of 101 sales were lost. At other steps the connection waited 30 s for itself.
+- **Cause:** `__enter__` and `__exit__` are Python, so an exception can come between any two of their steps, even before the first line of `__exit__`. The same went for the generators that swapped `text_factory` and the authorizer, and for the loop that sets a cursor's rows aside.
+- **Fix:** Each `with` statement gets an `__exit__` object of its own, which the interpreter drops when the statement ends in any way. A weak reference then rolls the block back, and each later call looks too. An inner block that is cut short fails the outer one. Settings are put back in `finally`, and rows are set aside in one call of C.
+- **Test:** `python/tests/test_connect_signals.py` raises at each step in turn at which Python can run a handler. Its three tests of that failed without the fix.
+- **Attempts and wrong guesses:** The connection cannot tell by itself: an open transaction looks the same under a block that was left and under one that goes on. Nor can any `try` in `__exit__`.
+- **Cost:** A few small objects for each block; not measured. It relies on CPython's counting of references.

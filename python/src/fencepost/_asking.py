@@ -1,0 +1,139 @@
+"""The connection's own questions to SQLite, which the program's settings must not affect.
+
+A signal's handler may raise at the start or the end of any call. So a setting is put back in
+`finally`, and not by a context manager.
+"""
+
+import functools
+import sqlite3
+import threading
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any, NamedTuple, TypeVar
+
+from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, quoted, verb
+
+_EFFECTS = "fencepost_effects"
+_TEMP = 1
+
+T = TypeVar("T")
+
+
+class Effects(NamedTuple):
+    """What a statement would do, by the program that SQLite makes of it."""
+
+    reads: frozenset[str] = frozenset()
+    writes: frozenset[str] = frozenset()
+    writes_temp: bool = False
+    # Whether it writes to any database that is no volume.
+    writes_other: bool = False
+    # Which of the application's own numbers in the header, such as `user_version`.
+    gets: str | None = None
+    sets: str | None = None
+    # A cursor's class may yet rewrite a text that SQLite refuses.
+    is_known: bool = True
+
+    @property
+    def volumes(self) -> frozenset[str]:
+        return self.reads | self.writes
+
+
+class Statement:
+    """One run of a statement. SQLite is asked for its effects only if they matter."""
+
+    def __init__(self, db: "Asking", sql: str) -> None:
+        self._db, self.sql, self.verb = db, sql, verb(sql)
+        self.changes_rows = self.verb in CHANGES_ROWS
+        self._effects: Effects | None = None
+
+    @property
+    def effects(self) -> Effects:
+        if self._effects is None:
+            self._effects = self._db._effects(self.sql)
+        return self._effects
+
+    @property
+    def defines(self) -> bool:
+        """Whether it changes the schema, or one of the application's numbers in the header."""
+        return self.verb in CHANGES_SCHEMA or (self.verb == "PRAGMA" and bool(self.effects.sets))
+
+    @property
+    def asks(self) -> bool:
+        return self.verb in ASKS or (self.verb == "PRAGMA" and not self.effects.writes)
+
+
+class Asking(sqlite3.Connection):
+    """Volumes go by their names in the connection, such as `main`."""
+
+    def __init__(self, *arguments: Any, **named: Any) -> None:
+        super().__init__(*arguments, **named)
+        # One thread may set aside the rows that another is fetching.
+        self._lock = threading.RLock()
+        self._authorizer = SimpleNamespace(is_off=False)
+
+    def set_authorizer(self, authorizer_callback: Any) -> None:
+        state = self._authorizer
+
+        def authorize(*action: Any) -> Any:
+            is_own = state.is_off or action[:2] == (sqlite3.SQLITE_PRAGMA, _EFFECTS)
+            return sqlite3.SQLITE_OK if is_own else authorizer_callback(*action)
+
+        super().set_authorizer(None if authorizer_callback is None else authorize)
+
+    def _effects(self, sql: str) -> Effects:
+        # The authorizer stays on, as many a pragma acts when it is parsed.
+        answer = self._in_bytes(f"PRAGMA {_EFFECTS} = " + quoted(sql, "'"))
+        volumes = self._volumes()
+        if answer in ([], [(b"unknown",)]):
+            every = frozenset(volumes.values())
+            return Effects(reads=every, writes=every, is_known=False)
+        words = [word.split(":") for word in answer[0][0].decode().split()]
+        reads, writes = ({int(n) for how, n in words if how == it} for it in ("read", "write"))
+        # A temporary table may hold what was read from the volume.
+        if reads - volumes.keys() and not self.in_transaction:
+            reads.add(0)
+        return Effects(
+            reads=frozenset(volumes[number] for number in reads & volumes.keys()),
+            writes=frozenset(volumes[number] for number in writes & volumes.keys()),
+            writes_temp=_TEMP in writes,
+            writes_other=bool(writes - volumes.keys()),
+            gets=dict(words).get("get"),
+            sets=dict(words).get("set"),
+        )
+
+    def _volumes(self) -> dict[int, str]:
+        """By their numbers. A local file's path has a slash."""
+        return {
+            number: name.decode()
+            for number, name, path in self._ask("PRAGMA database_list")
+            if number == 0 or (path and b"/" not in path)
+        }
+
+    def _volumes_named(self, name: str) -> list[str]:
+        return [own for own in self._volumes().values() if own.lower() == name.lower()]
+
+    def _run(self, sql: str, parameters: Any = ()) -> list[Any]:
+        return sqlite3.Cursor(self).execute(sql, parameters).fetchall()
+
+    def _ask(self, sql: str, parameters: Any = ()) -> list[Any]:
+        return self._past_authorizer(functools.partial(self._in_bytes, sql, parameters))
+
+    def _past_authorizer(self, work: Callable[[], T]) -> T:
+        """For statements that the program's authorizer does not know of."""
+        with self._lock:
+            before = self._authorizer.is_off
+            try:
+                self._authorizer.is_off = True
+                return work()
+            finally:
+                self._authorizer.is_off = before
+
+    def _in_bytes(self, sql: str, parameters: Any = ()) -> list[Any]:
+        with self._lock:
+            before = self.text_factory
+            try:
+                self.text_factory = bytes
+                return self._run(sql, parameters)
+            finally:
+                # An exception could come at the start of the connection's own `__setattr__`.
+                sqlite3.Connection.__setattr__(self, "text_factory", before)
