@@ -16,6 +16,7 @@ mod format;
 mod host;
 mod identity;
 mod lateness;
+mod listing;
 mod memory;
 mod pacer;
 mod pacing;

@@ -22,6 +22,7 @@ use reqwest::{Body, Certificate, Client, Method, NoProxy, Proxy};
 use tokio::time::{Instant, sleep_until};
 
 use crate::dns::CachingConnector;
+use crate::listing::BrokenListing;
 use crate::s3_error::BulkError;
 use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
 
@@ -109,11 +110,14 @@ impl Pacing {
     }
 }
 
-/// The library panics at an error for a key that the request did not name, so it is shown none.
-async fn without_bulk_errors(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+/// Turns a reply that claims success into a failure, if its body has a `flaw`.
+async fn checked<E: std::error::Error + Send + Sync + 'static>(
+    response: HttpResponse,
+    flaw: fn(&str) -> Option<E>,
+) -> Result<HttpResponse, HttpError> {
     let (head, body) = response.into_parts();
     let body = body.bytes().await?;
-    match BulkError::of(&String::from_utf8_lossy(&body)).filter(|_| head.status.is_success()) {
+    match flaw(&String::from_utf8_lossy(&body)).filter(|_| head.status.is_success()) {
         Some(error) => Err(HttpError::new(HttpErrorKind::Unknown, error)),
         None => Ok(HttpResponse::from_parts(head, body.into())),
     }
@@ -132,8 +136,13 @@ impl HttpService for Pacing {
             let digest = STANDARD.encode(digest).try_into().expect("base64 fits a header");
             request.headers_mut().insert("content-md5", digest);
         }
-        if request.uri().query() == Some("delete") {
-            return without_bulk_errors(self.unpaced.execute(request).await?).await;
+        let query = request.uri().query().unwrap_or_default();
+        if query == "delete" {
+            // The library panics at an error for a key that the request did not name.
+            return checked(self.unpaced.execute(request).await?, BulkError::of).await;
+        }
+        if query.split('&').any(|field| field == "list-type=2") {
+            return checked(self.unpaced.execute(request).await?, BrokenListing::of).await;
         }
         if request.extensions().get::<Damage>().is_some() {
             let (head, body) = request.into_parts();

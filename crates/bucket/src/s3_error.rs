@@ -100,7 +100,7 @@ impl BulkError {
     }
 }
 
-fn element(xml: &str, name: &str) -> String {
+pub(crate) fn element(xml: &str, name: &str) -> String {
     let text = xml.split_once(&format!("<{name}>")).map_or("", |(_, rest)| rest).chars();
     text.take_while(|c| *c != '<').filter(|c| !c.is_control()).take(MESSAGE_CHARS_MAX).collect()
 }

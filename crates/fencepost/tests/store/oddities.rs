@@ -80,6 +80,28 @@ async fn an_error_for_a_key_that_was_not_named_fails_the_delete() {
 }
 
 #[tokio::test]
+async fn only_a_whole_listing_shows_that_a_folder_is_empty() {
+    let list = async |reply| {
+        S3Bucket::new(&always(StatusCode::OK, reply).await).unwrap().list("pins/").await
+    };
+    for reply in [
+        "<?xml version=\"1.0\"?>\n<Error><Code>InternalError</Code></Error>",
+        "<html><body>Back soon</body></html>",
+        "<ListAllMyBucketsResult><Buckets/></ListAllMyBucketsResult>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Error><Code>InternalError</Code>\
+         </Error></ListBucketResult>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated>",
+        "",
+    ] {
+        let listed = list(reply).await;
+        assert!(matches!(listed, Err(BucketError::Failed(_))), "{reply}: {listed:?}");
+    }
+    let empty = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+    assert_eq!(list(empty).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn a_folders_marker_is_not_listed_in_it() {
     let (cluster, bucket) = start(StoreKind::Memory, 1).await;
     let path = cluster.store().url().replace("s3:/", "");
