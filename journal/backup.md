@@ -37,7 +37,7 @@ A lease would make a restarted backup wait, and a paused one could still delete.
 its round reads the source, and deletes only listed objects that no kept generation needs. That also takes what a killed backup left, which "objects of expired generations" would not.
 
 It rests on the source never taking an object back. A source that is put back to a state with the same heads and older segments breaks that. If a second backup sweeps at that moment, a generation may
-lack an object until the next sweep's listing has it copied again. Not seen; found by reading.
+lack an object until the next sweep's listing has it copied again. Not seen; found by reading. [Such a source is refused now](bugs/sweep-takes-what-a-put-back-needs.md).
 
 A number can be free because its generation has expired, so the writer lists the generations after its put. The test on real processes passed without that check, as the paused put had timed out. A unit test holds it now.
 

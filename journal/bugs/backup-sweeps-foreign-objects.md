@@ -7,3 +7,4 @@
 - **Fix:** The backup leaves out every key that Fencepost could not have made there.
 - **Test:** `a_backup_deletes_no_cluster_that_lies_under_its_own_folders`.
 - **Left:** A target inside the source's `consumers/`, `bans/` or `expiry/` is not refused. `verify` and later backups then report the objects there as damaged, until they are deleted.
+  That is [refused now](backup-inside-its-source.md).

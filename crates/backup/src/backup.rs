@@ -12,9 +12,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::forks::{Entries, too_far_ahead};
 use crate::generation::{Entry, Generation};
+use crate::keep::{self, KEEP_DEFAULT};
 use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Versions, another_cluster};
-use crate::shard::{Ends, Heads, of_backup};
-use crate::{Progress, copier::Copier, recover, sweep::Sweep};
+use crate::shard::{Copied, Ends, Heads, of_backup};
+use crate::{Progress, copier::Copier, origin::Origin, recover, sweep::Sweep};
 
 const SOURCE_CACHE_BYTES: usize = 256 << 20;
 const BACKUP_CACHE_BYTES: usize = 32 << 20;
@@ -27,11 +28,21 @@ const AUDIT_GAP: Duration = Duration::from_secs(60);
 const SWEEPS_PER_KEEP: u32 = 4;
 const SWEEP_GAP_MAX: Duration = Duration::from_secs(3600);
 
+/// What the operator has asked of a backup.
+pub struct Options {
+    /// The cluster's bucket and prefix, in one spelling.
+    pub place: String,
+    /// A generation is kept for this long after the next was made. Without it, the backup decides.
+    pub keep: Option<Duration>,
+    /// Whether this copy of the cluster may replace another as the one that feeds the backup.
+    pub takes_over: bool,
+}
+
 /// Copies one cluster to one backup. It only reads the cluster's bucket.
 pub struct Backup {
     source: Store,
     ends: Ends,
-    keep: Duration,
+    options: Options,
     progress: Arc<Progress>,
 
     /// The newest generation, with what has been copied since. `None` until it has been read.
@@ -59,13 +70,11 @@ struct Round {
 }
 
 impl Backup {
-    /// Refuses a target that holds a cluster, or the backup of another one.
-    ///
-    /// A generation is kept until `keep` after the next was made. `warn` is told of the faults
-    /// that do not end the backup.
+    /// Refuses a target that holds a cluster, or the backup of another cluster or of another copy of
+    /// this one. `warn` is told of the faults that do not end the backup.
     pub async fn open(
         (source, target): (Store, Store),
-        keep: Duration,
+        options: Options,
         progress: Arc<Progress>,
         warn: impl Fn(&Error) + Send + Sync + 'static,
     ) -> Result<Self> {
@@ -86,16 +95,28 @@ impl Backup {
             warn: Arc::new(warn),
             held: Arc::default(),
         };
-        let mut backup = Self { source, ends, keep, progress, draft: None, faults: Vec::new() };
-        backup.draft = Some(backup.newest().await?);
-        prove_conditions(&backup.ends.target).await?;
+        let mut backup = Self { source, ends, options, progress, draft: None, faults: Vec::new() };
+        let draft = backup.newest().await?;
+        backup.origin(&draft.generation).await?;
+        let target = &backup.ends.target;
+        prove_conditions(target).await?;
+        match backup.options.keep.or((draft.generation.number == 0).then_some(KEEP_DEFAULT)) {
+            Some(keep) => keep::raise(target, keep).await?,
+            None if keep::stored(target).await?.is_some() => {}
+            None => (backup.ends.warn)(&Error::Invalid(
+                "an earlier release made this backup and did not store its --keep, so none of its \
+                 past expires; give --keep once"
+                    .into(),
+            )),
+        }
+        backup.draft = Some(draft);
         Ok(backup)
     }
 
     /// Saves every commit that was acknowledged before the call, and deletes what has expired.
     /// If it fails for some shards, the others may be saved all the same.
     pub async fn once(mut self) -> Result<()> {
-        let first = self.draft.as_ref().map_or(0, |draft| draft.generation.number);
+        let mut outrun = None;
         for _ in 0..ROUNDS_MAX {
             let Round { is_complete, mut lasting, sweep } = self.round(Depth::Thorough, true).await;
             if let Some(last) = lasting.pop() {
@@ -107,11 +128,21 @@ impl Backup {
                 return Ok(());
             }
             if self.faults.is_empty() {
-                // Another backup was faster. For its second generation, it read the source after our start.
+                // Another backup was faster. For its second generation from now it reads the source
+                // after this listing, so that one can stand for ours.
+                let (listed, first) = match outrun.take() {
+                    Some(known) => known,
+                    None => {
+                        (self.list_held().await?, Generation::last_number(&self.ends.target).await?)
+                    }
+                };
                 let draft = self.newest().await?;
-                if draft.generation.number >= first + 2 && draft.generation.is_complete {
+                let Generation { number: newest, is_complete, .. } = draft.generation;
+                if newest >= first + 2 && is_complete && !self.options.takes_over {
+                    self.sweep(Some(Sweep { listed, newest })).await;
                     return Ok(());
                 }
+                outrun = Some((listed, first));
                 self.draft = Some(draft);
             }
             sleep(self.source.host().jitter(RETRY_GAP)).await;
@@ -134,7 +165,8 @@ impl Backup {
                 audit_at = began + AUDIT_GAP;
             }
             if sweep.is_some() {
-                sweep_at = began + SWEEP_GAP_MAX.min(self.keep / SWEEPS_PER_KEEP);
+                let keep = self.options.keep.unwrap_or(KEEP_DEFAULT);
+                sweep_at = began + SWEEP_GAP_MAX.min(keep / SWEEPS_PER_KEEP);
                 sweeping = tokio::spawn(self.sweep(sweep));
             }
             lasting.iter().filter(|it| !reported.contains(*it)).for_each(|it| (self.ends.warn)(it));
@@ -189,11 +221,11 @@ impl Backup {
     /// Takes the draft if it still rests on the newest generation, and else starts one from that.
     async fn newest(&mut self) -> Result<Draft> {
         let (target, host) = (&self.ends.target, self.source.host());
-        let (numbers, identity) =
-            try_join(Generation::numbers(target), Identity::find(&self.source)).await?;
+        let (listed, identity) =
+            try_join(Generation::list(target), Identity::find(&self.source)).await?;
         let emptied = || Error::Invalid("the cluster's prefix is empty".into());
         let (cluster, number) =
-            (identity.ok_or_else(emptied)?.id, numbers.last().map_or(0, |n| *n));
+            (identity.ok_or_else(emptied)?.id, listed.last().map_or(0, |it| it.number));
         if let Some(draft) = self.draft.take_if(|draft| draft.generation.number == number) {
             if draft.generation.cluster == cluster {
                 return Ok(draft);
@@ -203,15 +235,15 @@ impl Backup {
         }
         let mut draft = Draft::default();
         draft.generation.cluster = cluster;
-        for &number in numbers.iter().rev() {
-            match Generation::load(target, number).await {
+        for listing in listed.iter().rev() {
+            match listing.load(target).await {
                 Err(damage @ Error::Damaged { .. }) => {
                     (self.ends.warn)(&of_backup(damage));
                     draft.is_changed = true;
                 }
                 loaded => {
                     draft.generation = loaded?;
-                    self.progress.reach(number, draft.generation.as_of().min(host.now()));
+                    self.progress.reach(listing.number, draft.generation.as_of().min(host.now()));
                     break;
                 }
             }
@@ -222,6 +254,15 @@ impl Backup {
         draft.generation.number = number;
         self.list_held().await?;
         Ok(draft)
+    }
+
+    /// Which copy the source is, and whether it is about to take the backup over from another.
+    async fn origin(&self, newest: &Generation) -> Result<(Origin, bool)> {
+        let origin = Origin::of(&self.source, &self.options.place).await?;
+        match newest.making.0.origin.iter().try_for_each(|known| known.check(&origin)) {
+            Err(refusal) if !self.options.takes_over => Err(refusal),
+            checked => Ok((origin, checked.is_err())),
+        }
     }
 
     /// Other keys are left out, so that no sweep deletes them. They may be a whole cluster's.
@@ -254,9 +295,25 @@ impl Backup {
         if !settings.0.contains_key(IDENTITY) {
             return Err(Error::damaged(IDENTITY, "it was lost during the backup"));
         }
-        let earlier = draft.generation.shards.clone();
-        faults.extend(self.copy_shards(draft, shards, depth, began).await);
-        faults.extend(self.wait_for_parents(draft, earlier).await);
+        let (origin, takes_over) = self.origin(&draft.generation).await?;
+        let (earlier, was_changed) = (draft.generation.shards.clone(), draft.is_changed);
+        let is_wary = takes_over || draft.generation.making.0.is_ahead;
+        let lacks = self.copy_shards(draft, shards, (depth, began, is_wary), faults).await;
+        let is_ahead = lacks || (is_wary && !faults.is_empty());
+        if is_ahead {
+            (draft.generation.shards, draft.is_changed) = (earlier, was_changed);
+            draft.heads.clear();
+            if takes_over {
+                return Ok(None);
+            }
+            settings = draft.generation.settings.clone().with_lasting(&settings);
+            versions.clone_from(&draft.versions);
+        } else {
+            faults.extend(self.wait_for_parents(draft, earlier).await);
+        }
+        let making = &mut draft.generation.making.0;
+        draft.is_changed |= making.is_ahead != is_ahead || making.origin.as_ref() != Some(&origin);
+        (making.began, making.origin, making.is_ahead) = (Some(began), Some(origin), is_ahead);
         for (shard, _) in draft.generation.shards.iter().filter(|(_, entry)| entry.as_of != began) {
             settings.keep_expiry(*shard, &draft.generation.settings, &mut versions);
         }
@@ -265,14 +322,15 @@ impl Backup {
         Ok(listed)
     }
 
+    /// Says whether the source lacks a commit that the backup has.
     async fn copy_shards(
         &self,
         draft: &mut Draft,
         shards: BTreeMap<Shard, Result<ShardState>>,
-        depth: Depth,
-        as_of: Timestamp,
-    ) -> Vec<Error> {
-        let (entries, mut copies, mut faults) = (&mut draft.generation.shards, vec![], vec![]);
+        (depth, as_of, is_wary): (Depth, Timestamp, bool),
+        faults: &mut Vec<Error>,
+    ) -> bool {
+        let (entries, mut copies, mut lacks) = (&mut draft.generation.shards, vec![], false);
         for (shard, state) in shards {
             let Ok(state) = state.map_err(|fault| faults.push(fault)) else { continue };
             let is_idle = depth == Depth::Quick && state.logged.is_empty();
@@ -282,19 +340,31 @@ impl Backup {
                     let earlier = entry.map(|entry| entry.history.clone()).unwrap_or_default();
                     let (earlier, moves) =
                         ((earlier, draft.heads.get(&shard).cloned()), state.moves);
-                    let copy = self.ends.clone().copy_shard(shard, state, earlier);
+                    let copy = self.ends.clone().copy_shard(shard, state, earlier, is_wary);
                     copies.push(async move { (shard, moves, self.source.host().run(copy).await) });
                 }
             }
         }
         for (shard, moves, copied) in join_all(copies).await {
-            let Ok((history, heads)) = copied.map_err(|fault| faults.push(fault)) else { continue };
+            let (history, heads) = match copied.map_err(|fault| faults.push(fault)) {
+                Ok(Copied::Whole(history, heads)) => (history, heads),
+                Ok(Copied::Lacks(volume, head)) => {
+                    faults.push(Error::Invalid(format!(
+                        "the cluster lacks LSN {} of {volume} as the backup has it, so it has lost \
+                         commits or was put back; recover it, or back it up to a new prefix",
+                        head.lsn
+                    )));
+                    lacks = true;
+                    continue;
+                }
+                Err(()) => continue,
+            };
             let history = Arc::new(history);
             let earlier = entries.insert(shard, Entry { as_of, moves, history: history.clone() });
             draft.is_changed |= earlier.is_none_or(|earlier| earlier.history != history);
             draft.heads.insert(shard, heads);
         }
-        faults
+        lacks
     }
 
     /// Takes shards back to their `earlier` entries until each fork has its parent's state.
@@ -319,7 +389,7 @@ impl Backup {
     }
 
     fn sweep(&self, sweep: Option<Sweep>) -> impl Future<Output = ()> + use<> {
-        let (ends, keep) = (self.ends.clone(), self.keep);
+        let (ends, keep) = (self.ends.clone(), self.options.keep);
         async move {
             let Some(sweep) = sweep else { return };
             if let Err(fault) = sweep.run(&ends, keep).await {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use fencepost_core::{Error, Result, Shard};
-use fencepost_history::{History, Pin};
+use fencepost_history::{History, Pin, Tail};
 use futures::future::try_join_all;
 
 use crate::{generation::Entry, shard::Heads};
@@ -26,16 +26,22 @@ pub async fn too_far_ahead(
         entries.get(shard).map(|it| &it.history) != earlier.get(shard).map(|it| &it.history)
     };
     let mut ahead = BTreeMap::new();
-    for (Pin { parent, at, child, .. }, _) in Vec::from_iter(forks.into_iter().flatten().flatten())
+    for (Pin { parent, at, child, .. }, fork) in
+        Vec::from_iter(forks.into_iter().flatten().flatten())
     {
         let mut suspects = vec![child.shard()];
-        if let Some(Entry { history, .. }) = entries.get(&parent.shard()) {
+        if let Some(Entry { history, as_of, .. }) = entries.get(&parent.shard()) {
             if !heads.contains_key(&parent.shard()) {
                 let Some(all) = unless_damaged(backup.catalog(history).await)? else { continue };
                 heads.extend([(parent.shard(), Heads::from_iter(all))]);
             }
             if heads[&parent.shard()].get(&parent).is_some_and(|head| head.lsn >= at) {
-                if unless_damaged(backup.keeps(history, &parent, at).await)? != Some(false) {
+                // A shard from another round may be of another history, with the same LSNs.
+                let has_state = match entries[&child.shard()].as_of == *as_of {
+                    true => backup.keeps(history, &parent, at).await,
+                    false => backup.has_parent(history, &Tail::default(), &fork).await,
+                };
+                if unless_damaged(has_state)? != Some(false) {
                     continue;
                 }
                 suspects.push(parent.shard());
@@ -49,6 +55,6 @@ pub async fn too_far_ahead(
 }
 
 /// An entry that cannot be recovered must not stand in the way of those that can.
-fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+pub fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     if let Err(Error::Damaged { .. }) = read { Ok(None) } else { read.map(Some) }
 }

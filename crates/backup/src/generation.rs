@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_bucket::{Race, Store, envelope::Stored};
+use fencepost_bucket::{Listed, Race, Store, envelope::Stored};
 use fencepost_core::{Error, Result, Shard, Timestamp};
 use fencepost_history::ShardHistory;
+use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
-use crate::settings::Settings;
+use crate::{origin::Origin, settings::Settings};
 
 const FOLDER: &str = "generations/";
 
@@ -16,7 +17,7 @@ pub struct Generation {
     /// From 1. It is 0 until the first is stored.
     pub number: u64,
     /// A put recognises itself by its bytes, so no two writers may send the same.
-    nonce: u64,
+    pub nonce: u64,
     /// The id in the cluster's identity.
     pub cluster: u128,
     /// Whether its round met no fault, so that nothing in it is left from an earlier one.
@@ -24,6 +25,37 @@ pub struct Generation {
     /// A stored generation has every shard.
     pub shards: BTreeMap<Shard, Entry>,
     pub settings: Settings,
+    pub making: Added<Making>,
+}
+
+/// How a generation came to be. Those from before 0.6 do not say.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Making {
+    /// When its round began, by the backup's clock.
+    pub began: Option<Timestamp>,
+    /// When it was stored, by the bucket's. A tool that moves the backup changes `Last-Modified`.
+    pub stored: Option<Timestamp>,
+    pub origin: Option<Origin>,
+    /// Whether the source was found to lack one of its commits, and has not been sound since.
+    pub is_ahead: bool,
+}
+
+/// A generation in the bucket.
+#[derive(Clone, Copy)]
+pub struct Listing {
+    pub number: u64,
+    pub size_bytes: usize,
+}
+
+impl Listing {
+    pub async fn load(self, store: &Store) -> Result<Generation> {
+        let key = Generation::key(self.number);
+        let found = store.get_large(&key, self.size_bytes).await?;
+        let bytes = found.ok_or_else(|| Error::damaged(&key, "it is missing"))?.bytes;
+        let found = Generation::open(&key, &bytes)?;
+        let is_right = found.number == self.number && found.has_every_shard();
+        is_right.then_some(found).ok_or_else(|| Error::damaged(key, "it holds another generation"))
+    }
 }
 
 /// One shard in a generation.
@@ -45,29 +77,29 @@ impl Generation {
     }
 
     /// Those in the bucket, in ascending order.
-    pub async fn numbers(store: &Store) -> Result<Vec<u64>> {
-        let listed = store.list(FOLDER).await?;
-        Ok(listed.iter().filter_map(|it| it.key.strip_prefix(FOLDER)?.parse().ok()).collect())
+    pub async fn list(store: &Store) -> Result<Vec<Listing>> {
+        let listing = |object: Listed| {
+            let number = object.key.strip_prefix(FOLDER)?.parse().ok()?;
+            Some(Listing { number, size_bytes: object.size_bytes as usize })
+        };
+        Ok(store.list(FOLDER).await?.into_iter().filter_map(listing).collect())
     }
 
-    pub async fn load(store: &Store, number: u64) -> Result<Self> {
-        let key = Self::key(number);
-        match store.load::<Self>(&key).await? {
-            Some((found, _)) if found.number == number && found.has_every_shard() => Ok(found),
-            Some(_) => Err(Error::damaged(key, "it holds another generation")),
-            None => Err(Error::damaged(key, "it is missing")),
-        }
+    /// That of the newest in the bucket, or 0.
+    pub async fn last_number(store: &Store) -> Result<u64> {
+        Ok(Self::list(store).await?.last().map_or(0, |newest| newest.number))
     }
 
     /// Stores this state under the next number. False if another backup has been faster.
     pub async fn publish(&mut self, store: &Store) -> Result<bool> {
+        self.making.0.stored = Some(store.time().await?);
         (self.number, self.nonce) = (self.number + 1, store.host().random());
         let key = Self::key(self.number);
         if let Race::Lost(_) = store.create(&key, self.seal()).await? {
             return Ok(false);
         }
         // After a long pause the key may have been free because its generation has expired.
-        let is_newest = Self::numbers(store).await?.last() == Some(&self.number);
+        let is_newest = Self::last_number(store).await? == self.number;
         if !is_newest {
             store.delete(&[key]).await?;
         }
@@ -81,6 +113,12 @@ impl Generation {
     /// It has every commit that was acknowledged before this time.
     pub fn as_of(&self) -> Timestamp {
         self.shards.values().map(|entry| entry.as_of).min().unwrap_or_default()
+    }
+
+    /// When its round began, by the backup's clock.
+    pub fn began(&self) -> Timestamp {
+        let latest = || self.shards.values().map(|entry| entry.as_of).max();
+        self.making.0.began.or_else(latest).unwrap_or_default()
     }
 
     /// The time of its latest commit.
@@ -104,6 +142,7 @@ mod tests {
         assert!(quick.publish(&store).await.unwrap());
         store.delete(&[Generation::key(1)]).await.unwrap();
         assert!(!Generation::default().publish(&store).await.unwrap());
-        assert_eq!(Generation::numbers(&store).await.unwrap(), [2]);
+        let left = Generation::list(&store).await.unwrap();
+        assert_eq!(Vec::from_iter(left.iter().map(|it| it.number)), [2]);
     }
 }

@@ -1,7 +1,7 @@
 //! Makes an empty prefix a cluster, from one generation.
 //!
 //! The prefix first gets a *marker* that names the generation, so that a recovery which was killed
-//! is known from a prefix in use, and goes on with the same one. The identity comes last, and no node
+//! is known from a prefix in use, and goes on from the same backup. The identity comes last, and no node
 //! starts on data without it. If the backup turns out to be damaged, all is deleted again. Changing
 //! the marker decides between those two ends, so of two recoveries at once, one cannot delete what
 //! the other has finished.
@@ -13,15 +13,17 @@ use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_consumers::mark_copied;
 use fencepost_core::{Error, Lane, Result, Timestamp};
-use fencepost_history::History;
+use fencepost_history::{History, Part};
 use fencepost_log::Manifest;
 use fencepost_node::access::merge_revoked;
+use fencepost_wire::encoding::Added;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::copier::{self, Copier, SEAL_BYTES};
+use crate::forks::unless_damaged;
 use crate::settings::{IDENTITY, REVOKED, Settings};
-use crate::{Progress, generation::Generation, shard::of_backup};
+use crate::{Progress, choice::choose, generation::Generation, shard::of_backup};
 
 /// In this folder it counts as data, so no node sets the prefix up meanwhile.
 pub const MARKER: &str = "shards/recovering";
@@ -43,7 +45,7 @@ pub struct Source {
     time: Option<Timestamp>,
     copier: Copier,
     chosen: Generation,
-    /// Those of the newest generation.
+    /// The lasting ones of the newest generation.
     settings: Settings,
 }
 
@@ -54,6 +56,8 @@ struct Marker {
     generation: u64,
     stage: Stage,
     nonce: u64,
+    /// The generation's nonce. Another backup of the cluster has the same numbers.
+    generation_nonce: Added<Option<u64>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -69,39 +73,16 @@ impl Stored for Marker {
 }
 
 impl Source {
-    /// Chooses the newest generation, or the newest without a commit after `time`. Only in the
-    /// second case does it pass over damaged generations, and `warn` is told of each.
+    /// Chooses the newest generation, or the one for `time`. Only in the second case does it pass
+    /// over damaged generations, and `warn` is told of each.
     pub async fn open(
         backup: Store,
         time: Option<Timestamp>,
         progress: Arc<Progress>,
         warn: impl Fn(&Error),
     ) -> Result<Self> {
-        let numbers = Generation::numbers(&backup).await?.into_iter().rev();
-        let loads = Vec::from_iter(numbers.map(|number| Generation::load(&backup, number)));
-        let mut loads = stream::iter(loads).buffered(if time.is_some() { AT_ONCE } else { 1 });
-        let (mut newest, mut earliest) = (None, None);
-        while let Some(loaded) = loads.next().await {
-            let chosen = match loaded {
-                Err(damage @ Error::Damaged { .. }) if time.is_some() => {
-                    warn(&of_backup(damage));
-                    continue;
-                }
-                loaded => loaded.map_err(of_backup)?,
-            };
-            let settings = newest.get_or_insert_with(|| chosen.settings.clone()).clone();
-            if time.is_none_or(|time| chosen.last_commit() <= time) {
-                let (backup, copier) = (backup.clone(), Copier::new(progress));
-                return Ok(Self { backup, time, copier, chosen, settings });
-            }
-            earliest = Some(chosen.last_commit());
-        }
-        Err(Error::Invalid(match earliest {
-            Some(time) => {
-                format!("the backup does not go back that far; its earliest time is {time}")
-            }
-            None => "there is no backup under that prefix, or its first has not finished".into(),
-        }))
+        let (chosen, settings) = choose(&backup, time, &warn).await?;
+        Ok(Self { backup, time, copier: Copier::new(progress), chosen, settings })
     }
 
     /// Reads all that a recovery would, and writes nothing.
@@ -118,40 +99,30 @@ impl Source {
     }
 
     /// Recovers to `store`, which must be empty, or hold what the same recovery has left.
-    pub async fn recover(mut self, store: &Store) -> Result<Recovery> {
+    pub async fn recover(self, store: &Store) -> Result<Recovery> {
         let (mut marker, version) = match store.load::<Marker>(MARKER).await? {
             Some((marker, _)) if marker.stage == Stage::Abandoned => {
                 empty(store).await?;
                 self.begin(store).await?
             }
-            Some(found) => found,
+            Some(found) => self.resume(store, found).await?,
             None => self.begin(store).await?,
         };
-        if (marker.cluster, marker.time) != (self.chosen.cluster, self.time) {
-            return Err(Error::Invalid(
-                "a recovery from another backup or to another time has begun in the store; \
-                 run that one again, or delete all that is there"
-                    .into(),
-            ));
-        }
-        let copied = async {
-            if marker.generation != self.chosen.number {
-                self.chosen = Generation::load(&self.backup, marker.generation).await?;
-            }
-            if marker.stage == Stage::Copying { self.copy(store).await } else { Ok(()) }
-        };
-        match copied.await {
-            Err(damage @ Error::Damaged { .. }) if marker.stage == Stage::Copying => {
+        let is_copying = marker.stage == Stage::Copying;
+        let needless = match if is_copying { self.copy(store).await } else { Ok(Vec::new()) } {
+            Err(damage @ Error::Damaged { .. }) => {
                 if marker.enter(store, version, Stage::Abandoned).await? {
                     empty(store).await?;
                 }
                 return Err(self.explained(marker.generation, damage).await);
             }
-            copied => copied.map_err(of_backup)?,
-        }
+            copied => copied?,
+        };
         if !marker.enter(store, version, Stage::Finishing).await? {
-            return Err(Error::Unavailable("another recovery has found the backup damaged".into()));
+            let why = "another recovery has taken a newer generation, or found the backup damaged";
+            return Err(Error::Unavailable(why.into()));
         }
+        store.delete(&needless).await?;
         if store.get(IDENTITY).await?.is_none() {
             self.finish(store).await?;
         }
@@ -169,13 +140,60 @@ impl Source {
         if let Some(object) = store.list("").await?.into_iter().find(is_foreign) {
             return Err(in_use(&object.key));
         }
+        self.mark(store, Condition::Absent).await
+    }
+
+    /// Takes up a recovery that was cut short. If the backup has gone on since, so does the recovery,
+    /// since an object is the same in all generations of one backup.
+    async fn resume(
+        &self,
+        store: &Store,
+        (mut marker, version): (Marker, Version),
+    ) -> Result<(Marker, Version)> {
+        let names = |it: &Generation| marker.generation_nonce.0 == Some(it.nonce);
+        if marker.time == self.time && names(&self.chosen) {
+            return Ok((marker, version));
+        }
+        check_unused(store).await?;
+        let listed = Generation::list(&self.backup).await?;
+        let is_ours = match listed.iter().find(|it| it.number == marker.generation) {
+            Some(listing) => unless_damaged(listing.load(&self.backup).await)?.map(|it| names(&it)),
+            None => None,
+        };
+        let refusal = if (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
+            || is_ours == Some(false)
+        {
+            "a recovery from another backup or to another time has begun in the store; run that \
+             one again, or delete all that is there"
+        } else if marker.stage == Stage::Finishing {
+            "the store has most of a recovery of another generation, and this backup may have \
+             newer commits; delete all that is there, and run this again"
+        } else if is_ours.is_some() && marker.generation < self.chosen.number {
+            return self.mark(store, Condition::Is(version)).await;
+        } else {
+            // Nothing shows that what was copied belongs to the chosen generation's past.
+            if marker.enter(store, version, Stage::Abandoned).await? {
+                empty(store).await?;
+            }
+            return self.begin(store).await;
+        };
+        Err(Error::Invalid(refusal.into()))
+    }
+
+    /// Stores a marker that names the chosen generation, if that has its objects.
+    async fn mark(&self, store: &Store, condition: Condition) -> Result<(Marker, Version)> {
         if let Err(error) = self.objects().await {
             return Err(self.explained(self.chosen.number, error).await);
         }
-        let Generation { cluster, number: generation, .. } = self.chosen;
-        let (stage, nonce) = (Stage::Copying, store.host().random());
-        let marker = Marker { cluster, time: self.time, generation, stage, nonce };
-        match store.create(MARKER, marker.seal()).await? {
+        let marker = Marker {
+            cluster: self.chosen.cluster,
+            time: self.time,
+            generation: self.chosen.number,
+            stage: Stage::Copying,
+            nonce: store.host().random(),
+            generation_nonce: Added(Some(self.chosen.nonce)),
+        };
+        match store.put(MARKER, marker.seal(), condition).await? {
             Race::Won(version) => Ok((marker, version)),
             Race::Lost(_) => {
                 Err(Error::Unavailable("another recovery has just begun there".into()))
@@ -213,10 +231,11 @@ impl Source {
         Ok(objects.into_iter())
     }
 
-    async fn copy(&self, store: &Store) -> Result<()> {
+    /// Gives the objects that an earlier try has copied for another generation.
+    async fn copy(&self, store: &Store) -> Result<Vec<String>> {
         check_unused(store).await?;
         let (objects, there) = futures::try_join!(self.objects(), store.list("shards/"))?;
-        let there = HashSet::<_>::from_iter(there.into_iter().map(|object| object.key));
+        let mut there = HashSet::<_>::from_iter(there.into_iter().map(|object| object.key));
         let copy = |(key, size_bytes): (String, usize)| {
             let (backup, store) = (self.backup.clone(), store.clone());
             let copy = async move {
@@ -225,7 +244,8 @@ impl Source {
             };
             (size_bytes, copy)
         };
-        self.copier.run(objects.filter(|(key, _)| !there.contains(key)).map(copy).collect()).await
+        self.copier.run(objects.filter(|(key, _)| !there.remove(key)).map(copy).collect()).await?;
+        Ok(there.into_iter().filter(|key| Part::is_key(key)).collect())
     }
 
     /// Nothing here replaces an object, since nodes may run once another recovery has finished.

@@ -95,15 +95,34 @@ impl Settings {
         }
         match (key, self.0.get(key)) {
             (IDENTITY, _) if Identity::open(key, &bytes)?.id != cluster => Err(another_cluster()),
-            (IDENTITY, Some(earlier)) => {
-                // One that was put back must not bring a retired secret back.
-                let rotations = |it| Identity::open(key, it).map(|it| it.rotation.0.count);
-                Ok(if rotations(earlier)? > rotations(&bytes)? { earlier.clone() } else { bytes })
-            }
+            (IDENTITY, Some(earlier)) => merge_identity(earlier, bytes),
             (REVOKED, Some(earlier)) => merge_revoked(earlier, bytes),
             _ => Ok(bytes),
         }
     }
+}
+
+/// The source's identity, but with no secret that `saved` has retired, and no overlap that it has
+/// shortened. The source's may have been put back, and even been rotated again since.
+fn merge_identity(saved: &Bytes, found: Bytes) -> Result<Bytes> {
+    let (old, new) = (Identity::open(IDENTITY, saved)?, Identity::open(IDENTITY, &found)?);
+    let (known, mut merged) = (&old.rotation.0, new.clone());
+    let Some(since) = new.rotation.0.count.checked_sub(known.count) else {
+        return Ok(saved.clone());
+    };
+    let former = &mut merged.rotation.0.former;
+    // Only what a rotation of the saved secret has added can be new to the backup.
+    let unknown_from = match former.len().checked_sub(since as usize) {
+        None => 0,
+        Some(_) => former.iter().position(|it| it.secret == old.secret).unwrap_or(former.len()),
+    };
+    let unknown = former.split_off(unknown_from);
+    former.retain_mut(|secret| {
+        let before = known.former.iter().find(|it| it.secret == secret.secret);
+        before.inspect(|it| secret.retires_at = secret.retires_at.min(it.retires_at)).is_some()
+    });
+    former.extend(unknown);
+    Ok(if merged == new { found } else { merged.seal_as(envelope::version(IDENTITY, &found)?) })
 }
 
 pub fn another_cluster() -> Error {
@@ -117,4 +136,47 @@ async fn list(source: &Store, name: &str) -> Result<Vec<Listed>> {
         return Ok(source.list(name).await?.into_iter().filter(|it| it.size_bytes > 0).collect());
     }
     Ok(vec![Listed { key: name.into(), size_bytes: 0, version: None }])
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_bucket::{FormerSecret, Rotation};
+    use fencepost_core::Timestamp;
+    use fencepost_wire::encoding::Added;
+
+    use super::*;
+
+    /// Each former secret comes with the end of its overlap.
+    fn identity(count: u32, secret: u8, former: &[(u8, u64)]) -> Bytes {
+        let retiring = |&(byte, end): &(u8, u64)| FormerSecret {
+            secret: [byte; 32],
+            retires_at: Timestamp(end),
+        };
+        let former = former.iter().map(retiring).collect();
+        let rotation = Added(Rotation { count, former, ..Rotation::default() });
+        Identity { id: 1, secret: [secret; 32], rotation }.seal()
+    }
+
+    #[test]
+    fn an_identity_that_was_put_back_revives_no_secret() {
+        let retired = identity(1, 1, &[]);
+        let [short, long] = [5, 9].map(|end| identity(1, 1, &[(0, end)]));
+        let rotated = identity(2, 2, &[(1, 9)]);
+        for (case, (saved, found, merged)) in [
+            (&retired, &long, &retired),
+            (&short, &long, &short),
+            (&retired, &identity(0, 0, &[]), &retired),
+            (&retired, &identity(2, 2, &[(0, 9), (1, 9)]), &rotated),
+            (&retired, &identity(1, 7, &[(0, 9)]), &identity(1, 7, &[])),
+            (&long, &retired, &retired),
+            (&retired, &rotated, &rotated),
+            (&retired, &identity(4, 4, &[(3, 9)]), &identity(4, 4, &[(3, 9)])),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let settings = Settings([(IDENTITY.into(), saved.clone())].into());
+            assert_eq!(&settings.checked(IDENTITY, found.clone(), 1).unwrap(), merged, "{case}");
+        }
+    }
 }

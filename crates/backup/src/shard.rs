@@ -28,15 +28,24 @@ pub struct Ends {
     pub held: Arc<Mutex<HashSet<String>>>,
 }
 
+/// What became of a shard in a round.
+pub enum Copied {
+    /// Its new history, with its heads.
+    Whole(ShardHistory, Heads),
+    /// The source lacks this state, which the backup has.
+    Lacks(VolumeName, Head),
+}
+
 impl Ends {
-    /// Copies what the backup lacks of a shard, and gives its new history with its heads. The
-    /// backup has the `earlier` one, whose heads may be known.
+    /// Copies what the backup lacks of a shard. The backup has the `earlier` history, whose heads may
+    /// be known. See [`History::first_lost`] for `is_wary`.
     pub async fn copy_shard(
         self,
         shard: Shard,
         ShardState { moves, history, logged }: ShardState,
         (earlier, earlier_heads): (Arc<ShardHistory>, Option<Heads>),
-    ) -> Result<(ShardHistory, Heads)> {
+        is_wary: bool,
+    ) -> Result<Copied> {
         let parts = self.lacking(self.source.needed_parts(&history, |_| false).await?);
         // All that depends on young objects comes first, as a merge may soon delete them.
         let (young, mut old): (Vec<_>, Vec<_>) = parts.into_iter().partition(Part::is_young);
@@ -45,13 +54,9 @@ impl Ends {
             Some(heads) => heads,
             None => self.heads_of(&earlier).await?,
         };
-        let lost = self.source.first_lost((&earlier, &earlier_heads), (&history, &tail)).await?;
-        if let Some((volume, head)) = lost {
-            return Err(Error::Invalid(format!(
-                "the cluster lacks LSN {} of {volume} as the backup has it, so it has lost commits \
-                 or was put back; recover it, or back it up to a new prefix",
-                head.lsn
-            )));
+        let lost = self.source.first_lost((&earlier, &earlier_heads), (&history, &tail), is_wary);
+        if let Some((volume, head)) = lost.await? {
+            return Ok(Copied::Lacks(volume, head));
         }
         self.source.measure_uploads(&history, &mut old).await?;
         let heads = tail.heads();
@@ -64,7 +69,7 @@ impl Ends {
             }
         }
         self.copy(old).await?;
-        Ok((history, heads))
+        Ok(Copied::Whole(history, heads))
     }
 
     /// A history that cannot be recovered must not stand in the way of one that can.

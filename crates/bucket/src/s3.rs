@@ -22,7 +22,7 @@ use crate::{
 const PAGE_REPEATS_MAX: u32 = 8;
 const PAGE_BACKOFF: Duration = Duration::from_millis(50);
 
-fn split_url(url: &str) -> Result<(&str, String)> {
+pub(crate) fn split_url(url: &str) -> Result<(&str, String)> {
     let invalid = || Error::Invalid(format!("a store is named s3://BUCKET/PREFIX; got {url:?}"));
     let (scheme, rest) = url.trim().split_once("://").ok_or_else(invalid)?;
     let mut parts = rest.split('/').filter(|part| !part.is_empty());

@@ -9,7 +9,7 @@ use object_store::{Certificate, ClientConfigKey, RetryConfig};
 use url::{Host, Url};
 
 use crate::SystemHost;
-use crate::{dns::CachingConnector, role::Role};
+use crate::{dns::CachingConnector, role::Role, s3::split_url};
 
 pub(crate) const REQUEST_MAX: Duration = Duration::from_secs(60);
 /// Idle connections are given up before a server or a router drops them unannounced.
@@ -61,6 +61,12 @@ impl S3Options {
             role_credentials,
             settings,
         }
+    }
+
+    /// The URL in its one plain spelling, with no final slash.
+    pub fn place(&self) -> Result<String> {
+        let (bucket, prefix) = split_url(&self.url)?;
+        Ok(format!("s3://{bucket}/{prefix}").trim_end_matches('/').into())
     }
 
     /// What works for now, but should not be left so on a node.

@@ -20,10 +20,36 @@ use crate::turn::Turn;
 
 const KEY: &str = "lineage";
 const WITNESSES: &str = "witnesses/";
+/// Has a key for each copying that has been confirmed for all consumers.
+const COPYINGS: &str = "copyings/";
 
 /// Tells one copying of the prefix from any other, so that a confirmation covers no later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyId(u64);
+
+impl CopyId {
+    /// Every copying that has led to this prefix, with `None` for one that no node has noticed yet.
+    /// It writes nothing.
+    pub async fn all(store: &Store) -> Result<Vec<Option<Self>>> {
+        let read = async || match Cell::<Record>::read(store, KEY.into()).await {
+            Err(Error::Damaged { .. }) => Ok(None),
+            cell => cell.map(|cell| Some(cell.into_value())),
+        };
+        let (unconfirmed, is_unnoticed) = loop {
+            let Some(record) = read().await? else { break (None, true) };
+            let is_copy = record.is_copy(store).await?;
+            // A node that has just started may have replaced the witness.
+            if !is_copy || read().await?.as_ref() == Some(&record) {
+                break (record.unconfirmed, is_copy);
+            }
+        };
+        let parse = |key: &str| u64::from_str_radix(key.strip_prefix(COPYINGS)?, 16).ok().map(Self);
+        let listed = store.list(COPYINGS).await?;
+        let confirmed = listed.iter().filter_map(|object| parse(&object.key));
+        let noticed = confirmed.filter(|id| Some(*id) != unconfirmed).chain(unconfirmed);
+        Ok(noticed.map(Some).chain(is_unnoticed.then_some(None)).collect())
+    }
+}
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
@@ -42,6 +68,12 @@ impl Value for Record {}
 impl Record {
     fn copied(store: &Store) -> Self {
         Self { witness: None, unconfirmed: Some(CopyId(store.host().random())) }
+    }
+
+    /// Whether the witness is gone, or has another date.
+    async fn is_copy(&self, store: &Store) -> Result<bool> {
+        let Some((key, modified)) = &self.witness else { return Ok(false) };
+        Ok(date(store, key).await? != Some(*modified))
     }
 
     /// Damage hides whether the prefix is a copy, so it counts as one.
@@ -86,26 +118,31 @@ impl Lineage {
     pub async fn confirm_all(&self, store: &Store) -> Result<()> {
         // First, or this node could find out only afterwards that the prefix is a copy.
         self.unconfirmed(store, None).await?;
-        Record::read(store).await?.update(|record| record.unconfirmed = None).await
+        let mut cell = Record::read(store).await?;
+        if let Some(CopyId(id)) = cell.value().unconfirmed {
+            let text = "By this key, a backup tells this copy of the cluster from others.\n";
+            store.create(&format!("{COPYINGS}{id:016x}"), text.into()).await?;
+        }
+        cell.update(|record| record.unconfirmed = None).await
     }
+}
+
+async fn date(store: &Store, key: &str) -> Result<Option<Timestamp>> {
+    Ok(store.get(key).await?.map(|found| found.modified))
 }
 
 /// Checks the witness and replaces it. Many nodes may do so at once: the first one's verdict counts.
 async fn inspect(store: &Store) -> Result<Option<CopyId>> {
-    let date = async |key: &str| Result::Ok(store.get(key).await?.map(|found| found.modified));
     let mut cell = Record::read(store).await?;
     let old = cell.value().witness.clone();
-    let is_copy = match &old {
-        Some((key, modified)) => date(key).await? != Some(*modified),
-        None => false,
-    };
+    let is_copy = cell.value().is_copy(store).await?;
     // Whoever made one of these has read `lineage` already, so only they or this node can change it.
     let stale = Vec::from_iter(store.list(WITNESSES).await?.into_iter().map(|listed| listed.key));
     let nonce = store.host().random();
     let key = format!("{WITNESSES}{nonce:016x}");
     store.create(&key, "Its date shows whether this prefix has been copied.\n".into()).await?;
     // If it is gone, another node has come first, and the change below is never made.
-    let new = date(&key).await?.map(|modified| (key.clone(), modified));
+    let new = date(store, &key).await?.map(|modified| (key.clone(), modified));
     let is_replaced = |record: &Record, _| (record.witness != old).then_some(());
     let replace = |record: &mut Record| {
         record.witness = new.clone();

@@ -100,6 +100,7 @@ impl Part {
 }
 
 /// The commits that follow a shard's segments, in a quarantine or in the log.
+#[derive(Default)]
 pub struct Tail {
     /// The heads that the segments lead to.
     compacted: BTreeMap<VolumeName, Head>,
@@ -223,11 +224,13 @@ impl History {
     }
 
     /// The first volume of which `history` and its tail lack the state in `heads`, where `earlier`
-    /// has led. A state that retention has dropped cannot be compared, and passes.
+    /// has led. A state that retention has dropped cannot be compared, and passes unless the caller
+    /// `is_wary`.
     pub async fn first_lost(
         &self,
         (earlier, heads): (&ShardHistory, &BTreeMap<VolumeName, Head>),
         (history, tail): (&ShardHistory, &Tail),
+        is_wary: bool,
     ) -> Result<Option<(VolumeName, Head)>> {
         let shared = BTreeSet::from_iter(earlier.segments.iter().map(Segment::id));
         let new = history.segments.iter().filter(|segment| !shared.contains(&segment.id()));
@@ -236,7 +239,12 @@ impl History {
             let (volume, old) = (volume.clone(), *old);
             async move {
                 let compacted = tail.compacted.get(&volume).copied().unwrap_or_default();
-                let is_kept = if old.lsn < compacted.lsn {
+                let is_kept = if old.lsn < compacted.lsn && is_wary {
+                    match self.head(history, &volume, old.lsn).await {
+                        Err(Error::Expired { .. }) => false,
+                        head => head?.is_same(&old),
+                    }
+                } else if old.lsn < compacted.lsn {
                     let found = self.reader(&volume, crate::Priority::Live).head(new, old.lsn);
                     found.await?.is_none_or(|head| head.is_same(&old))
                 } else {

@@ -5,7 +5,8 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
-use fencepost_backup::{Backup, Progress};
+use fencepost_backup::{Backup, Options, Progress};
+use fencepost_bucket::refuse_nesting;
 use fencepost_core::Error;
 use serde_json::json;
 use tokio::{net::TcpListener, time::Instant, time::sleep};
@@ -37,8 +38,14 @@ pub struct Args {
     every: Duration,
 
     /// How far back a recovery can go. The newest generation always stays.
-    #[arg(long, env = "FENCEPOST_BACKUP_KEEP", default_value = "7d", value_parser = values::period)]
-    keep: Duration,
+    /// [default: the longest that this backup was ever given, and at least 7d]
+    #[arg(long, env = "FENCEPOST_BACKUP_KEEP", value_parser = values::period)]
+    keep: Option<Duration>,
+
+    /// Let this copy of the cluster feed the backup from now on, as after a recovery. It must have
+    /// every commit that the backup has.
+    #[arg(long)]
+    take_over: bool,
 
     /// Serve /metrics for Prometheus on this address, such as 127.0.0.1:7390.
     #[arg(long, env = "FENCEPOST_BACKUP_METRICS", value_name = "ADDRESS")]
@@ -51,15 +58,20 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    // A job that always took the backup over would do so from a drill's copy too.
+    anyhow::ensure!(!(args.take_over && args.follow), "run --take-over once, without --follow");
     let target = args.store.open_backup(&args.to)?;
     let (source, _) = args.store.open_existing().await?;
+    refuse_nesting(&args.store.backup_s3(&args.to).0).await?;
     let progress = Arc::<Progress>::default();
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
         tokio::spawn(progress.clone().serve(listener));
     }
-    let backup = Backup::open((source, target), args.keep, progress.clone(), warn).await;
+    let place = args.store.s3().place()?;
+    let options = Options { place, keep: args.keep, takes_over: args.take_over };
+    let backup = Backup::open((source, target), options, progress.clone(), warn).await;
     let backup = backup.with_context(|| format!("cannot back up to {}", args.to))?;
     tokio::spawn(show_progress(progress.clone(), args.follow));
     match args.follow {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use fencepost_backup::{Progress, Recovery, Source};
+use fencepost_bucket::refuse_nesting;
 use fencepost_core::Timestamp;
 use serde_json::json;
 
@@ -24,7 +25,7 @@ pub struct Args {
     #[command(flatten)]
     store: StoreOptions,
 
-    /// Take the last generation with no commit after this time, such as 2026-03-01T09:30:00Z.
+    /// Take the state that the backup has of this time, with no commit after it, such as 2026-03-01T09:30:00Z.
     #[arg(long, env = "FENCEPOST_RECOVER_TIME")]
     time: Option<Timestamp>,
 
@@ -41,6 +42,9 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (backup, progress) = (args.store.open_backup(&args.from)?, Arc::<Progress>::default());
     let store = (!args.dry_run).then(|| args.store.open()).transpose()?;
+    if store.is_some() {
+        refuse_nesting(&args.store.s3()).await?;
+    }
     tokio::spawn(show_progress(progress.clone(), false));
     let recovery = async {
         let source = Source::open(backup, args.time, progress.clone(), warn).await?;

@@ -32,21 +32,31 @@ impl StoreOptions {
         Ok(Store::new(open_bucket(&self.s3())?, host))
     }
 
-    /// Opens the bucket of a backup. If any `FENCEPOST_BACKUP_AWS_` variable is set, only those
-    /// apply, so that one store's keys are never mixed with another's settings.
+    /// Opens the bucket of a backup.
     pub fn open_backup(&self, url: &str) -> anyhow::Result<Store> {
+        let (options, is_own) = self.backup_s3(url);
+        let bucket = match is_own {
+            false => open_bucket(&options)?,
+            true => open_bucket(&options).context(
+                "the backup's bucket takes only the variables that start with FENCEPOST_BACKUP_AWS_",
+            )?,
+        };
+        Ok(Store::new(bucket, SystemHost::shared()))
+    }
+
+    /// The options of a backup's bucket, and whether they are its own. If any `FENCEPOST_BACKUP_AWS_`
+    /// variable is set, only those apply, so that one store's keys are never mixed with another's
+    /// settings.
+    pub fn backup_s3(&self, url: &str) -> (S3Options, bool) {
         let own = std::env::vars_os().filter_map(|(name, value)| {
             let name = name.to_str()?.strip_prefix("FENCEPOST_BACKUP_")?.to_owned();
             Some((name, value.into_string().ok()?))
         });
         let own = S3Options::from_variables(url, self.role_credentials, own);
-        let bucket = match own.settings.is_empty() {
-            true => open_bucket(&S3Options::from_env(url, self.role_credentials))?,
-            false => open_bucket(&own).context(
-                "the backup's bucket takes only the variables that start with FENCEPOST_BACKUP_AWS_",
-            )?,
-        };
-        Ok(Store::new(bucket, SystemHost::shared()))
+        match own.settings.is_empty() {
+            true => (S3Options::from_env(url, self.role_credentials), false),
+            false => (own, true),
+        }
     }
 
     /// Refuses a prefix that no node has set up, as its name is probably mistyped.

@@ -69,6 +69,7 @@ async fn a_source_that_was_put_back_is_refused_also_once_it_is_longer_again() {
 
     shell.remove("").await;
     shell.overwrite(&early).await;
+    let backup = format!("{backup} --take-over");
     shell.fails(&backup, "lacks LSN 3 of shop");
     shell.cluster.restart_all(Disk::Empty).await.unwrap();
     shell.ok(&"printf other | fencepost write shop 0 - --offset 0\n".repeat(4));

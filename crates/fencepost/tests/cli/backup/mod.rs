@@ -1,5 +1,6 @@
 //! `backup` and `recover`, between two stores that each have an endpoint of their own.
 
+mod copies;
 mod damage;
 mod destruction;
 mod recover;
@@ -200,4 +201,65 @@ async fn a_target_with_a_cluster_or_with_another_clusters_backup_is_refused() {
     other.fails(&spare.backup(), "the backup is of another cluster");
     other.fails(&format!("{} --follow", spare.backup()), "the backup is of another cluster");
     assert_eq!(spare.keys("").await, before);
+}
+
+#[tokio::test]
+async fn nothing_is_written_into_a_clusters_own_folders() {
+    let shell = Shell::new().await;
+    shell.sell(1);
+    shell.succeeds("fencepost backup --store $STORE --to $STORE/vault/consumers");
+    for place in ["consumers/copy", "/expiry", "bans/a/b/"] {
+        for command in
+            ["backup --store $STORE --to", "recover --from $STORE/vault/consumers --store"]
+        {
+            shell.fails(&format!("fencepost {command} $STORE/{place}"), "lies in a folder");
+        }
+    }
+    let is_written =
+        |key: &String| ["consumers", "expiry", "bans"].iter().any(|it| key.starts_with(it));
+    assert_eq!(shell.objects().await.into_keys().find(is_written), None);
+}
+
+#[tokio::test]
+async fn a_run_that_another_backup_always_outruns_still_applies_its_keep() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    let control = spare.0.cluster.control();
+    shell
+        .cluster
+        .control()
+        .set_faults(&[Fault::new(FaultKind::Outage).path(".young")])
+        .await
+        .unwrap();
+    for _ in 0..2 {
+        shell.sell(1);
+        shell.succeeds(&spare.backup());
+    }
+    let old = [spare.keys("generations/").await, spare.keys("shards/").await];
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    // No generation of its own is ever stored.
+    let mut command = shell.cluster.command();
+    command.args([
+        "backup",
+        "--store",
+        &shell.cluster.store().url(),
+        "--to",
+        BACKUP_URL,
+        "--keep=1s",
+    ]);
+    let variables = spare.0.cluster.store().env("slow");
+    command.envs(variables.map(|(name, value)| (format!("FENCEPOST_BACKUP_{name}"), value)));
+    control
+        .set_faults(&[Fault::new(FaultKind::Conflict).client("slow").path("generations/0")])
+        .await
+        .unwrap();
+    let slow = Process::spawn(command, &spare.0.cluster.dir().join("slow.log")).unwrap();
+    eventually("it ends", async || {
+        shell.ok(&format!("{} 2> warnings", spare.backup()));
+        slow.exit_status().is_some()
+    })
+    .await;
+    assert!(slow.exit_status().unwrap().success(), "{}", slow.log());
+    let left = spare.keys("").await;
+    assert!(old.iter().all(|keys| keys.iter().any(|key| !left.contains(key))), "{left:?}");
+    assert_eq!(spare.recovered("").await, shell.volumes());
 }

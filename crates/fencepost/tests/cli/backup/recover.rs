@@ -49,16 +49,8 @@ async fn a_recovery_that_was_killed_keeps_nodes_out_and_can_be_run_again() {
     let (shell, mut spare) = (Shell::new().await, Spare::new().await);
     shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
     shell.succeeds(&spare.backup());
-    let control = spare.0.cluster.control().clone();
     for path in [".upload0", "lanes/00/manifest", "identity"] {
-        let faulted = control.stats().await.unwrap().faulted;
-        control.set_faults(&[Fault::new(FaultKind::Conflict).path(path)]).await.unwrap();
-        let mut command = spare.0.cluster.command();
-        command.args(["recover", "--from", BACKUP_URL, "--store", &spare.0.cluster.store().url()]);
-        let killed = Process::spawn(command, &spare.0.cluster.dir().join("recover.log")).unwrap();
-        eventually("it is stuck", async || control.stats().await.unwrap().faulted > faulted).await;
-        killed.kill();
-        control.heal().await.unwrap();
+        cut_short(&spare, path).await;
         spare
             .0
             .fails("fencepost node --store $STORE --listen 127.0.0.1:0 --cache-dir c", "identity");
@@ -119,7 +111,7 @@ async fn those_who_saw_more_than_the_backup_are_told_and_the_backup_goes_on() {
     spare.0.ok("fencepost consumers audit --confirm");
     assert_eq!(spare.0.json(next)[0]["lsn"], 3);
 
-    spare.0.succeeds(&spare.backup());
+    spare.0.succeeds(&format!("{} --take-over", spare.backup()));
     spare.0.cluster.stop_nodes().await;
     let volumes = spare.0.volumes();
     spare.0.remove("").await;
@@ -170,4 +162,71 @@ async fn a_backup_deletes_no_cluster_that_lies_under_its_own_folders() {
             shell.volumes()
         );
     }
+}
+
+/// Kills a recovery once it cannot store the object with `path` in its key.
+async fn cut_short(spare: &Spare, path: &str) {
+    let (cluster, control) = (&spare.0.cluster, spare.0.cluster.control());
+    let faulted = control.stats().await.unwrap().faulted;
+    control.set_faults(&[Fault::new(FaultKind::Conflict).path(path)]).await.unwrap();
+    let mut command = cluster.command();
+    command.args(["recover", "--from", BACKUP_URL, "--store", &cluster.store().url()]);
+    let killed = Process::spawn(command, &cluster.dir().join("recover.log")).unwrap();
+    eventually("it is stuck", async || control.stats().await.unwrap().faulted > faulted).await;
+    killed.kill();
+    control.heal().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_recovery_that_is_run_again_takes_no_older_generation_and_no_other_backups() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    // So each generation has a segment of its own.
+    shell
+        .cluster
+        .control()
+        .set_faults(&[Fault::new(FaultKind::Outage).path(".young")])
+        .await
+        .unwrap();
+    let back_up_twice = || {
+        shell.sell(1);
+        shell.succeeds(&spare.backup());
+        shell.succeeds(&format!("{}-far", spare.backup()));
+    };
+    let from_far = format!("fencepost recover --from {BACKUP_URL}-far --store $STORE");
+    shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
+    back_up_twice();
+    cut_short(&spare, ".upload0").await;
+    back_up_twice();
+    spare.0.fails(&from_far, "from another backup");
+    assert_eq!(spare.0.succeeds(RECOVER)["generation"], 2);
+    assert_eq!(spare.0.volumes(), shell.volumes());
+    assert_eq!(spare.0.store().list("shards/").await.unwrap().len(), 3);
+
+    spare.0.remove("").await;
+    cut_short(&spare, "identity").await;
+    back_up_twice();
+    spare.0.fails(&from_far, "from another backup");
+    spare.0.fails(RECOVER, "newer commits");
+}
+
+#[tokio::test]
+async fn a_time_undoes_settings_that_changed_while_no_shop_sold() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    let mut times = Vec::new();
+    for (sales, days) in [(1, 9), (1, 8), (0, 7), (0, 6)] {
+        shell.sell(sales);
+        shell.ok(&format!("fencepost retention --store $STORE {days}d"));
+        times.push(jiff::Timestamp::now());
+        shell.succeeds(&spare.backup());
+        times.push(jiff::Timestamp::now());
+    }
+    let chosen =
+        |time| spare.0.succeeds(&format!("{RECOVER} --dry-run --time {time}"))["generation"].take();
+    assert_eq!(Vec::from_iter(times.iter().map(chosen)), [1, 1, 2, 2, 2, 3, 3, 4]);
+
+    let keys = spare.keys("generations/").await;
+    replace(&spare.bucket(), &keys[2], Some("rubbish".into())).await;
+    let said = spare.0.ok(&format!("{RECOVER} --time {} 2>&1", times[5]));
+    assert_eq!(said.matches("is damaged").count(), 1, "{said}");
+    assert!(spare.0.ok("fencepost retention --store $STORE").contains("8d"));
 }

@@ -1,0 +1,155 @@
+//! What a backup keeps over days and months, in virtual time.
+
+use std::{sync::Arc, time::Duration};
+
+use fencepost_bucket::envelope::Stored;
+use fencepost_bucket::{Identity, MemoryBucket, Store, VirtualHost};
+use fencepost_core::{Lane, Shard, Tenure, Timestamp};
+use fencepost_log::Manifest;
+use fencepost_wire::segments::{Extent, Index, ObjectId, Role, Segment};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::{Backup, Options, forks::Entries, generation::Generation, settings::Settings};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// A generation as release 0.5 stores it.
+#[derive(Serialize, Deserialize)]
+struct Earlier(u64, u64, u128, bool, Entries, Settings);
+
+impl Stored for Earlier {
+    const KIND: [u8; 4] = Generation::KIND;
+}
+
+struct Site {
+    cluster: Store,
+    vault: Store,
+    elsewhere: Store,
+}
+
+impl Site {
+    async fn new() -> Self {
+        let host = Arc::new(VirtualHost::new(0));
+        let [cluster, vault, elsewhere] =
+            [(); 3].map(|()| Store::new(Arc::new(MemoryBucket::default()), host.clone()));
+        Identity::establish(&cluster).await.unwrap();
+        let manifest = Manifest::recovered(Shard::all().map(|shard| (shard, 0, Arc::default())));
+        cluster.create(&Manifest::key(Lane::FIRST), manifest.seal()).await.unwrap();
+        Self { cluster, vault, elsewhere }
+    }
+
+    /// Backs up a day from now, and gives the warnings.
+    async fn next_night(&self, keep: Option<Duration>) -> String {
+        sleep(DAY).await;
+        let warnings = Arc::new(Mutex::new(String::new()));
+        let (ends, told) = ((self.cluster.clone(), self.vault.clone()), warnings.clone());
+        let options = Options { place: "s3://shops/live".into(), keep, takes_over: false };
+        let backup = Backup::open(ends, options, Arc::default(), move |fault| {
+            told.lock().push_str(&fault.to_string());
+        });
+        backup.await.unwrap().once().await.unwrap();
+        warnings.lock().clone()
+    }
+
+    async fn nights(&self, count: usize, keep: Option<Duration>) {
+        for _ in 0..count {
+            assert_eq!(self.next_night(keep).await, "");
+        }
+    }
+
+    async fn generations(&self) -> Vec<u64> {
+        Generation::list(&self.vault).await.unwrap().iter().map(|it| it.number).collect()
+    }
+
+    async fn as_if_made_by_0_5(&self) {
+        let keeps = self.vault.list("keep/").await.unwrap().into_iter().map(|it| it.key);
+        self.vault.delete(&Vec::from_iter(keeps)).await.unwrap();
+        for key in self.generations().await.into_iter().map(Generation::key) {
+            let (earlier, _) = self.vault.load::<Earlier>(&key).await.unwrap().unwrap();
+            self.vault.delete(std::slice::from_ref(&key)).await.unwrap();
+            self.vault.create(&key, earlier.seal_as(5)).await.unwrap();
+        }
+    }
+
+    /// Copies the backup object by object, last key first, and goes on there.
+    async fn move_vault(&mut self, gap: Duration) {
+        for object in self.vault.list("").await.unwrap().iter().rev() {
+            let Some(found) = self.vault.get(&object.key).await.unwrap() else { continue };
+            self.elsewhere.create(&object.key, found.bytes).await.unwrap();
+            sleep(gap).await;
+        }
+        self.vault = self.elsewhere.clone();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_without_keep_has_the_longest_that_was_asked_for() {
+    let site = Site::new().await;
+    site.nights(12, None).await;
+    assert_eq!(site.generations().await, Vec::from_iter(4..=12));
+    site.nights(1, Some(20 * DAY)).await;
+    site.nights(17, None).await;
+    assert_eq!(site.generations().await, Vec::from_iter(9..=30));
+    site.nights(1, Some(Duration::from_secs(1))).await;
+    site.nights(10, None).await;
+    assert_eq!(site.generations().await, Vec::from_iter(30..=41));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_0_5_keeps_its_past_until_a_run_says_for_how_long() {
+    let site = Site::new().await;
+    site.nights(3, Some(90 * DAY)).await;
+    site.as_if_made_by_0_5().await;
+    sleep(30 * DAY).await;
+    for _ in 0..2 {
+        assert!(site.next_night(None).await.contains("give --keep once"));
+    }
+    assert_eq!(site.generations().await, [1, 2, 3, 4, 5]);
+    site.nights(1, Some(7 * DAY)).await;
+    site.nights(1, None).await;
+    assert_eq!(site.generations().await, [3, 4, 5, 6, 7]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_was_moved_loses_its_past_neither_early_nor_late() {
+    for (is_of_0_5, gap) in [(false, Duration::ZERO), (true, Duration::ZERO), (false, DAY / 12)] {
+        let mut site = Site::new().await;
+        site.nights(5, None).await;
+        if is_of_0_5 {
+            site.as_if_made_by_0_5().await;
+        }
+        site.move_vault(gap).await;
+        site.nights(1, Some(7 * DAY)).await;
+        assert_eq!(site.generations().await, [1, 2, 3, 4, 5, 6]);
+        site.nights(4, None).await;
+        let first = if is_of_0_5 { 1 } else { 2 + u64::from(!gap.is_zero()) };
+        assert_eq!(site.generations().await, Vec::from_iter(first..=10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_generation_that_came_back_long_after_its_objects_went_goes_again() {
+    let site = Site::new().await;
+    site.nights(3, None).await;
+    let (key, shard) = (Generation::key(2), Shard::all().next().unwrap());
+    let (mut late, _) = site.vault.load::<Generation>(&key).await.unwrap().unwrap();
+    let object = ObjectId { shard, tenure: Tenure::default(), nonce: 1, role: Role::Young };
+    let gone = Extent::start_of(object).next(100);
+    Arc::make_mut(&mut late.shards.get_mut(&shard).unwrap().history).segments.push(Segment {
+        level: 0,
+        time: Timestamp(1),
+        weight_bytes: 100,
+        index: Index::Leaf(gone),
+        has_cuts: false,
+        heads: gone,
+        ledger: None,
+        trim: None,
+    });
+    site.vault.delete(std::slice::from_ref(&key)).await.unwrap();
+    sleep(DAY / 12).await;
+    site.vault.create(&key, late.seal()).await.unwrap();
+    site.nights(1, None).await;
+    assert_eq!(site.generations().await, [1, 3, 4]);
+}
