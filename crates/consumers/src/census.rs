@@ -66,9 +66,9 @@ impl Census {
         Ok(known.objects.iter().filter_map(entry).collect())
     }
 
-    /// Whether work that can wait may take a count now.
-    pub fn is_rested(&self) -> bool {
-        self.rested_at.lock().is_none_or(|at| at <= Instant::now() + REST_OWED_MAX)
+    /// How long work that can wait should wait before it takes a count.
+    pub fn rest(&self) -> Option<Duration> {
+        self.rested_at.lock().as_ref()?.checked_duration_since(Instant::now() + REST_OWED_MAX)
     }
 
     async fn refresh(&self, store: &Store, objects: &mut BTreeMap<String, Object>) -> Result<()> {

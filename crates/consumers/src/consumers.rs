@@ -1,7 +1,7 @@
 //! Saving, loading and removing named consumers.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::{Store, Urgency};
@@ -224,9 +224,9 @@ impl Consumers {
         self.census.take(&self.store).await
     }
 
-    /// False for a while after [`Consumers::list`] has read much. Work that can wait should wait.
-    pub fn is_rested(&self) -> bool {
-        self.census.is_rested()
+    /// How long work that can wait should wait, after [`Consumers::list`] has read much.
+    pub fn rest(&self) -> Option<Duration> {
+        self.census.rest()
     }
 
     /// Forgets a consumer, even a damaged one, and tells whether there was one. A later save makes it anew.
@@ -274,7 +274,8 @@ impl Consumers {
         }
     }
 
-    /// Saves that arrive before the write starts join the batch.
+    /// Saves that arrive before the write starts join the batch, but only if there is a write. They
+    /// may have come after the read, and nothing else would find that read stale.
     async fn write_batch(
         &self,
         key: &str,
@@ -296,13 +297,18 @@ impl Consumers {
                 Some(Vec::from_iter([writer].into_iter().chain(hub)))
             };
             let merge = |record: &mut Record| {
-                batch.extend(self.take_waiting(key));
                 batch.retain_mut(|save| !save.is_void(record.removals));
                 let (before, now) = (record.clone(), self.now());
                 let apply = |save: &Save| record.save(&save.cursors, &save.occasion, now);
-                let merged = Vec::from_iter(batch.iter().map(apply));
+                let mut merged = Vec::from_iter(batch.iter().map(apply));
                 if *record != before {
                     record.writer = own.map(Into::into);
+                    for mut save in self.take_waiting(key) {
+                        if !save.is_void(record.removals) {
+                            merged.push(record.save(&save.cursors, &save.occasion, now));
+                            batch.push(save);
+                        }
+                    }
                 }
                 merged
             };

@@ -78,7 +78,10 @@ pub async fn expire(
     cell.update(|expiry| expiry.announced = Some(pass.clone())).await?;
     let horizon = horizon(consumers).await?;
     let is_clear = has_not_grown(&horizon.periods, &pass.oldest)
-        && passed(&pass.oldest, &horizon.keep_after).next().is_none();
+        && pass
+            .oldest
+            .iter()
+            .all(|(volume, &lsn)| horizon.cursor(volume).is_none_or(|it| it >= lsn));
     let conclude = |expiry: &mut Expiry| {
         if expiry.announced.take_if(|announced| *announced == pass).is_some() && is_clear {
             for (volume, &lsn) in &pass.oldest {

@@ -34,13 +34,13 @@ pub struct Record {
     pub gaps: Vec<Gap>,
     /// The address of the node that saved last, if others can hand their saves to it.
     pub writer: Option<String>,
-    /// Those that its feeds have followed. They only serve to measure its lag.
+    /// Those that its feeds have followed.
     prefixes: BTreeSet<String>,
     /// The last copying of the store after which an operator has let this consumer go on.
     pub confirmed: Option<CopyId>,
 }
 
-/// What a consumer's lag is measured from.
+/// Where a consumer is, for its lag and for retention.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Standing {
     /// Its saved cursors.
@@ -51,6 +51,11 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Whether it would be at LSN 0 in this volume without a cursor.
+    pub(crate) fn has_prefix_of(&self, volume: &VolumeName) -> bool {
+        volume.prefixes().any(|prefix| self.prefixes.contains(prefix))
+    }
+
     /// Whether it waits for an operator, given what [`Consumers::unconfirmed`] has found.
     ///
     /// [`Consumers::unconfirmed`]: crate::Consumers::unconfirmed

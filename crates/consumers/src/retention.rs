@@ -1,14 +1,14 @@
 //! How long history is kept, and so what compaction may drop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_bucket::{Store, envelope, envelope::Stored};
-use fencepost_core::{Error, Result, Timestamp};
+use fencepost_core::{Error, Lsn, Result, Timestamp, VolumeName};
 use fencepost_history::{Horizon, Period, Periods};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Consumers,
+    Consumers, Cursors, Roll,
     cell::{Cell, Stamped, Value},
     expiry::cancel_passes,
 };
@@ -78,11 +78,27 @@ pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
     let mut horizon = Horizon { keep, periods, now, ..Horizon::default() };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
     horizon.before = Some(Timestamp(now.0.saturating_sub(keep_us)));
-    for (_, standing) in consumers.list().await? {
+    (horizon.keep_after, horizon.keep_whole) = held_by(&consumers.list().await?);
+    Ok(horizon)
+}
+
+/// The lowest position in each volume that has a cursor, and the prefixes that consumers follow.
+fn held_by(roll: &Roll) -> (Cursors, BTreeSet<String>) {
+    let mut followers = BTreeMap::<&str, usize>::new();
+    // With each lowest cursor, how many of the volume's followers have a cursor in it.
+    let mut volumes = BTreeMap::<&VolumeName, (Lsn, usize)>::new();
+    for (_, standing) in roll {
+        // None of one consumer's prefixes starts with another, so it counts once for a volume.
+        standing.prefixes.iter().for_each(|prefix| *followers.entry(prefix).or_default() += 1);
         for (volume, &cursor) in &standing.cursors {
-            let lowest = horizon.keep_after.entry(volume.clone()).or_insert(cursor);
+            let (lowest, saved) = volumes.entry(volume).or_insert((cursor, 0));
             *lowest = cursor.min(*lowest);
+            *saved += usize::from(standing.has_prefix_of(volume));
         }
     }
-    Ok(horizon)
+    let positions = volumes.into_iter().map(|(volume, (lowest, saved))| {
+        let all: usize = volume.prefixes().filter_map(|prefix| followers.get(prefix)).sum();
+        (volume.clone(), if saved < all { Lsn::EMPTY } else { lowest })
+    });
+    (positions.collect(), followers.keys().map(|&prefix| prefix.into()).collect())
 }

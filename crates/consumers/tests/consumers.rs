@@ -26,6 +26,8 @@ struct World {
     loses_answers: Mutex<bool>,
     /// How long the next listing takes to come back.
     listing_delay: Mutex<Duration>,
+    /// The same for the next read.
+    read_delay: Mutex<Duration>,
 }
 
 impl World {
@@ -36,6 +38,7 @@ impl World {
             writes: Mutex::default(),
             loses_answers: Mutex::new(false),
             listing_delay: Mutex::default(),
+            read_delay: Mutex::default(),
         })
     }
 
@@ -56,7 +59,10 @@ impl Bucket for World {
         part: Option<Range<u64>>,
     ) -> Result<Option<Object>, BucketError> {
         sleep(LATENCY).await;
-        self.objects.get(key, part).await
+        let (found, delay) =
+            (self.objects.get(key, part).await, take(&mut *self.read_delay.lock()));
+        sleep(delay).await;
+        found
     }
 
     async fn put_paced(
@@ -84,8 +90,10 @@ impl Bucket for World {
         listed
     }
 
-    async fn delete(&self, _: &[String]) -> Result<(), BucketError> {
-        panic!("a delete could land late, on a consumer made again")
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        let has_consumer = keys.iter().any(|key| key.starts_with("consumers/"));
+        assert!(!has_consumer, "a delete could land late, on a consumer made again");
+        self.objects.delete(keys).await
     }
 }
 
@@ -152,6 +160,22 @@ async fn a_removal_whose_answer_is_lost_spares_the_successor() {
     world.node().save("audit", cursors(&[("a", 1)])).await.unwrap();
     assert_eq!(removal.await, Ok(true));
     assert_eq!(remover.load("audit").await, Ok(Some(bare(cursors(&[("a", 1)])))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_is_not_judged_by_a_read_from_before_it_came() {
+    let world = World::new();
+    let node = world.node();
+    node.save("audit", cursors(&[("a", 5)])).await.unwrap();
+    sleep(DAY).await;
+    *world.read_delay.lock() = LATENCY * 5 / 4;
+    let rewind = async {
+        sleep(LATENCY / 8).await;
+        assert_eq!(world.node().remove("audit").await, Ok(true));
+        node.save("audit", cursors(&[("a", 2)])).await
+    };
+    assert_eq!(tokio::join!(node.save("audit", cursors(&[("a", 5)])), rewind), (Ok(()), Ok(())));
+    assert_eq!(node.load("audit").await, Ok(Some(bare(cursors(&[("a", 2)])))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -259,6 +283,20 @@ async fn a_cursor_that_is_not_in_its_way_does_not_stop_a_pass() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pass_waits_until_each_consumer_of_a_prefix_has_a_cursor() {
+    let world = retaining().await;
+    for (name, prefix) in [("all", ""), ("audit", "a"), ("other", "ab")] {
+        world.node().resume(name, Some(prefix)).await.unwrap();
+        world.node().save(name, cursors(&[("abc", 1)])).await.unwrap();
+    }
+    for name in ["named", "all", "audit"] {
+        assert!(!pass(&world, 0, 9).await, "before {name} has a cursor");
+        world.node().save(name, cursors(&[("a", 9)])).await.unwrap();
+    }
+    assert!(pass(&world, 0, 9).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_pass_does_not_take_a_later_one_for_itself() {
     let world = retaining().await;
     // The first pass has missed the cursor, and wakes while the second is announced.
@@ -322,7 +360,7 @@ async fn a_list_reads_only_the_consumers_that_have_changed() {
     let (store, began) = (world.store(), Instant::now());
     let node = Consumers::new(store.clone());
     assert_eq!(node.list().await.unwrap().len(), 6000);
-    assert!(began.elapsed() < 100 * LATENCY && !node.is_rested());
+    assert!(began.elapsed() < 100 * LATENCY && node.rest().is_some());
 
     move_many(&world, 2, 7).await;
     world.node().remove("c10").await.unwrap();
@@ -339,7 +377,7 @@ async fn a_list_reads_only_the_consumers_that_have_changed() {
         );
     }
     sleep(Duration::from_secs(12)).await;
-    assert!(node.is_rested());
+    assert!(node.rest().is_none());
 }
 
 #[tokio::test(start_paused = true)]

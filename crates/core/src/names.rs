@@ -78,6 +78,11 @@ checked_text!(
 );
 
 impl VolumeName {
+    /// All that the name starts with, from the empty text to itself.
+    pub fn prefixes(&self) -> impl Iterator<Item = &str> {
+        (0..=self.0.len()).map(|end| &self.0[..end])
+    }
+
     /// The shard that holds this volume.
     pub fn shard(&self) -> Shard {
         Shard::of_hash(xxhash_rust::xxh3::xxh3_64(self.0.as_bytes()))

@@ -80,11 +80,12 @@ impl Retention {
         Ok(pins)
     }
 
-    /// What the next merge of `history` may drop. Nothing goes by an earlier look, since a cursor
+    /// What the next merge of `history` may drop. No pass begins by an earlier look, since a cursor
     /// may have been saved, or the setting taken back.
     async fn horizon(&self, shard: Shard, history: &ShardHistory) -> Result<Arc<Horizon>> {
         let would_trim = |horizon: &Horizon| self.env.history.would_trim(history, horizon);
-        let (began, (horizon, store_time)) = self.look(self.env.config.tuning.retention_gap).await;
+        let gap = self.env.config.tuning.retention_gap;
+        let (began, (horizon, store_time)) = self.look(gap).await;
         let later =
             |time: Timestamp, by: Duration| Timestamp(time.0.saturating_add(by.as_micros() as u64));
         // Time has passed since, in which a merge may have joined what was due with later commits.
@@ -95,22 +96,32 @@ impl Retention {
         if !would_trim(&*self.confirmed(history, (expected, soon)).await?) {
             return Ok(Arc::default());
         }
-        // Where thousands of consumers move, a look is dear. This merge then keeps everything.
-        if !self.consumers.is_rested() {
-            return Ok(Arc::default());
+        // Where thousands of consumers move, a look is dear.
+        if let Some(rest) = self.consumers.rest() {
+            // A pass that has begun goes on, since `permits` looks again before it has any effect.
+            if would_trim(&Horizon::default()) {
+                return self.confirmed(history, self.look_with_pins(shard, gap).await).await;
+            }
+            // A busy shard has other merges to do, and asks again soon. A quiet one asks just after
+            // each regular look, so it would never find the consumers rested.
+            let now = self.env.host.now();
+            if history.segments.last().is_some_and(|newest| later(newest.time, gap) > now) {
+                return Ok(Arc::default());
+            }
+            sleep(rest).await;
         }
-        let look = self.look_with_pins(shard).await;
+        let look = self.look_with_pins(shard, Duration::ZERO).await;
         let horizon = self.confirmed(history, look.clone()).await?;
         if would_trim(&horizon) || !would_trim(&look.0) {
             return Ok(horizon);
         }
         sleep(CLOCK_WAIT).await;
-        self.confirmed(history, self.look_with_pins(shard).await).await
+        self.confirmed(history, self.look_with_pins(shard, Duration::ZERO).await).await
     }
 
-    /// A new look, for one shard. While its pins cannot be listed, everything is kept.
-    async fn look_with_pins(&self, shard: Shard) -> Look {
-        match join(self.look(Duration::ZERO), self.pins(shard)).await {
+    /// A look for one shard. While its pins cannot be listed, everything is kept.
+    async fn look_with_pins(&self, shard: Shard, age: Duration) -> Look {
+        match join(self.look(age), self.pins(shard)).await {
             ((_, (horizon, time)), Ok(pins)) => {
                 (Horizon { pins, ..Horizon::clone(&horizon) }.into(), time)
             }

@@ -25,6 +25,8 @@ pub struct Horizon {
     pub keep: Duration,
     /// Cursors. The state at each, and all later commits, stay whatever their age.
     pub keep_after: BTreeMap<VolumeName, Lsn>,
+    /// Prefixes. A volume that has one, and is not in `keep_after`, has a cursor of 0.
+    pub keep_whole: BTreeSet<String>,
     /// The pins on the shard's volumes. The pages of their states stay.
     pub pins: BTreeSet<Pin>,
     /// The settings, by which some volumes may be kept for longer than `keep`.
@@ -34,6 +36,12 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// The LSN after which some consumer has yet to handle the volume's commits.
+    pub fn cursor(&self, volume: &VolumeName) -> Option<Lsn> {
+        let is_followed = || volume.prefixes().any(|prefix| self.keep_whole.contains(prefix));
+        self.keep_after.get(volume).copied().or_else(|| is_followed().then_some(Lsn::EMPTY))
+    }
+
     /// For a volume that is kept for longer, the time whose state stays.
     fn kept_from(&self, volume: &VolumeName) -> Option<Timestamp> {
         let period = self.periods.of(volume).unwrap_or(Duration::MAX);
@@ -66,15 +74,15 @@ impl Horizon {
 
     /// Whether a pass that has begun may still take effect. `kept` is what is readable now.
     pub(super) fn allows(&self, pass: &Segment, planned: &Ledger, kept: &Ledger) -> bool {
-        let passes = |(volume, cursor): (&VolumeName, &Lsn)| {
-            planned.oldest(volume).lsn > kept.oldest(volume).lsn.max(*cursor)
+        let passes = |(volume, state): (&VolumeName, &Head)| {
+            self.cursor(volume).is_some_and(|it| state.lsn > kept.oldest(volume).lsn.max(it))
         };
         let is_early = |(volume, state): (&VolumeName, &Head)| {
             state.lsn > kept.oldest(volume).lsn
                 && self.kept_from(volume).is_some_and(|time| state.time > time)
         };
         self.before.is_some_and(|before| pass.time < before)
-            && !self.keep_after.iter().any(passes)
+            && !planned.oldest.0.iter().any(passes)
             && !planned.oldest.0.iter().any(is_early)
             && super::pinned::spares(&self.pins, planned, kept)
     }
@@ -147,11 +155,11 @@ impl History {
     ) -> Result<(Trim, Heads)> {
         let mut oldest = self.heads(&shard.segments[..count]).await?;
         let kept = self.ledger(&shard.segments[0]).await?;
-        let held = horizon.keep_after.iter().filter(|(volume, cursor)| {
-            oldest.0.get(*volume).is_some_and(|head| **cursor < head.lsn)
+        let held = oldest.0.iter().filter_map(|(volume, head)| {
+            Some((volume, horizon.cursor(volume).filter(|cursor| *cursor < head.lsn)?))
         });
-        let state = |(volume, cursor): (&VolumeName, &Lsn)| {
-            let (at, volume) = (kept.oldest(volume).lsn.max(*cursor), volume.clone());
+        let state = |(volume, cursor): (&VolumeName, Lsn)| {
+            let (at, volume) = (kept.oldest(volume).lsn.max(cursor), volume.clone());
             async move { self.head(shard, &volume, at).await.map(|head| (volume, head)) }
         };
         let states: Vec<_> = held.map(state).collect();

@@ -233,3 +233,50 @@ fn a_prefix_causes_no_pass_in_a_shard_without_its_volumes() {
         assert_eq!(cluster.store.keys(SEGMENTS), segments);
     });
 }
+
+#[test]
+fn a_consumer_of_a_prefix_keeps_the_shops_that_open_while_it_is_stopped() {
+    let setup = || looking_every(1000);
+    script(setup, async |clients| {
+        let (cluster, volumes) =
+            (&clients.cluster, ["shop-a", "shop-b", "other-"].map(beside_ledger));
+        let consumers = Consumers::new(cluster.operator());
+        cluster.start_all().await;
+        sell_in_each(&clients, &volumes[..1], 0..3).await;
+        consumers.resume("audit", Some("shop-")).await.unwrap();
+        consumers.save("audit", [(volumes[0].clone(), Lsn(2))].into()).await.unwrap();
+        sell_in_each(&clients, &volumes[1..], 0..3).await;
+        set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+        sleep(ms(100_000)).await;
+        assert_eq!(oldest_of(&clients, &volumes).await, [2, 0, 3]);
+        consumers.save("audit", [(volumes[1].clone(), Lsn(1))].into()).await.unwrap();
+        sleep(ms(100_000)).await;
+        assert_eq!(oldest_of(&clients, &volumes).await, [2, 1, 3]);
+    });
+}
+
+#[test]
+fn a_pass_of_many_steps_ends_while_thousands_of_consumers_move() {
+    let setup = Setup::nodes(1).configured(|_, config| {
+        compact_briskly(config);
+        (config.tuning.retention_gap, config.tuning.history.step_bytes) = (ms(10_000), 1);
+    });
+    trial(1, setup, async |clients| {
+        let (cluster, volumes) = (&clients.cluster, ["a", "b", "c", "d"].map(beside_ledger));
+        let consumers = Consumers::new(cluster.operator());
+        cluster.start_all().await;
+        sell_in_each(&clients, &volumes, 0..3).await;
+        for round in 1.. {
+            let save = async |number| {
+                let cursors = [(shop(), Lsn(round))].into();
+                consumers.save(&format!("c{number}"), cursors).await.unwrap()
+            };
+            join_all((0..3000).map(save)).await;
+            match round {
+                1 => set_retention(&cluster.operator(), Some(ms(100))).await.unwrap(),
+                _ if cluster.store.keys("expiry/").is_empty() => assert!(round < 25),
+                _ => break,
+            }
+        }
+    });
+}
