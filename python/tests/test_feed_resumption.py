@@ -39,7 +39,7 @@ class Script:
     def leave(self, *_):
         pass
 
-    close = leave
+    close = wait = leave
 
     def __iter__(self):
         return self
@@ -157,3 +157,29 @@ def test_a_bare_cursor_takes_the_checksum_that_the_next_stream_gives():
     with follow(script) as feed:
         next(feed)
     assert script.requests[-1].cursors[0].checksum == b"c" * 16
+
+
+def test_a_worker_asks_for_the_rest_of_a_new_volumes_commit_whatever_others_have_saved():
+    script = Script()
+    script.steps += [started(), part("new", 2, True), CUT, started("new"), part("new", 3, False)]
+    with work(script) as feed:
+        list(islice(feed, 2))
+    assert list(script.requests[-1].cursors) == [pb.Cursor(volume="new", after=0)]
+
+
+def test_a_first_commit_that_came_in_part_does_not_go_on_as_a_snapshot():
+    script = Script()
+    script.steps += [started("new"), part("new", 2, True), CUT]
+    script.steps += [started("new"), part("new", 3, False)]
+    request = pb.FollowRequest(cursors=[pb.Cursor(volume="new")], rows=pb.RowFilter(snapshot=True))
+    with Feed(script, request, 30) as feed:
+        list(islice(feed, 2))
+    assert not script.requests[-1].cursors[0].HasField("snapshot")
+
+
+def test_a_node_that_ignores_the_wish_for_a_snapshot_is_refused():
+    script = Script()
+    script.steps += [pb.FeedMessage(started=[pb.Cursor(volume="a", after=3)])]
+    request = pb.FollowRequest(cursors=[pb.Cursor(volume="a")], rows=pb.RowFilter(snapshot=True))
+    with pytest.raises(fencepost.Invalid, match="too old to send a snapshot"):
+        Feed(script, request, 30)

@@ -22,7 +22,7 @@ def origin_of_a_stream(client, volume, path, script, note, **fields):
     ]
     commit = pb.CommitRequest(volume=volume, base=base, page_count=page_count, note=note, **fields)
     parts = [pb.CommitPart(commit=commit), pb.CommitPart(writes=writes), pb.CommitPart(end=True)]
-    client._nodes.current.upload("CommitStream", iter(parts), pb.CommitReply)
+    client._nodes.current.transfer("CommitStream", iter(parts), pb.CommitReply)
     with client.follow({volume: base}, rows=True) as feed:
         return next(feed).origin
 

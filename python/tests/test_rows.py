@@ -220,3 +220,10 @@ def test_a_large_commit_comes_in_parts_and_each_row_once_when_its_node_dies(
     assert [row.key["rowid"] for part in parts for row in part.rows] == list(range(1, count + 1))
     assert {part.origin for part in parts} == {"snapshot" if snapshot else "import"}
     assert sum(len(part.schema) for part in parts) == 1 and max(len(p.rows) for p in parts) < 300
+
+
+def test_a_string_may_name_several_tables(shop, client, volume):
+    with client.follow({volume: 1}, tables="items, log") as feed:
+        assert {row.table for row in next(feed).rows} == {"items", "log"}
+    with pytest.raises(fencepost.Invalid, match="names no table"):
+        client.follow(volume, tables=" ")

@@ -16,6 +16,7 @@ mod grpc;
 mod http;
 pub mod observe;
 mod peer;
+mod pings;
 mod server;
 mod session;
 mod socket;

@@ -16,15 +16,13 @@ use crate::api::DEADLINE;
 use crate::bounds::{Budgets, Client, Outgoing, Pools};
 use crate::connection_task::ConnectionTask;
 use crate::front::{self, Front, Parts};
+use crate::pings::{PING_GAP, PING_WAIT_MAX, PingTimer};
 use crate::socket::Socket;
 
 /// Room for thousands of subscribers that return at once.
 const BACKLOG: u32 = 8192;
 /// A connection that sends no request's head for this long is closed.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
-/// A quiet HTTP/2 client is pinged this often. If it does not answer, its attempts end.
-const PING_GAP: Duration = Duration::from_secs(1);
-const PING_WAIT_MAX: Duration = Duration::from_secs(4);
 /// Enough for an upload to fill a fast link with a round trip of 10 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
@@ -99,7 +97,7 @@ impl Server {
     }
 }
 
-fn protocols(task: ConnectionTask) -> Builder<ConnectionTask> {
+fn protocols(task: ConnectionTask, pings: PingTimer) -> Builder<ConnectionTask> {
     let mut builder = Builder::new(task);
     builder
         .http1()
@@ -109,7 +107,7 @@ fn protocols(task: ConnectionTask) -> Builder<ConnectionTask> {
         .title_case_headers(true);
     builder
         .http2()
-        .timer(TokioTimer::new())
+        .timer(pings)
         .keep_alive_interval(PING_GAP)
         .keep_alive_timeout(PING_WAIT_MAX)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -159,9 +157,12 @@ async fn serve(
     client: Arc<Client>,
     task: ConnectionTask,
 ) {
+    let pings = PingTimer::default();
+    let protocols = protocols(task.clone(), pings.clone());
     // A child, so that connections do not all contend for one lock.
-    let (protocols, stopping) = (protocols(task.clone()), shared.stopping.child_token());
+    let stopping = shared.stopping.child_token();
     let service = service_fn(|mut request: Request<Incoming>| {
+        pings.note(request.headers());
         request.extensions_mut().insert(task.clone());
         if request.headers().contains_key(header::UPGRADE) {
             request.extensions_mut().insert(shared.connections.clone());

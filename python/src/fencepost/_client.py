@@ -35,6 +35,13 @@ _LIST_LIMIT = 1000
 T = TypeVar("T")
 
 
+def _listed(items: str | Iterable[str]) -> list[str]:
+    """A string may hold several, with commas between."""
+    if isinstance(items, str):
+        return [item.strip() for item in items.split(",") if item.strip()]
+    return list(items)
+
+
 class Client:
     """A connection to a cluster. Threads may share it; a forked process needs its own.
 
@@ -57,8 +64,7 @@ class Client:
     ) -> None:
         if nodes is None:
             nodes = os.environ.get("FENCEPOST_NODE", "").strip() or _DEFAULT_NODE
-        listed = nodes.split(",") if isinstance(nodes, str) else nodes
-        urls = [url.strip() for url in listed if url.strip()]
+        urls = [url.strip() for url in _listed(nodes) if url.strip()]
         if not urls:
             raise Invalid(f"name at least one node, such as {_DEFAULT_NODE}")
         token = (token or os.environ.get("FENCEPOST_TOKEN", "")).strip()
@@ -274,7 +280,8 @@ class Client:
         One that neither asks for an event nor calls `ack` for `hung_after` seconds gives them up.
 
         With `rows`, each event has the rows that it changed in an SQLite database, and with
-        `tables` only theirs. `detail` is then "numbers" by default, and otherwise "changes".
+        `tables` only theirs; a string may name several, with commas between. `detail` is then
+        "numbers" by default, and otherwise "changes".
         With `snapshot`, a volume without a cursor past 0 starts with all the rows that it has.
         With `interleave`, other volumes' events may come between those of one large commit.
         With `restate`, every row of an altered or renamed table comes again.
@@ -282,8 +289,9 @@ class Client:
         If one of several volumes has rows that cannot be read, it waits and `on_trouble` is called.
         Without that the error is raised, and the feed can be read on for the other volumes.
         """
-        tables = [tables] if isinstance(tables, str) else list(tables)
-        row_filter = None
+        if isinstance(tables, str) and not _listed(tables):
+            raise Invalid(f"tables names no table; got {tables!r}")
+        tables, row_filter = _listed(tables), None
         if rows or tables or snapshot or interleave or restate:
             row_filter = pb.RowFilter(
                 tables=tables,

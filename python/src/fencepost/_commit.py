@@ -140,7 +140,7 @@ def _stream(
             yield pb.CommitPart(end=True)
 
     try:
-        return node.upload("CommitStream", parts(), pb.CommitReply)
+        return node.transfer("CommitStream", parts(), pb.CommitReply)
     except Error:
         if unreadable:
             raise _Unreadable(f"the file cannot be read: {unreadable[0]}") from unreadable[0]

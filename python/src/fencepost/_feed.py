@@ -1,4 +1,8 @@
-"""Following commits in order, across the failure of any node."""
+"""Following commits in order, across the failure of any node.
+
+A signal's handler may raise at the start or the end of any call, and the consumer may read on. So
+an item is kept until `__next__` returns it, and only then does its cursor move.
+"""
 
 import math
 import time
@@ -6,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from ._errors import (
     Damaged,
@@ -20,8 +24,9 @@ from ._errors import (
     Unreachable,
     from_failure,
 )
-from ._nodes import Node, Nodes, Patience, Stream, log
+from ._nodes import Node, Nodes, Patience, log
 from ._saver import Lease, Saver, save_cursors
+from ._stream import Stream
 from ._values import Cursor, Event, cursor_messages, event_of
 from .v1 import fencepost_pb2 as pb
 
@@ -42,6 +47,14 @@ class Trouble:
     volume: str
     after: int
     error: Error
+
+
+class _Due(NamedTuple):
+    """What the feed gives next."""
+
+    item: Event | Trouble | Error
+    # For a part of a commit: the commit's state, and how many of its rows will then have come.
+    begun: tuple[pb.VolumeState, int] | None = None
 
 
 def _noted(report: pb.Event, what_waits: str) -> Error:
@@ -95,7 +108,18 @@ class Feed:
                 with suppress(Expired) if request.HasField("rows") else nullcontext():
                     save_cursors(nodes, request.consumer, self._cursors)
             self._saver = Saver(nodes, request.consumer)
-        self._events = self._follow(connected=True)
+        self._due: _Due | None = None
+        # It pauses when an item is due, and before it waits for a message. An exception ends it.
+        self._steps: Iterator[None] | None = self._follow(connected=True)
+        self._awaits_message = False
+        try:
+            if self._saver:
+                self._saver.start()
+        except BaseException:
+            # A heartbeat may have arrived, as when Ctrl-C came while its answer was awaited.
+            with suppress(Error):
+                self.close()
+            raise
 
     @property
     def cursors(self) -> Mapping[str, Cursor]:
@@ -137,29 +161,45 @@ class Feed:
         return self
 
     def __next__(self) -> Event:
-        while isinstance(item := self._next_item(), Trouble):
-            if self._on_trouble is None:
-                raise item.error
-            self._on_trouble(item)
-        if isinstance(item, Error):
-            raise item
-        return item
-
-    def _next_item(self) -> Event | Trouble | Error:
-        if self._closed:
-            raise StopIteration
-        try:
+        while True:
             if isinstance(self._saver, Lease):
-                with self._saver.waiting():
-                    return next(self._events)
-            return next(self._events)
-        except StopIteration:
-            raise
-        except BaseException:
-            # A spent generator would look like a feed that is complete.
-            self._stream.close()
-            self._events = self._follow(connected=False)
-            raise
+                self._saver.waiting(self._wait)
+            else:
+                self._wait()
+            if self._due is None or self._closed:
+                raise StopIteration
+            item, begun = self._due
+            # In each case, no call comes between forgetting the item and giving it.
+            if isinstance(item, Event):
+                if begun:
+                    self._begun[item.volume] = begun
+                else:
+                    self._begun.pop(item.volume, None)
+                    self._snapshots.pop(item.volume, None)
+                    self._cursors[item.volume] = item.cursor
+                self._due = None
+                return item
+            if isinstance(item, Error):
+                self._due = None
+                raise item
+            if self._on_trouble is None:
+                self._troubles[item.volume], self._due = item, None
+                raise item.error
+            self._troubles[item.volume], self._due = item, None
+            self._on_trouble(item)
+
+    def _wait(self) -> None:
+        """Returns once an item is due, or the feed has ended."""
+        while self._due is None and not self._closed:
+            if self._steps is None:
+                self._stream.close()
+                self._awaits_message, self._steps = False, self._follow(connected=False)
+            if self._awaits_message:
+                # Here an exception spares the stream, and what has come of a large commit.
+                self._stream.wait()
+            steps, self._steps = self._steps, None
+            next(steps, None)
+            self._steps = steps
 
     def _named(self) -> Saver:
         if self._saver is None:
@@ -171,6 +211,11 @@ class Feed:
         first = next(stream, None)
         if first is None:
             raise Unreachable(f"{node.url} ended the feed before it started")
+        if request.rows.snapshot and not request.consumer:
+            given = {at.volume for at in request.cursors if at.after}
+            # A node of 0.2 ignores the option, and starts such a volume at its head.
+            if any(at.after and at.volume not in given for at in first.started):
+                raise Invalid(f"{node.url} is too old to send a snapshot; upgrade the nodes first")
         self._start(first)
         if request.rows.snapshot:
             self._snapshots = {
@@ -214,7 +259,7 @@ class Feed:
                 cursor.snapshot = self._snapshots[cursor.volume]
         return request
 
-    def _follow(self, connected: bool) -> Iterator[Event | Trouble | Error]:
+    def _follow(self, connected: bool) -> Iterator[None]:
         patience = Patience(math.inf)
         node = self._stream.node
         while not self._closed:
@@ -225,10 +270,13 @@ class Feed:
                         self._saver.save_unless_in(self._cursors)
                     self._stream, connected = self._open(node, self._resumption()), True
                     continue
-                for event in self._receive():
-                    patience = Patience(math.inf)
-                    yield event
+                for due in self._receive():
+                    if due:
+                        patience = Patience(math.inf)
+                    self._due, self._awaits_message = due, due is None
+                    yield
                 if self._is_complete():
+                    self._closed = True
                     return
                 raise Unreachable(f"{node.url} ended the feed")
             except _Outdated:
@@ -245,18 +293,20 @@ class Feed:
                     node, connected = self._nodes.current, False
         self._stream.close()
 
-    def _receive(self) -> Iterator[Event | Trouble | Error]:
+    def _receive(self) -> Iterator[_Due | None]:
+        """Gives `None` before each wait for a message."""
         # Large commits in the making. If the stream breaks, they come again from their start.
         partial: dict[str, pb.Event] = {}
         self._check_share()
         rows_received: Counter[str] = Counter()
         has_passed_over = False
+        yield None
         for message in self._stream:
             self._check_share()
             self._start(message)
             for part in message.events:
                 if part.HasField("trouble") and not part.volume:
-                    yield _noted(part, "Only that shard's volumes wait")
+                    yield _Due(_noted(part, "Only that shard's volumes wait"))
                     continue
                 # A new stream does not know that a commit is open, and may begin with others.
                 if (
@@ -278,9 +328,8 @@ class Feed:
                 if part.HasField("rows"):
                     self._drop_repeats(part, rows_received)
                     if part.more and not part.pages and not part.writes:
-                        self._note_begun(part)
                         if part.rows.rows or part.rows.schema:
-                            yield event_of(part)
+                            yield self._part_of_a_commit(part)
                         continue
                 elif self._request.HasField("rows") and part.volume not in partial:
                     raise Invalid(f"{self._stream.node.url} is too old to send rows; upgrade it")
@@ -290,33 +339,30 @@ class Feed:
                     whole.writes.extend(part.writes)
                 if not part.more:
                     whole.more = False
-                    self._begun.pop(part.volume, None)
-                    self._snapshots.pop(part.volume, None)
                     del rows_received[part.volume]
-                    event = event_of(partial.pop(part.volume))
-                    self._cursors[part.volume] = event.cursor
-                    yield event
+                    yield _Due(event_of(partial.pop(part.volume)))
                     self._check_share()
                     if has_passed_over:
                         raise _Outdated
+            yield None
 
     def _check_due(self, part: pb.Event) -> None:
         due = self._cursors.get(part.volume, 0) + 1
-        if part.rows.origin == pb.ORIGIN_SNAPSHOT and part.volume in self._snapshots:
+        if part.HasField("rows") and part.rows.origin != pb.ORIGIN_SNAPSHOT:
+            self._snapshots.pop(part.volume, None)  # It did not exist when the feed started.
+        elif part.rows.origin == pb.ORIGIN_SNAPSHOT and part.volume in self._snapshots:
             due = self._snapshots[part.volume] = self._snapshots[part.volume] or part.state.lsn
         if part.state.lsn != due:
             raise FeedGap(f"{part.volume}: LSN {due} was due, and {part.state.lsn} came")
 
-    def _note_trouble(self, report: pb.Event) -> Iterator[Trouble]:
+    def _note_trouble(self, report: pb.Event) -> Iterator[_Due]:
         """Each new stream reports it again. The consumer discards the parts that it has."""
         self._begun.pop(report.volume, None)
         if report.volume in self._snapshots:
             self._snapshots[report.volume] = 0
         if report.volume not in self._troubles:
             error = _noted(report, f"Only {report.volume} waits")
-            trouble = Trouble(report.volume, self._cursors.get(report.volume, 0), error)
-            self._troubles[report.volume] = trouble
-            yield trouble
+            yield _Due(Trouble(report.volume, self._cursors.get(report.volume, 0), error))
 
     def _check_share(self) -> None:
         if isinstance(self._saver, Lease) and not self._begun:
@@ -329,9 +375,11 @@ class Feed:
             if self._share != before or skipped:
                 raise _Outdated
 
-    def _note_begun(self, part: pb.Event) -> None:
+    def _part_of_a_commit(self, part: pb.Event) -> _Due:
+        # Or a worker would resume a new volume at the saved cursor, which another may have moved.
+        self._cursors.setdefault(part.volume, Cursor(0))
         _, delivered = self._begun.get(part.volume, (None, 0))
-        self._begun[part.volume] = (part.state, delivered + len(part.rows.rows))
+        return _Due(event_of(part), (part.state, delivered + len(part.rows.rows)))
 
     def _drop_repeats(self, part: pb.Event, received: Counter[str]) -> None:
         """After a reconnection, a node sends a commit's rows from the first again."""

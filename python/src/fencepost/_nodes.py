@@ -4,15 +4,15 @@ import logging
 import random
 import re
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from typing import Generic, TypeVar, cast
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing, suppress
+from typing import TypeVar
 
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
-from ._silence import Watch
+from ._errors import Error, Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
+from ._stream import Stream
 from ._values import MESSAGE_PAGES_MAX, PAGE_BYTES
 from .v1 import fencepost_pb2 as pb
 
@@ -26,16 +26,26 @@ _BACKOFF_MAX_S = 1.0
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
-    # Pings find a frozen or cut-off node sooner than its silence does.
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 4000),
-    ("grpc.http2.ping_timeout_ms", 4000),
-    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     # Despite its name, this is how long one attempt to connect may take.
     ("grpc.min_reconnect_backoff_ms", 4000),
 ]
+# Short calls have a connection of their own, on which pings find a frozen or cut-off node.
+_SHORT_OPTIONS = [
+    *_CHANNEL_OPTIONS,
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.keepalive_timeout_ms", 4000),
+    ("grpc.http2.ping_timeout_ms", 4000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+# On the other, a ping would wait behind the data. So a call that is quiet there asks on the first
+# whether its node lives, and tells the node to wait longer for the answers to its own pings.
+_BULK_OPTIONS = [*_CHANNEL_OPTIONS, ("grpc.use_local_subchannel_pool", 1)]
+_BULK_HEADER = ("fencepost-bulk", "1")
+_PROBE_TIME_MAX_S = 3.5
+_SHORT_PAGES_MAX = 16
+_LONG_ANSWERS = ("Consumers", "Diff", "List", "Log")
 
 log = logging.getLogger("fencepost")
 
@@ -51,15 +61,17 @@ def _encode(message: Message) -> bytes:
     return message.SerializeToString()
 
 
-def _open_channel(url: str, authorities: bytes | None) -> grpc.Channel:
+def _open_channel(
+    url: str, authorities: bytes | None, options: list[tuple[str, int]]
+) -> grpc.Channel:
     found = _URL.fullmatch(url.lower())
     if not found:
         raise Invalid(f"a node is named http://HOST:PORT or https://HOST:PORT; got {url!r}")
     host, port = found["host"], found["port"]
     if found["scheme"] != "https":
-        return grpc.insecure_channel(f"{host}:{port or 80}", _CHANNEL_OPTIONS)
+        return grpc.insecure_channel(f"{host}:{port or 80}", options)
     credentials = grpc.ssl_channel_credentials(authorities)
-    return grpc.secure_channel(f"{host}:{port or 443}", credentials, _CHANNEL_OPTIONS)
+    return grpc.secure_channel(f"{host}:{port or 443}", credentials, options)
 
 
 class Node:
@@ -67,39 +79,48 @@ class Node:
 
     def __init__(self, url: str, token: str | None, authorities: bytes | None) -> None:
         self.url = url
-        self.channel = _open_channel(url, authorities)
+        self._short = _open_channel(url, authorities, _SHORT_OPTIONS)
+        self._open_bulk: Callable[[], grpc.Channel] = lambda: _open_channel(
+            url, authorities, _BULK_OPTIONS
+        )
+        self._bulk = self._open_bulk()
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
         self._silences: list[float] = []
 
     def call(self, method: str, request: Message, reply: type[M]) -> M:
-        call = self.channel.unary_unary(_path(method), _encode, reply.FromString)
-        # It has as long as its parts would have in a stream.
-        parts = 1 + request.ByteSize() // (MESSAGE_PAGES_MAX * PAGE_BYTES)
-        with self.translating():
-            answer = call(request, timeout=_ANSWER_TIME_MAX_S * parts, metadata=self._metadata)
+        pages = request.ByteSize() // PAGE_BYTES
+        wanted = len(request.pages) if isinstance(request, pb.ReadRequest) else 0
+        if max(pages, wanted) > _SHORT_PAGES_MAX or method in _LONG_ANSWERS:
+            # It has as long as its parts would have in a stream.
+            return self.transfer(method, [request], reply, parts=1 + pages // MESSAGE_PAGES_MAX)
+        call = self._short.unary_unary(_path(method), _encode, reply.FromString)
+        try:
+            answer = call(request, timeout=_ANSWER_TIME_MAX_S, metadata=self._metadata)
+        except grpc.RpcError as status:
+            raise self.error_of(status) from None
         self._answered = True
         return answer
 
-    def upload(self, method: str, requests: Iterator[Message], reply: type[M]) -> M:
-        call = self.channel.stream_unary(_path(method), _encode, reply.FromString)
-        with self.watching(lambda: future.cancel()) as watch:
+    def transfer(
+        self, method: str, requests: Iterable[Message], reply: type[M], parts: int = 1
+    ) -> M:
+        """A call with one answer, which may take long on a slow link."""
+        with closing(self.stream(method, requests, reply, parts)) as answers:
+            for answer in answers:
+                self._answered = True
+                return answer
+        raise Unreachable(f"{self.url} ended the call with no answer")
 
-            def sent() -> Iterator[Message]:
-                for request in requests:
-                    watch.renew()
-                    yield request
-
-            future = call.future(sent(), metadata=self._metadata)
-            try:
-                return future.result()
-            finally:
-                future.cancel()
-
-    def stream(self, method: str, requests: Iterable[Message], reply: type[M]) -> "Stream[M]":
-        call = self.channel.stream_stream(_path(method), _encode, reply.FromString)
-        return Stream(self, call(iter(requests), metadata=self._metadata))
+    def stream(
+        self, method: str, requests: Iterable[Message], reply: type[M], parts: int = 1
+    ) -> Stream[M]:
+        call = self._bulk.stream_stream(_path(method), _encode, reply.FromString)
+        self._silences = [at for at in self._silences if time.monotonic() - at < _SLOW_LINK_S]
+        limit_s = _ANSWER_TIME_MAX_S * parts * 2 ** len(self._silences)
+        metadata = (*self._metadata, _BULK_HEADER)
+        return Stream(self, lambda sent: call(sent, metadata=metadata), requests, limit_s)
 
     def reach(self, volume: str) -> None:
         """Fails if the node is known not to answer, before a commit's outcome is put in doubt."""
@@ -107,49 +128,35 @@ class Node:
             with suppress(NoSuchVolume):
                 self.call("Head", pb.HeadRequest(volume=volume), pb.VolumeState)
 
-    @contextmanager
-    def watching(self, cancel: Callable[[], object]) -> Iterator[Watch]:
-        """A wait in a streaming call, which has no deadline of its own."""
-        self._silences = [at for at in self._silences if time.monotonic() - at < _SLOW_LINK_S]
-        limit_s = _ANSWER_TIME_MAX_S * 2 ** len(self._silences)
-        with self.translating(), Watch(limit_s, cancel) as watch:
-            try:
-                yield watch
-            except (grpc.RpcError, grpc.FutureCancelledError):
-                if not watch.has_fired:
-                    raise
-                # Calls that fall silent together count once.
-                if not self._silences or time.monotonic() - self._silences[-1] > limit_s / 2:
-                    self._silences.append(time.monotonic())
-                self._answered = False
-                raise Unreachable(f"{self.url} was silent for {limit_s:g} s") from None
+    def check_silence(self, quiet_s: float, limit_s: float) -> None:
+        """Raises if a stream that has been quiet for so long is to end."""
+        if quiet_s < limit_s and self._lives():
+            return
+        # Calls that fall silent together count once.
+        now = time.monotonic()
+        if quiet_s >= limit_s and all(now - at > limit_s / 2 for at in self._silences):
+            self._silences.append(now)
+        # No ping would tell if the connection is dead. It ends with the last of its calls.
+        self._answered, self._bulk = False, self._open_bulk()
+        raise Unreachable(f"{self.url} was silent for over {quiet_s:.0f} s")
 
-    @contextmanager
-    def translating(self) -> Iterator[None]:
-        try:
-            yield
-        except grpc.RpcError as status:
-            error = from_status(self.url, status)
-            self._answered &= not isinstance(error, Unavailable)
-            raise error from None
-
-
-class Stream(Generic[M]):
-    """The answers of a streaming call. `close` may come from any thread."""
-
-    def __init__(self, node: Node, answers: Iterator[M]) -> None:
-        self.node = node
-        self._answers = answers
-
-    def __iter__(self) -> "Stream[M]":
-        return self
-
-    def __next__(self) -> M:
-        with self.node.watching(self.close):
-            return next(self._answers)
+    def error_of(self, status: grpc.RpcError) -> Error:
+        error = from_status(self.url, status)
+        self._answered &= not isinstance(error, Unavailable)
+        return error
 
     def close(self) -> None:
-        cast(grpc.Call, self._answers).cancel()
+        self._short.close()
+        self._bulk.close()
+
+    def _lives(self) -> bool:
+        """A node refuses a call that names no volume at once, and needs no bucket for that."""
+        call = self._short.unary_unary(_path("Head"), _encode, pb.VolumeState.FromString)
+        try:
+            call(pb.HeadRequest(), _PROBE_TIME_MAX_S, self._metadata, wait_for_ready=True)
+        except grpc.RpcError as status:
+            return not isinstance(from_status(self.url, status), Unreachable)
+        return True
 
 
 class Patience:
@@ -214,4 +221,4 @@ class Nodes:
 
     def close(self) -> None:
         for node in self._all:
-            node.channel.close()
+            node.close()

@@ -3,8 +3,8 @@
 import secrets
 import threading
 import time
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Container, Iterable, Mapping
+from contextlib import closing, suppress
 
 from ._errors import Damaged, Error, Unavailable
 from ._nodes import Nodes, log
@@ -29,7 +29,10 @@ class Saver:
         self._unsaved: dict[str, int] = {}
         self._lock = threading.Lock()
         self._refusal: Error | None = None
-        self._closed = threading.Event()
+        # Not an `Event`, whose lock an exception from a signal's handler can leave locked.
+        self._is_closed = False
+
+    def start(self) -> None:
         threading.Thread(target=self._run, name="fencepost-cursors", daemon=True).start()
 
     def advance(self, volume: str, lsn: int) -> None:
@@ -47,7 +50,7 @@ class Saver:
             self._unsaved = {v: lsn for v, lsn in self._unsaved.items() if batch.get(v) != lsn}
 
     def close(self) -> None:
-        self._closed.set()
+        self._is_closed = True
         self.save()
 
     def _prepare(self, batch: Mapping[str, int]) -> Callable[[], None]:
@@ -55,7 +58,10 @@ class Saver:
         return lambda: save_cursors(self._nodes, self._consumer, batch) if batch else None
 
     def _run(self) -> None:
-        while not self._closed.wait(_SAVE_EVERY_S):
+        while True:
+            time.sleep(_SAVE_EVERY_S)
+            if self._is_closed:
+                return
             try:
                 self.save()
             except Unavailable as error:
@@ -84,23 +90,21 @@ class Lease(Saver):
         self._saved: dict[str, int] = {}
         self._look: threading.Timer | None = None
         super().__init__(nodes, consumer)
-        try:
-            self.save()
-        except BaseException:
-            # The heartbeat may have arrived, as when Ctrl-C came while its answer was awaited.
-            with suppress(Error):
-                self.close()
-            raise
 
-    @contextmanager
-    def waiting(self) -> Iterator[None]:
+    def start(self) -> None:
+        super().start()
+        self.save()
+
+    def waiting(self, wait: Callable[[], None]) -> None:
         """While the worker waits for an event, it is not hung."""
-        self._is_waiting = True
         try:
-            yield
+            self._is_waiting = True
+            wait()
         finally:
-            self._progress_at = time.monotonic()
-            self._is_waiting = False
+            try:
+                self._progress_at = time.monotonic()
+            finally:
+                self._is_waiting = False
 
     def advance(self, volume: str, lsn: int) -> None:
         self._progress_at = time.monotonic()
@@ -131,7 +135,7 @@ class Lease(Saver):
         return {v: saved[v] for v, lsn in waiting.items() if saved.get(v, 0) > lsn}
 
     def _load_saved(self, waiting: Iterable[str]) -> None:
-        if self._closed.is_set():
+        if self._is_closed:
             return
         try:
             request = pb.ConsumersRequest(consumer=self._consumer)
@@ -146,7 +150,7 @@ class Lease(Saver):
     def _start_of(self, volume: str) -> Iterable[pb.Cursor]:
         """Where the consumer's feed of this volume would start, if it can."""
         request = pb.FollowRequest(consumer=self._consumer, cursors=[pb.Cursor(volume=volume)])
-        if not self._closed.is_set():
+        if not self._is_closed:
             with (
                 suppress(Error),
                 closing(self._nodes.current.stream("Follow", [request], pb.FeedMessage)) as stream,
@@ -173,7 +177,7 @@ class Lease(Saver):
             cursors=cursor_messages(batch),
             # The feed may take up its grant while this heartbeat is on its way.
             holds=self._following | self._granted,
-            leaves=self._closed.is_set() or self._is_hung,
+            leaves=self._is_closed or self._is_hung,
         )
 
         def send() -> None:

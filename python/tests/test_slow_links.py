@@ -1,0 +1,87 @@
+"""A transfer goes on while pings wait behind it, and a node that is dead is still left."""
+
+import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from threading import Thread
+
+import pytest
+
+import fencepost
+
+BYTES_A_SECOND = 100_000
+# They take 7 s, and pings have 4.
+WRITES = [fencepost.Write(page, os.urandom(4096)) for page in range(170)]
+
+
+def pump(source, sink):
+    with suppress(OSError), sink:
+        while data := source.recv(5000):
+            time.sleep(len(data) / BYTES_A_SECOND)
+            sink.sendall(data)
+
+
+@pytest.fixture
+def slow_url(cluster):
+    """Each connection through it has that speed, in each direction."""
+
+    def accept():
+        with suppress(OSError):
+            while True:
+                ends = [server.accept()[0], socket.create_connection(node)]
+                for way in ends, ends[::-1]:
+                    Thread(target=pump, args=way, daemon=True).start()
+
+    node = ("127.0.0.1", cluster.nodes[0].port)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        Thread(target=accept, daemon=True).start()
+        yield f"http://127.0.0.1:{server.getsockname()[1]}"
+        server.shutdown(socket.SHUT_RDWR)
+
+
+def test_each_kind_of_transfer_passes_at_its_first_try(client, volume, slow_url, tmp_path):
+    client.commit(volume, 0, WRITES)
+    client.snapshot(volume).export(tmp_path / "pages")
+    pages = range(len(WRITES))
+
+    def follow(distant):
+        with distant.follow({volume: 0}) as feed:
+            feed._nodes.leave = lambda _, why: pytest.fail(str(why))
+            next(feed)
+
+    transfers = {
+        "follow": follow,
+        "commit": lambda distant: distant.commit(f"{volume}-a", 0, WRITES),
+        "import": lambda distant: distant.import_file(f"{volume}-b", tmp_path / "pages"),
+        "export": lambda distant: distant.snapshot(volume).export(tmp_path / "copy"),
+        "read": lambda distant: distant.snapshot(volume).read_many(pages),
+        "transact": lambda distant: distant.transact(volume, lambda tx: tx.read_many(pages)),
+    }
+
+    def run(transfer):
+        with fencepost.Client(slow_url, timeout=0) as distant:
+            transfer(distant)
+
+    with ThreadPoolExecutor(len(transfers)) as pool:
+        runs = {name: pool.submit(run, transfer) for name, transfer in transfers.items()}
+    assert {name: run.exception() for name, run in runs.items()} == dict.fromkeys(transfers)
+
+
+def test_a_frozen_node_is_left_long_before_a_slow_link_would_be(start_cluster, monkeypatch):
+    monkeypatch.setattr(fencepost._nodes, "_ANSWER_TIME_MAX_S", 600)
+    cluster = start_cluster(nodes=1)
+
+    def freeze(tx):
+        cluster.nodes[0].pause()
+        time.sleep(0.1)
+        tx.read(0)
+
+    with fencepost.Client(cluster.urls) as client:
+        client.commit("shop", 0, WRITES[:1])
+    with fencepost.Client(cluster.urls, timeout=0) as client:
+        began = time.monotonic()
+        with pytest.raises(fencepost.Unavailable):
+            client.transact("shop", freeze)
+        assert time.monotonic() - began < 12
