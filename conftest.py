@@ -57,6 +57,9 @@ class Process:
 
     def pause(self) -> None:
         self._process.send_signal(signal.SIGSTOP)
+        # On a busy machine its threads go on until one of them gets to take the signal.
+        with suppress(ChildProcessError):
+            os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self) -> None:
         self._process.send_signal(signal.SIGCONT)
