@@ -31,9 +31,9 @@ const OPTIONS: [&str; 21] = [
 ];
 
 /// SQLite looks for an interruption only when it loops, and one row can take minutes. With these, a
-/// connection whose limit on patterns is 0 stops at its next instruction, also from within a match.
-/// In each, `@` stands for the text that it replaces.
-const EDITS: [(&str, &str); 4] = [
+/// connection whose limit on patterns is 0 stops at its next instruction, also from within a match,
+/// a merge of JSON or a snippet. In each, `@` stands for the text that it replaces.
+const EDITS: [(&str, &str); 6] = [
     (
         "for(pOp=&aOp[p->pc]; 1; pOp++){",
         "@ if( IS_STOPPED(db) ){ rc = SQLITE_INTERRUPT; goto abort_due_to_error; }",
@@ -46,6 +46,11 @@ const EDITS: [(&str, &str); 4] = [
     (
         "patternCompare(zB, zA, pInfo, escape)",
         "(backupInfo = *pInfo, backupInfo.db = db, pInfo = &backupInfo, @)",
+    ),
+    ("/* Algorithm line 07 */", "@ if( IS_STOPPED(pTarget->db) ) return JSON_MERGE_OOM;"),
+    (
+        "*piOff = pCsr->aInst[iIdx*3 + 2];",
+        "@ if( IS_STOPPED(((Fts5Table*)pCsr->base.pVtab)->pConfig->db) ) rc = SQLITE_INTERRUPT;",
     ),
 ];
 const IS_STOPPED: &str =
@@ -62,6 +67,19 @@ void fencepost_trim_cache(sqlite3 *db, int pages){
   int usual = cache->szCache;
   sqlite3PcacheSetCachesize(cache, pages);
   sqlite3PcacheSetCachesize(cache, usual);
+}
+";
+
+/// For a function that stands in for one of SQLite's own, under the same name in lower case.
+const CALL_BUILT_IN: &str = "
+void fencepost_call_built_in(sqlite3_context *context, int count, sqlite3_value **arguments){
+  FuncDef *standIn = context->pFunc;
+  const char *name = standIn->zName;
+  FuncDef *real = sqlite3FunctionSearch(SQLITE_FUNC_HASH(name[0], sqlite3Strlen30(name)), name);
+  while( real->nArg!=count ) real = real->pNext;
+  context->pFunc = real;
+  real->xSFunc(context, count, arguments);
+  context->pFunc = standIn;
 }
 ";
 
@@ -100,7 +118,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         source = source.replace(old, &new.replace('@', old));
     }
     let edited = PathBuf::from(env::var("OUT_DIR")?).join("sqlite3.c");
-    fs::write(&edited, [IS_STOPPED, &source, TRIM_CACHE].concat())?;
+    fs::write(&edited, [IS_STOPPED, &source, TRIM_CACHE, CALL_BUILT_IN].concat())?;
     let mut build = cc::Build::new();
     for option in OPTIONS {
         build.define(option, "1");

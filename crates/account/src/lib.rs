@@ -19,6 +19,7 @@ use std::time::Duration;
 pub use allocator::install;
 use fencepost_core::PAGE_BYTES;
 use slice::Slice;
+pub use slice::thread_time;
 use tokio::time::Instant;
 
 /// What a request may still take once the node is past its limit, until it is half as far again.
@@ -316,6 +317,11 @@ pub fn wait<T>(step: impl FnOnce() -> T) -> Option<T> {
     let (began, result) = (Instant::now(), may_take_long().then(step));
     with_account(|account| account.waited += began.elapsed());
     result
+}
+
+/// The time that the [`metered`] work has spent in [`wait`] so far.
+pub fn waited() -> Duration {
+    with_account(|account| account.waited).unwrap_or_default()
 }
 
 /// What all connections and answers take now.

@@ -42,6 +42,7 @@ impl Slice {
     }
 }
 
-fn thread_time() -> Duration {
+/// The CPU time that this thread has had.
+pub fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it starts at 0")
 }

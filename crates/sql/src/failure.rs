@@ -13,6 +13,7 @@ const LONG: &str = "LONG";
 const WORN: &str = "WORN";
 const NO_TURN: &str = "NO_TURN";
 
+const UNSEARCHABLE: &str = "this id cannot be looked for";
 const TOO_SLOW: &str = "SQLITE_INTERRUPT";
 
 /// Why a write to a past state is forbidden.
@@ -51,10 +52,15 @@ impl Failure {
     /// The commits that would have an earlier sending of the transaction cannot be searched.
     pub(crate) fn unsearchable(id: &CommitId, why: &str) -> Self {
         let message = format!(
-            "this id cannot be looked for, as {why}. This sending was not saved, but an earlier one \
+            "{UNSEARCHABLE}, as {why}. This sending was not saved, but an earlier one \
              may be. Look for its rows, and give it a new id only if it is not saved"
         );
         Self { message, ..Self::unknown(id.clone()) }
+    }
+
+    /// Whether every id with the same LSN would fail too.
+    pub fn is_unsearchable(&self) -> bool {
+        self.message.starts_with(UNSEARCHABLE)
     }
 
     pub(crate) fn id_out_of_reach(id: &CommitId) -> Self {

@@ -94,3 +94,26 @@ def test_cached_pages_take_nothing_from_a_small_nodes_requests(start_cluster, lo
     assert len(reader.run(sort)[0]) == 29
     assert reader.one("SELECT sum(length(image)) FROM photos") == 12_000 * 3500
     assert len(reader.run(sort)[0]) == 29
+
+
+def test_an_explain_that_is_repeated_follows_the_schema(till):
+    plan = "EXPLAIN QUERY PLAN SELECT * FROM stock WHERE count = 1"
+    till.run("CREATE INDEX counts ON stock(count)")
+    before, _, after = till.run(plan, "DROP INDEX counts", plan)
+    assert "counts" in str(before) and "counts" not in str(after)
+    with pytest.raises(SqlError, match="no such table"):
+        till.run(f"EXPLAIN {SELL}", "DROP TABLE stock", f"EXPLAIN {SELL}")
+
+
+@pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16le", "UTF-16be"])
+def test_a_search_reads_a_blob_in_its_volumes_encoding(cluster, volume, stream, tmp_path, encoding):
+    query = """SELECT instr(name, word), replace(name, word, 'jam'), trim(name, word),
+        rtrim(name, word), ltrim(word, 't'), hex(replace(name, 'g', char(65279))) FROM items"""
+    with closing(sqlite3.connect(tmp_path / "shop")) as file:
+        file.executescript(
+            f"""PRAGMA encoding = '{encoding}';
+            CREATE TABLE items AS SELECT 'green tea' AS name, CAST('tea' AS BLOB) AS word"""
+        )
+        rows = file.execute(query).fetchall()
+    cluster.run("import", volume, tmp_path / "shop")
+    assert stream().run(query) == [rows]

@@ -6,9 +6,10 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.error import HTTPError
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError, Stream, naming
+from hrana import HTTP, SELL, SHOP, TEA, SqlError, Stream, naming
 from test_sql_cold import segment_reads, store_count, wait_until
 from test_sql_resends import saved_at
 
@@ -183,3 +184,34 @@ def test_a_damaged_commit_hides_no_other_id(start_cluster):
     # A search for this one would first start before the damage.
     till.run(*sale("d", base=250))
     assert till.one(TEA) == 7
+
+
+@pytest.mark.long
+def test_a_resend_of_an_expired_sale_waits_for_no_turn(start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    cluster.run("retention", "1s", "--short")
+    restart(cluster.nodes[0])
+    till = Stream(cluster.urls[0], "shop").script(
+        f"{SHOP}; CREATE TABLE t(id INTEGER PRIMARY KEY, x)"
+    )
+    for name in "abc":
+        till.run(*sale(name, base=1))
+
+    def has_expired():
+        for _ in range(40):
+            till.run("REPLACE INTO t VALUES (1, randomblob(50000))")
+        try:
+            HTTP.open(f"{till.node}/v1/volumes/shop?lsn=5").close()
+        except HTTPError as error:
+            return error.code == 410
+
+    wait_until(has_expired)
+    with pytest.raises(SqlError, match=f"ALREADY_SAVED|{UNREADABLE}"):
+        till.run(*sale("a", base=1))
+
+
+def test_an_id_that_cannot_be_looked_for_is_told_an_lsn_for_the_next(till):
+    with pytest.raises(SqlError, match="cannot be looked for"):
+        till.run(*sale("a", base=7))
+    assert till.lsn == 1
+    till.run(*sale("b", base=till.lsn))

@@ -32,6 +32,19 @@ def test_a_row_of_slow_matches_ends_at_the_deadline(till, stream):
     assert till.one(f"{TEA} AND upper(item) LIKE '%EA'") == 10
 
 
+def test_a_function_of_quadratic_time_ends_with_its_request(till, stream):
+    till.script(
+        f"""CREATE VIRTUAL TABLE notes USING fts5(text);
+        INSERT INTO notes VALUES (replace(printf('%.300000c', 'a'), 'a', 'a '));
+        CREATE TABLE prices AS {COUNT_TO.format(300_000)} SELECT json_group_object(i, 1) x FROM n"""
+    )
+    snippet = "SELECT snippet(notes, 0, '', '', '', 5) FROM notes('a')"
+    with ThreadPoolExecutor(2) as pool:
+        queries = [snippet, "SELECT length(json_patch(x, x)) FROM prices"]
+        # Were they still running, the answer would be UNAVAILABLE.
+        assert set(pool.map(lambda sql: code_of(stream(), sql), queries)) == {"SQLITE_INTERRUPT"}
+
+
 def test_threads_that_outlast_their_answers_leave_other_volumes_readable(start_cluster):
     # On one core, these searches go on for about a minute, whatever the machine.
     cores = os.sched_getaffinity(0)

@@ -90,3 +90,9 @@ def test_a_rollback_does_not_call_a_commit_in_doubt_unsaved(start_cluster, volum
     till.baton, till.token = refusal.value.body["baton"], None
     with pytest.raises(SqlError, match="OUTCOME_UNKNOWN"):
         till.run("ROLLBACK")
+
+
+def test_the_python_driver_reads_a_text_with_other_ends_of_lines(cluster, volume):
+    db = turso_serverless.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
+    name = "thé\u2028vert\u2029\x85"
+    assert db.execute("SELECT ?", [name]).fetchall() == [(name,)]

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use fencepost_core::{Attributes, Error, Head, Lsn, Result, VolumeName};
+use fencepost_service::At;
 
 use crate::source::Remote;
 
@@ -24,7 +25,11 @@ impl History for Remote {
     }
 
     async fn has(&self, state: Head) -> Result<bool> {
-        self.has_saved(state).await
+        // The caller may hold the turn, so this must not wait for one.
+        match self.service.head(&self.volume, At::Lsn(state.lsn)).await {
+            Err(error) if error.is_transient() => Err(error),
+            head => Ok(head.is_ok_and(|head| head.is_same(&state))),
+        }
     }
 
     async fn run(&self, mut after: Lsn, upto: Lsn) -> Result<Vec<(Head, Attributes)>> {

@@ -17,6 +17,7 @@ use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
 use crate::limits::{VALUE_BYTES_MAX, cache_bytes_max, connection_bytes_max, node_bytes_max};
+use crate::words::starts;
 
 /// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
 const SETUP: &CStr = c"PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;
@@ -75,7 +76,7 @@ impl Connection {
             sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
             sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
             let naming = naming::install(db, &this.guard.naming);
-            if searches::install(db, guard.cast())
+            if searches::install(db)
                 .chain([naming, totals::install(db, &this.guard.changes_shift)])
                 .any(|code| code != sys::SQLITE_OK)
             {
@@ -296,7 +297,9 @@ impl Connection {
         };
         let is_pragma = self.guard.saw_pragma.get();
         self.guard.saw_pragma.set(saw_pragma || is_pragma);
-        let is_reusable = !is_pragma && !self.guard.drops.has_table();
+        // With IF EXISTS or its opposite, their traits depend on the schema.
+        let is_of_schema = starts(sql, &["CREATE"]) || starts(sql, &["DROP"]);
+        let is_reusable = !is_pragma && !is_of_schema;
         let cascades_from = self.guard.drops.take();
         let (traits, begins_read_only) = (self.guard.traits.take(), false);
         let mut statement = (!raw.is_null()).then(|| Statement {
@@ -323,7 +326,8 @@ impl Connection {
         if self.kept.len() >= KEPT_MAX {
             self.kept.clear();
         }
-        if statement.is_reusable && sql.len() <= KEPT_TEXT_BYTES_MAX {
+        // SQLite does not compile an EXPLAIN again after a change, so it would read freed tables.
+        if statement.is_reusable && !statement.is_explain() && sql.len() <= KEPT_TEXT_BYTES_MAX {
             unsafe { sys::sqlite3_clear_bindings(statement.raw) };
             self.kept.insert(sql, statement);
         }

@@ -29,10 +29,6 @@ impl Drops {
         }
     }
 
-    pub fn has_table(&self) -> bool {
-        self.table.borrow().is_some()
-    }
-
     /// The dropped table, if it reaches others. Both are then forgotten.
     pub fn take(&self) -> Option<String> {
         let reaches_others = self.reaches_others.take();

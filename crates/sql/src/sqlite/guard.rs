@@ -8,7 +8,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use libsqlite3_sys as sys;
 
-use super::{drops::Drops, memory, naming::Naming, savepoints, searches::Plain, text};
+use super::{drops::Drops, memory, naming::Naming, savepoints, text};
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -72,14 +72,13 @@ pub struct Guard {
     pub looks: Cell<u64>,
     /// What makes the connection's count of changed rows that of the stream.
     pub changes_shift: Cell<i64>,
-    pub plain: Plain,
     pub drops: Drops,
     pub naming: Naming,
 }
 
 impl Guard {
     pub fn new() -> Self {
-        let (is_off, is_stepping, saw_pragma, refusal, plain, drops) = Default::default();
+        let (is_off, is_stepping, saw_pragma, refusal, drops) = Default::default();
         Self {
             is_off,
             is_stepping,
@@ -88,7 +87,6 @@ impl Guard {
             refusal,
             looks: Cell::new(0),
             changes_shift: Cell::new(0),
-            plain,
             drops,
             naming: Naming::default(),
         }

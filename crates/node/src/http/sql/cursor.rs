@@ -1,10 +1,13 @@
 //! Hrana's cursors: a batch whose answer comes as lines. None is sent before all are durable.
 
+use std::io::{self, Write};
+
 use fencepost_sql::hrana::{
     CursorEntry, CursorRespBody, StepBeginEntry, StepErrorEntry, StmtResult, StreamResponse,
     StreamResult,
 };
 use serde::Serialize;
+use serde_json::ser::{Formatter, Serializer};
 
 /// `libsql-hrana`'s own entry has the rowid as a number, which JavaScript would round.
 #[derive(Serialize)]
@@ -36,6 +39,28 @@ pub fn lines(baton: Option<String>, mut results: Vec<StreamResult>) -> serde_jso
     Ok(lines)
 }
 
-fn add(lines: &mut Vec<u8>, line: impl Serialize) -> serde_json::Result<()> {
-    serde_json::to_writer(&mut *lines, &line).map(|()| lines.push(b'\n'))
+pub fn add(lines: &mut Vec<u8>, line: impl Serialize) -> serde_json::Result<()> {
+    line.serialize(&mut Serializer::with_formatter(&mut *lines, OneLine))?;
+    lines.push(b'\n');
+    Ok(())
+}
+
+/// Also escapes the ends of lines that JSON allows in a text. Turso's driver for Python splits there.
+struct OneLine;
+
+impl Formatter for OneLine {
+    fn write_string_fragment<W: Write + ?Sized>(
+        &mut self,
+        to: &mut W,
+        text: &str,
+    ) -> io::Result<()> {
+        let mut start = 0;
+        for (at, sign) in text.char_indices() {
+            if matches!(sign, '\u{85}' | '\u{2028}' | '\u{2029}') {
+                write!(to, "{}\\u{:04x}", &text[start..at], u32::from(sign))?;
+                start = at + sign.len_utf8();
+            }
+        }
+        to.write_all(&text.as_bytes()[start..])
+    }
 }

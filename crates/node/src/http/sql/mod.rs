@@ -23,14 +23,14 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
-use fencepost_service::Service;
+use fencepost_service::{At, Service};
 use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::{
     Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, plainly_writes,
     will_write,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant, timeout};
 
 use super::LSN_HEADER;
 use super::request::{self, Params};
@@ -45,6 +45,8 @@ use unanswered::{Missing, Unanswered};
 
 /// Names the node that ran a request.
 const HOME_HEADER: &str = "fencepost-home";
+/// How long a refusal waits to name the head.
+const HEAD_TIME_MAX: Duration = Duration::from_secs(1);
 /// A large answer goes to its connection in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -252,9 +254,23 @@ impl Sql {
             Err(refused) => {
                 let outline = outline.unwrap_or_else(|| Outline::of_body(endpoint, &body));
                 let begins = refusal::begins(&body).await;
-                Outline { begins, ..outline }.refuse(refused, Some(&self.keys))
+                let lsn = Box::pin(self.lsn_for_next_id(&volume, &refused)).await;
+                let header = lsn.map(|lsn| [(LSN_HEADER, lsn.0)]);
+                (header, Outline { begins, ..outline }.refuse(refused, Some(&self.keys)))
+                    .into_response()
             }
         })
+    }
+
+    /// A till makes its ids from the last LSN that it was told. If that is of no use, as after a
+    /// recovery, only a refusal can tell it another.
+    async fn lsn_for_next_id(&self, volume: &VolumeName, refused: &Refused) -> Option<Lsn> {
+        let (Refused::Ended(failure) | Refused::Unended(failure)) = refused;
+        let head = failure.is_unsearchable().then(|| self.service.head(volume, At::Head))?;
+        match timeout(HEAD_TIME_MAX, head).await.ok()? {
+            Err(Error::NoSuchVolume { head, .. }) => Some(head),
+            head => Some(head.ok()?.lsn),
+        }
     }
 
     fn respond(

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::searched::{SEARCH_TIME_MAX, SQL_KEY, Searched, fields};
-use super::{Endpoint, baton, off_thread_if, requests};
+use super::{Endpoint, baton, cursor, off_thread_if, requests};
 use crate::access::Keys;
 use crate::bounds::SMALL_BYTES_MAX;
 use crate::http::{Refusal, error};
@@ -109,24 +109,22 @@ impl Outline {
         let message =
             if count > MESSAGES_MAX { code.clone() } else { format!("{message} ({code})") };
         let error = json!({"code": code, "message": message});
-        let result = json!({"type": "error", "error": error}).to_string();
+        let result = json!({"type": "error", "error": error});
         (head["baton"], head["base_url"]) = (baton.into(), Value::Null);
-        let head = head.to_string();
         let text = match self.endpoint {
             Endpoint::Pipeline => {
-                format!(
-                    r#"{{"results":[{}],{}"#,
-                    vec![result.as_str(); count].join(","),
-                    &head[1..]
-                )
+                let results = vec![result.to_string().as_str(); count].join(",");
+                format!(r#"{{"results":[{results}],{}"#, &head.to_string()[1..]).into_bytes()
             }
             // libSQL's clients for Rust and Python cannot read a cursor's own `error`. But without
             // it, a step that has no line would count as skipped.
             Endpoint::Cursor => {
                 let step = |step| json!({"type": "step_error", "step": step, "error": error});
-                let steps = (0..count).map(|number| step(number).to_string());
-                let lines = once(head).chain(steps).chain(self.parts.is_none().then_some(result));
-                lines.map(|line| line + "\n").collect::<String>()
+                let (last, mut lines) = (self.parts.is_none().then_some(result), Vec::new());
+                for line in once(head).chain((0..count).map(step)).chain(last) {
+                    cursor::add(&mut lines, line).expect("it is plain JSON");
+                }
+                lines
             }
         };
         Response::from_parts(parts, text.into())
