@@ -12,16 +12,24 @@ pub(crate) struct Volumes {
     /// Every volume that has followers, turns, or commits in memory.
     pub awake: FxHashMap<VolumeName, Volume>,
     resting: FxHashMap<VolumeName, Head>,
+    /// How many of those are deleted.
+    deleted: usize,
 }
 
 impl Volumes {
     pub fn compacted_at(heads: impl Iterator<Item = (VolumeName, Head)>) -> Self {
-        Self { awake: FxHashMap::default(), resting: heads.collect() }
+        let resting = FxHashMap::from_iter(heads);
+        let deleted = resting.values().filter(|head| head.deleted).count();
+        Self { awake: FxHashMap::default(), resting, deleted }
     }
 
     /// Wakes the volume, or makes it.
     pub fn open(&mut self, name: &VolumeName) -> &mut Volume {
-        let woken = || Volume::compacted_at(self.resting.remove(name).unwrap_or_default());
+        let woken = || {
+            let head = self.resting.remove(name).unwrap_or_default();
+            self.deleted -= usize::from(head.deleted);
+            Volume::compacted_at(head)
+        };
         self.awake.entry(name.clone()).or_insert_with(woken)
     }
 
@@ -47,15 +55,16 @@ impl Volumes {
         awake.chain(self.resting.iter().map(|(name, head)| (name, *head)))
     }
 
-    /// Lets idle volumes rest, and shows `visit` the others. Gives how many have had a commit.
+    /// Lets idle volumes rest, and shows `visit` the others. Gives how many exist.
     pub fn sweep(&mut self, mut visit: impl FnMut(&VolumeName, &mut Volume)) -> usize {
         let mut made = 0;
         self.awake.retain(|name, volume| {
             let is_idle = volume.is_idle();
             if !is_idle {
-                made += usize::from(volume.durable > Lsn::EMPTY);
+                made += usize::from(volume.head().exists());
                 visit(name, volume);
             } else if volume.durable > Lsn::EMPTY {
+                self.deleted += usize::from(volume.tip().deleted);
                 self.resting.insert(name.clone(), volume.tip());
             }
             !is_idle
@@ -63,7 +72,7 @@ impl Volumes {
         if self.awake.capacity() > 4 * self.awake.len() {
             self.awake.shrink_to(2 * self.awake.len());
         }
-        made + self.resting.len()
+        made + self.resting.len() - self.deleted
     }
 }
 
@@ -84,5 +93,17 @@ mod tests {
         assert_eq!(Vec::from_iter(volumes.heads()), [(&shop, head)]);
         assert_eq!((volumes.peek(&shop, Volume::head), volumes.awake.len()), (Some(head), 0));
         assert_eq!(volumes.get_mut(&shop).unwrap().head(), head);
+    }
+
+    #[test]
+    fn a_deleted_volume_is_not_counted() {
+        let [shop, gone] = ["shop", "gone"].map(|name| name.parse::<VolumeName>().unwrap());
+        let head = |deleted| Head { lsn: Lsn(7), deleted, ..Head::default() };
+        let heads = [(shop, head(false)), (gone.clone(), head(true))];
+        let mut volumes = Volumes::compacted_at(heads.into_iter());
+        assert_eq!(volumes.sweep(|_, _| {}), 1);
+        volumes.open(&gone).accepted = 1;
+        assert_eq!(volumes.sweep(|_, volume| volume.accepted = 0), 1);
+        assert_eq!(volumes.sweep(|_, _| {}), 1);
     }
 }

@@ -13,6 +13,8 @@ use super::output::{Output, printable, table};
 use super::retention::spelled;
 
 const ROWS_MAX: usize = 10;
+/// A measure of lag that is older is shown with its age.
+const CURRENT_AGE_MAX_S: u64 = 10;
 /// A node takes 2 s at most, even when its store is down.
 const ANSWER_TIME_MAX_S: u64 = 10;
 
@@ -170,6 +172,10 @@ fn lag(title: &str, lag: &Lag) -> String {
     if let Some(error) = &lag.error {
         return format!("{title}: unknown, as {}", printable(error));
     }
+    let title = match lag.age_s {
+        ..=CURRENT_AGE_MAX_S => title.into(),
+        age => format!("{title}, {age} s ago"),
+    };
     if lag.count == 0 {
         return format!("{title}: none");
     }

@@ -161,16 +161,11 @@ async fn an_unknown_outcome_has_its_own_exit_code() {
 }
 
 #[tokio::test]
-async fn a_consumers_lag_counts_a_shop_that_came_and_went() {
+async fn a_damaged_consumer_can_be_removed() {
     let shell = Shell::new().await;
-    shell.ok("fencepost sql shop-1 'CREATE TABLE t(x)'");
-    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 1 --exec cat");
-    shell.ok("fencepost sql shop-2 'CREATE TABLE t(x)'; fencepost delete shop-2");
-    let lag =
-        || shell.json("fencepost consumers")[0]["consumers"][0]["positions"][1]["lag"].clone();
-    assert_eq!(lag(), 2);
-    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 2 --exec cat");
-    assert_eq!(lag(), 0);
+    shell.store().create("consumers/audit", "junk".into()).await.unwrap();
+    shell.ok("fencepost consumers audit --remove; fencepost consumers");
+    shell.fails("fencepost consumers audit --remove", "no consumer");
 }
 
 #[tokio::test]

@@ -63,5 +63,5 @@ fn behind(name: &str, standing: &Standing, backlog: &Backlog) -> Behind {
 fn shorten(mut furthest: Vec<Behind>, shown_max: usize) -> Lag {
     let count = furthest.len();
     furthest.truncate(shown_max);
-    Lag { count, furthest, error: None }
+    Lag { count, furthest, ..Lag::default() }
 }

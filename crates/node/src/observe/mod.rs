@@ -30,7 +30,7 @@ use subscribers::Subscribers;
 use survey::Survey;
 use timeline::Timeline;
 
-/// How old a measure of lag may be in a report, and in metrics.
+/// The age from which a report, or the metrics, have the lag measured again.
 const REPORT_LAG_AGE_MAX: Duration = Duration::from_secs(5);
 const METRICS_LAG_AGE_MAX: Duration = Duration::from_secs(30);
 
@@ -130,8 +130,8 @@ impl Observer {
             uptime_s: self.started.elapsed().as_secs(),
             cluster: self.service.status(),
             errors: self.meters.errors(),
-            subscribers: subscribers.unwrap_or_else(Lag::unknown),
-            consumers: consumers.unwrap_or_else(Lag::unknown),
+            subscribers: Lag::dated(subscribers),
+            consumers: Lag::dated(consumers),
             samples: self.timeline.last(samples),
         }
     }
@@ -151,8 +151,8 @@ impl Observer {
             certificate_expiry: self.tls.expiry(),
             uptime: self.started.elapsed(),
             subscribers: self.subscribers.count(),
-            subscriber_lag: subscribers.ok(),
-            consumer_lag: consumers,
+            subscriber_lag: subscribers.ok().map(|(lag, _)| lag),
+            consumer_lag: consumers.map(|(lag, _)| lag),
         })
     }
 }

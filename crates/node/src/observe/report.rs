@@ -1,6 +1,6 @@
 //! The body of `GET /v1/status`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Error, VolumeName};
 use fencepost_service::Status;
@@ -33,13 +33,19 @@ pub struct Lag {
     pub count: usize,
     /// Those furthest behind, worst first.
     pub furthest: Vec<Behind>,
+    /// How many seconds ago the measurement began.
+    #[serde(default)]
+    pub age_s: u64,
     /// Why the rest could not be measured.
     pub error: Option<String>,
 }
 
 impl Lag {
-    pub(super) fn unknown(error: Error) -> Self {
-        Self { error: Some(error.to_string()), ..Self::default() }
+    pub(super) fn dated(measured: Result<(Self, Duration), Error>) -> Self {
+        match measured {
+            Ok((lag, age)) => Self { age_s: age.as_secs(), ..lag },
+            Err(error) => Self { error: Some(error.to_string()), ..Self::default() },
+        }
     }
 }
 

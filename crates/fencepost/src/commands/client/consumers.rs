@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
-use fencepost::{Client, Consumer, Gap, Position};
+use fencepost::{Client, Consumer, ErrorKind, Gap, Position};
 use serde_json::{Value, json};
 
 use super::Run;
@@ -31,17 +31,15 @@ impl Run for Args {
         if self.confirm || self.confirm_all {
             return confirm(self.name.as_deref(), client, out).await;
         }
+        if let (Some(name), true) = (&self.name, self.remove) {
+            return remove(name, client, out).await;
+        }
         let consumers = match &self.name {
             Some(name) => Vec::from_iter(client.consumer(name).await?),
             None => client.consumers().await?,
         };
         let text = if let Some(name) = &self.name {
             ensure!(!consumers.is_empty(), "there is no consumer {name}");
-            if self.remove {
-                client.remove_consumer(name).await?;
-                out.receipt(json!({"removed": name}), format_args!("Removed {name}."));
-                return Ok(());
-            }
             let rows = consumers[0].positions.iter().map(|at| {
                 [
                     at.volume.to_string(),
@@ -69,6 +67,17 @@ impl Run for Args {
             text,
         )?)
     }
+}
+
+async fn remove(name: &str, client: &Client, out: &mut Output) -> Result<()> {
+    match client.consumer(name).await {
+        // Its removal may be the cure.
+        Err(error) if matches!(error.kind(), ErrorKind::Damaged { .. }) => {}
+        found => ensure!(found?.is_some(), "there is no consumer {name}"),
+    }
+    client.remove_consumer(name).await?;
+    out.receipt(json!({"removed": name}), format_args!("Removed {name}."));
+    Ok(())
 }
 
 async fn confirm(name: Option<&str>, client: &Client, out: &mut Output) -> Result<()> {
