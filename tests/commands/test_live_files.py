@@ -85,6 +85,14 @@ def test_an_import_replaces_no_commit_that_got_in_while_its_pipe_was_read(comman
     assert (importer.returncode, client.head(volume).lsn) == (1, 1), printed
 
 
+def test_an_import_misses_no_sale_that_goes_to_the_wal_meanwhile(commands, volume, relay, tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "shop.db", check_same_thread=False)) as db:
+        db.executescript(f"CREATE TABLE t AS SELECT randomblob({LARGE}); PRAGMA journal_mode = WAL")
+        node = relay(lambda: not db.executescript("INSERT INTO t VALUES ('a sale')"))
+        code, printed = commands.run("import", volume, path, "--node", node)
+    assert code == 1 and "changed while it was read" in printed
+
+
 def test_pages_of_an_open_transaction_are_not_imported(commands, client, volume, tmp_path):
     with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
         db.executescript("""PRAGMA journal_mode = MEMORY; PRAGMA cache_size = 1;

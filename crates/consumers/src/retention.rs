@@ -45,27 +45,33 @@ pub async fn retention(store: &Store) -> Result<Periods> {
     Ok(Periods { usual, by_prefix })
 }
 
-/// Sets the usual period, and stops every pass that has not been decided yet.
+/// Sets the usual period, and stops every pass that has not been decided yet. Gives all periods.
 ///
 /// Only `None` mends a damaged setting, since that may have kept some prefix for longer.
-pub async fn set_retention(store: &Store, keep: Period) -> Result<()> {
+pub async fn set_retention(store: &Store, keep: Period) -> Result<Periods> {
     match Cell::<Retention>::read(store, KEY.into()).await {
         Err(Error::Damaged { .. }) if keep.is_none() => {
             Cell::mend(store, KEY, Retention::default()).await?
         }
         cell => cell?.update(|retention| retention.0 = keep).await?,
     }
-    cancel_passes(store).await
+    cancel_passes(store).await?;
+    retention(store).await
 }
 
 /// The same for the volumes with a prefix. With `None`, the prefix no longer has a period of its own.
-pub async fn set_prefix_retention(store: &Store, prefix: &str, keep: Option<Period>) -> Result<()> {
+pub async fn set_prefix_retention(
+    store: &Store,
+    prefix: &str,
+    keep: Option<Period>,
+) -> Result<Periods> {
     let set = |Retention(_, by_prefix): &mut Retention| match keep {
         Some(keep) => _ = by_prefix.insert(prefix.into(), keep),
         None => _ = by_prefix.remove(prefix),
     };
     Cell::read(store, KEY.into()).await?.update(set).await?;
-    cancel_passes(store).await
+    cancel_passes(store).await?;
+    retention(store).await
 }
 
 /// What may expire now: commits older than the retention that every named consumer has handled.

@@ -87,17 +87,18 @@ impl Connect {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let outcome = runtime.block_on(async { command(&self.client()?).await });
         runtime.shutdown_background();
-        unless_pipe_closed(outcome).map_err(|error| self.fail(&error))
+        unless_pipe_closed(outcome).map_err(|error| fail(&error, self.json))
     }
+}
 
-    fn fail(&self, error: &anyhow::Error) -> ! {
-        report(error, self.json);
-        std::process::exit(match error_code(error) {
-            "outcome_unknown" => EXIT_UNKNOWN,
-            OUTPUT_LOST => EXIT_OUTPUT_LOST,
-            _ => 1,
-        })
-    }
+/// Reports an error, and ends the process with its exit code.
+pub fn fail(error: &anyhow::Error, as_json: bool) -> ! {
+    report(error, as_json);
+    std::process::exit(match error_code(error) {
+        "outcome_unknown" => EXIT_UNKNOWN,
+        OUTPUT_LOST => EXIT_OUTPUT_LOST,
+        _ => 1,
+    })
 }
 
 /// Writes an error to standard error.

@@ -8,7 +8,10 @@ use fencepost_consumers::LanePlan;
 use fencepost_core::Shard;
 use fencepost_engine::Tuning;
 
-use super::{output::show_setting, store_options::StoreOptions};
+use super::{
+    output::show_setting,
+    store_options::{self, StoreOptions},
+};
 
 const MB: u64 = 1_000_000;
 
@@ -52,7 +55,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             plan.shunned.clear();
         }
     };
-    let plan = LanePlan::update(&store, change).await?;
+    let is_changed = args.min_lanes.is_some()
+        || args.lane_rate.is_some()
+        || args.hub_bandwidth.is_some()
+        || args.forget;
+    let update = LanePlan::update(&store, change);
+    let plan = if is_changed { store_options::change(update).await? } else { update.await? };
     let show = |name, set: Option<u32>, default: f64| match set {
         Some(value) => format!("{name}: {value}"),
         None => format!("{name}: default ({default}, unless the nodes have --{name})"),
@@ -68,10 +76,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for (hub, _) in &plan.shunned {
         lines.push(format!("{hub} is chosen last, as it has been slower than the other hubs."));
     }
-    let is_changed = args.min_lanes.is_some()
-        || args.lane_rate.is_some()
-        || args.hub_bandwidth.is_some()
-        || args.forget;
     show_setting(&lines.join("\n"), is_changed)
 }
 

@@ -7,7 +7,11 @@ use clap::builder::BoolishValueParser;
 use fencepost_consumers::{retention, set_prefix_retention, set_retention};
 use fencepost_core::VolumeName;
 
-use super::{output::show_setting, store_options::StoreOptions, values};
+use super::{
+    output::show_setting,
+    store_options::{self, StoreOptions},
+    values,
+};
 
 /// Less is more likely a slip, such as 6m for six months, and what expires is gone for good.
 const USUAL_MIN: Duration = Duration::from_secs(24 * 3600);
@@ -49,18 +53,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             spelled(keep)?
         );
     }
-    match (args.keep, args.prefix.as_ref().map(VolumeName::as_str)) {
-        (None, _) => {}
-        (Some(Setting::Keep(keep)), None) => set_retention(&store, keep).await?,
-        (Some(Setting::Keep(keep)), Some(it)) => {
-            set_prefix_retention(&store, it, Some(keep)).await?
+    let periods = match (args.keep, args.prefix.as_ref().map(VolumeName::as_str)) {
+        (None, _) => retention(&store).await?,
+        (Some(Setting::Keep(keep)), None) => {
+            store_options::change(set_retention(&store, keep)).await?
         }
-        (Some(Setting::Default), Some(it)) => set_prefix_retention(&store, it, None).await?,
+        (Some(Setting::Keep(keep)), Some(it)) => {
+            store_options::change(set_prefix_retention(&store, it, Some(keep))).await?
+        }
+        (Some(Setting::Default), Some(it)) => {
+            store_options::change(set_prefix_retention(&store, it, None)).await?
+        }
         (Some(Setting::Default), None) => {
             bail!("`default` needs --prefix; `off` keeps all history")
         }
-    }
-    let periods = retention(&store).await?;
+    };
     let mut text = match periods.usual {
         None => "Retention is off: all history is kept.".into(),
         Some(keep) => format!(

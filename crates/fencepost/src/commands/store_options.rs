@@ -3,6 +3,8 @@
 use anyhow::Context;
 use fencepost_bucket::{Identity, S3Options, Store, SystemHost, open_bucket};
 
+use super::connect::{Refusal, fail};
+
 #[derive(clap::Args)]
 pub struct StoreOptions {
     /// The bucket. AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY say
@@ -66,5 +68,20 @@ impl StoreOptions {
             format!("no node has used {} yet; check the name, or start a node first", self.store)
         })?;
         Ok((store, identity))
+    }
+}
+
+/// Changes a setting in the bucket. A put that has failed may still land, and a later step may fail
+/// once it has. So if the bucket fails here, the process ends as after an unknown outcome.
+pub async fn change<T>(
+    steps: impl Future<Output = fencepost_core::Result<T>>,
+) -> anyhow::Result<T> {
+    match steps.await {
+        Err(error) if error.is_transient() => {
+            let message =
+                format!("the change may have taken effect; run the command again: {error}");
+            fail(&Refusal { code: "outcome_unknown".into(), message }.into(), false)
+        }
+        outcome => Ok(outcome?),
     }
 }

@@ -9,7 +9,7 @@ use fencepost_bucket::envelope::{FORMAT_VERSION, written_format};
 use fencepost_node::Enrolled;
 
 use super::output::{printable, show_setting};
-use super::store_options::StoreOptions;
+use super::store_options::{self, StoreOptions};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,7 +44,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
              them, or name those that have died with --gone",
             printable(&behind)
         );
-        Identity::raise_format(&store).await?;
+        store_options::change(Identity::raise_format(&store)).await?;
     }
     let text = match written_format() {
         FORMAT_VERSION => {

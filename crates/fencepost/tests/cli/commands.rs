@@ -190,3 +190,25 @@ async fn a_consumers_lag_counts_the_shops_that_open_while_it_is_stopped() {
         r#"{metrics} | grep -x 'fencepost_consumer_lag_commits{{consumer="audit"}} 1'"#
     ));
 }
+
+#[tokio::test]
+async fn the_printed_way_back_undoes_no_later_sale() {
+    let shell = Shell::new().await;
+    shell.ok(&format!("{PAGE} fencepost write v 0 page"));
+    for change in ["delete v", "import v page", "restore v --lsn 1"] {
+        let undo = |printed: String| printed.rsplit_once("back: ").unwrap().1.to_owned();
+        shell.ok(&undo(shell.ok(&format!("fencepost {change}"))));
+        let too_late = undo(shell.ok(&format!("fencepost {change}")));
+        shell.fails(&format!("fencepost write v 1 page; {too_late}"), "head");
+    }
+}
+
+#[tokio::test]
+async fn a_setting_that_may_be_stored_has_an_unknown_outcome() {
+    let shell = Shell::new().await;
+    let after_the_put = Fault::new(FaultKind::Outage).path("expiry/");
+    shell.cluster.control().set_faults(&[after_the_put]).await.unwrap();
+    let set = shell.run("fencepost retention --store $STORE 30d");
+    assert_eq!(set.status.code(), Some(3), "{set:?}");
+    assert!(shell.ok("fencepost retention --store $STORE").contains("30d"));
+}

@@ -273,7 +273,7 @@ fn a_pass_of_many_steps_ends_while_thousands_of_consumers_move() {
             };
             join_all((0..3000).map(save)).await;
             match round {
-                1 => set_retention(&cluster.operator(), Some(ms(100))).await.unwrap(),
+                1 => _ = set_retention(&cluster.operator(), Some(ms(100))).await.unwrap(),
                 _ if cluster.store.keys("expiry/").is_empty() => assert!(round < 25),
                 _ => break,
             }

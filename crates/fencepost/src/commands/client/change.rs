@@ -112,7 +112,7 @@ impl Run for Restore {
         // The restore is saved, so a failure to look only leaves the usual advice.
         let undo = match client.snapshot(&volume, At::Lsn(base)).await {
             Ok(undone) if undone.head().deleted => format!("fencepost delete {volume}"),
-            _ => format!("fencepost restore {volume} --lsn {base}"),
+            _ => undoing(&volume, lsn),
         };
         let effect = match undone {
             0 => "That undid no commit.".into(),
@@ -137,9 +137,14 @@ impl Run for Delete {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
         let Self { volume } = self;
         let lsn = client.delete(&volume).await?;
-        let undo = format!("fencepost restore {volume} --lsn {}", lsn.previous());
+        let undo = undoing(&volume, lsn);
         let text = format_args!("Deleted {volume} at LSN {lsn}. To bring it back: {undo}");
         out.receipt(json!({"volume": volume, "lsn": lsn}), text);
         Ok(())
     }
+}
+
+/// The command that takes this commit back, and is refused if it would take a later one too.
+pub fn undoing(volume: &str, lsn: Lsn) -> String {
+    format!("fencepost restore {volume} --lsn {} --base {lsn}", lsn.previous())
 }

@@ -14,7 +14,7 @@ use rusqlite::{Connection, OpenFlags};
 use serde_json::json;
 use tokio_util::io::StreamReader;
 
-use super::{Run, foreign, pages, progress_bar, sqlite_file, torn};
+use super::{Run, change::undoing, foreign, pages, progress_bar, sqlite_file, torn};
 use crate::commands::output::Output;
 
 const VOLUME_BYTES_MAX: u64 = PAGES_MAX as u64 * PAGE_BYTES as u64;
@@ -48,7 +48,7 @@ impl Run for Args {
             text += &format!(" These indexes were rebuilt, and belong to the nodes: {rebuilt:?}.");
         }
         if before.lsn != Lsn::EMPTY && !before.deleted {
-            let undo = format!("fencepost restore {volume} --lsn {}", lsn.previous());
+            let undo = undoing(volume.as_str(), lsn);
             text += &format!(" That replaced its content. To bring it back: {undo}");
         }
         out.receipt(json!({"volume": volume, "lsn": lsn, "page_count": page_count}), text);
@@ -165,9 +165,16 @@ impl Source {
             let why = "another program has the database locked for writing; import it afterwards";
             return Err(io::Error::other(why));
         }
+        let is_database = self.start.starts_with(sqlite_file::MAGIC);
         let (now, then) = (self.file.metadata()?, &self.as_opened);
         if (now.len(), now.modified()?) != (then.len(), then.modified()?)
             || start_of(&self.file)? != self.start
+            || self
+                .place
+                .as_deref()
+                .filter(|_| is_database)
+                .and_then(sqlite_file::live_wal)
+                .is_some()
         {
             return Err(io::Error::other("the file changed while it was read; import a copy"));
         }

@@ -114,7 +114,12 @@ pub fn live_journal(path: &Path) -> Option<PathBuf> {
     ["-wal", "-journal"].map(|end| beside(path, end)).into_iter().find(|file| has_data(file, 1))
 }
 
-/// The same, or one that a program may still fill: an empty `-wal`, or a `-journal` that is begun.
+/// Its `-wal`, if that has commits which the file itself may lack.
+pub fn live_wal(path: &Path) -> Option<PathBuf> {
+    Some(beside(path, "-wal")).filter(|wal| has_data(wal, 1))
+}
+
+/// A live journal, or one that a program may still fill: an empty `-wal`, or a `-journal` that is begun.
 pub fn journal_in_use(path: &Path) -> Option<PathBuf> {
     let [wal, journal] = ["-wal", "-journal"].map(|end| beside(path, end));
     let journal = Some(journal).filter(|journal| has_data(journal, JOURNAL_HEADER_BYTES));
