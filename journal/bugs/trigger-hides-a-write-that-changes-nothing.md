@@ -15,3 +15,5 @@ but Python's `libsql` describes each statement, so its sales would wait for ever
 **What held.** Views, FTS4, FTS5, R-trees, pragmas, `dbstat`, `last_insert_rowid()`, deferred keys, scripts, a batch's conditions and savepoints.
 
 **Test.** `test_what_tells_of_an_unsaved_commit_without_rows_waits`.
+
+What was left has [since been fixed](count-rests-on-an-unsaved-commit.md).

@@ -163,6 +163,11 @@ impl Failure {
         matches!(self.error, Error::TooLarge(_)) && !self.is_too_slow()
     }
 
+    /// Whether rows or the schema may have caused it, and not only a want of time or memory.
+    pub(crate) fn may_tell_of_data(&self) -> bool {
+        matches!(self.error, Error::Invalid(_)) || (self.is_too_large() && !self.is_out_of_memory())
+    }
+
     /// The request has used up its time.
     pub fn late() -> Self {
         let message =

@@ -418,10 +418,8 @@ impl Pipeline<'_> {
         }
         let has_changed = total != total_before;
         let affected_row_count = if has_changed { changes } else { 0 };
-        // That a write has found nothing to do is an answer, as with `INSERT OR IGNORE`, whatever its
-        // triggers have written. SQLite counts `BEGIN IMMEDIATE` as a write too.
-        self.session.has_told |= statement.column_count() > 0
-            || (was_open && statement.writes() && affected_row_count == 0);
+        // A write tells its count and its row's id. SQLite counts `BEGIN IMMEDIATE` as a write too.
+        self.session.has_told |= statement.column_count() > 0 || (was_open && statement.writes());
         Ok(hrana::StmtResult {
             // Only now, as the first step prepares the statement again if the schema has changed.
             cols: self.columns(statement)?,

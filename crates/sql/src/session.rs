@@ -7,7 +7,6 @@
 //!
 //! A turn's state may never be saved, so results wait until it is durable. Those of an open
 //! transaction that writes wait only if they tell something, and [rest on](crate::unsaved) that state.
-//! A write that changes rows and returns none tells nothing, as its `COMMIT` can still fail.
 
 use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
 use tokio::time::Instant;
@@ -292,10 +291,14 @@ impl Session {
         Failure::lost(source.map(|source| source.head.lsn).unwrap_or_default())
     }
 
+    pub fn take_turn(&mut self) -> Option<Turn> {
+        self.connection.disk().source.as_mut()?.turn.take()
+    }
+
     /// Takes the turn from an open transaction that can run again. Its next request needs another.
     pub fn give_way(&mut self) -> Option<Turn> {
         self.transcript.as_ref()?;
-        let turn = self.connection.disk().source.as_mut()?.turn.take()?;
+        let turn = self.take_turn()?;
         self.gave_way = Some(turn.ends_at);
         Some(turn)
     }

@@ -213,6 +213,7 @@ struct Held {
 }
 
 /// What a held stream takes.
+#[derive(Default)]
 pub struct Share {
     may_write: bool,
     /// Its memory, unless it writes and so ends soon.

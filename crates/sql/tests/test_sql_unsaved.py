@@ -11,6 +11,8 @@ from hrana import ITEMS, RICE, SELL, SHOP, SqlError
 LOOK = ["BEGIN IMMEDIATE", ITEMS]
 SALES, PRICES = "SELECT * FROM sales", "SELECT * FROM prices"
 RICE_IF_NEW = RICE.replace("INSERT", "INSERT OR IGNORE")
+SELL_ALL, JAM = "UPDATE stock SET count = 0", "INSERT INTO stock VALUES ('jam', 1)"
+INFINITE_RICE = "SELECT 9e999 FROM stock WHERE item = 'rice'"
 TRIGGER = "CREATE TRIGGER t BEFORE INSERT ON stock BEGIN INSERT INTO sales VALUES (1); END"
 NEW_COLUMN = "ALTER TABLE prices ADD b DEFAULT 'new'"
 INSERT_AND_CLOSE = f"""
@@ -57,8 +59,8 @@ def shop(start_cluster, stream):
         (RICE, [], LOOK, "rice"),
         (RICE, ["BEGIN"], [RICE], "UNIQUE"),
         (RICE, ["BEGIN"], [RICE_IF_NEW], "[[]]"),
-        (RICE, ["BEGIN", "INSERT INTO sales SELECT item FROM stock"], [SALES], "rice"),
-        (NEW_COLUMN, ["BEGIN", SELL], [PRICES], "new"),
+        (RICE, ["BEGIN"], ["INSERT INTO sales SELECT item FROM stock", SALES], "rice"),
+        (NEW_COLUMN, ["BEGIN"], [SELL, PRICES], "new"),
     ],
     ids=["rows", "an error", "no change", "rows of its own write", "the schema"],
 )
@@ -79,20 +81,23 @@ def test_what_rests_on_an_unsaved_commit_waits(shop, stream, unsaved, earlier, s
     ("unsaved", "asked", "told"),
     [
         (RICE, {"type": "execute", "stmt": {"sql": RICE_IF_NEW}}, "'affected_row_count': 0"),
+        (RICE, {"type": "execute", "stmt": {"sql": SELL_ALL}}, "'affected_row_count': 2"),
+        (RICE, {"type": "execute", "stmt": {"sql": JAM}}, "'last_insert_rowid': '3'"),
+        (RICE, {"type": "execute", "stmt": {"sql": INFINITE_RICE}}, "infinite"),
         (NEW_COLUMN, {"type": "describe", "sql": PRICES}, "'name': 'b'"),
     ],
-    ids=["no change but a trigger's", "columns"],
+    ids=["no change but a trigger's", "a count", "a row's id", "a refusal", "columns"],
 )
 def test_what_tells_of_an_unsaved_commit_without_rows_waits(shop, stream, unsaved, asked, told):
     cluster, leave_unsaved = shop
     till = stream(on=cluster).script(TRIGGER)
     leave_unsaved(unsaved)
-    till.run("BEGIN", SELL)
+    till.run("BEGIN IMMEDIATE", "SAVEPOINT keeps_the_turn")
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(till.send, asked)
         assert not wait([answer], timeout=0.3).done
         cluster.set_store_faults()
-        assert told in str(answer.result())
+        assert told in str(answer.exception() or answer.result())
 
 
 def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
@@ -101,11 +106,11 @@ def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
     leave_unsaved("INSERT INTO stock VALUES ('rice', zeroblob(9000))")
     till = stream(on=cluster)
     assert till.run("BEGIN IMMEDIATE", PRICES)[1] == [(3,)]
-    till.run(SELL)
+    till.run("UPDATE prices SET rowid = 2")
     till.send({"type": "describe", "sql": ITEMS})
     # This one gets its turn when the first has been silent for long enough.
     other = stream(on=cluster)
-    other.run("BEGIN IMMEDIATE", SELL)
+    other.run("BEGIN IMMEDIATE", "INSERT INTO sales VALUES (1)")
     cluster.set_store_faults()
     other.run("COMMIT")
 

@@ -92,7 +92,7 @@ impl Attempt {
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
         let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
-        let (is_brief, mut undone) = (pace == Pace::Brief, None);
+        let (is_brief, mut undone, mut refused_in) = (pace == Pace::Brief, None, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
         let (outcome, Metered { overdraft, was_refused, was_long, waited }) =
             memory::metered(&mut bytes, pace, || {
@@ -104,19 +104,18 @@ impl Attempt {
                     session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
                 }
                 session.is_prefetch = !is_real;
-                session.start(source, deadline)?;
-                let (stream, may_write, charge) = (&mut stream, &request.may_write, &mut charge);
-                let stands_alone = close(&request.requests) && !was_open;
-                let may_drop_stream = request.may_drop_stream;
-                let mut pipeline = Pipeline {
-                    session: &mut session,
-                    stream,
-                    may_write,
-                    stands_alone,
-                    may_drop_stream,
-                    charge,
-                };
-                let results = match pipeline.run(&request.requests) {
+                let ran = session.start(source, deadline).and_then(|()| {
+                    let mut pipeline = Pipeline {
+                        session: &mut session,
+                        stream: &mut stream,
+                        may_write: &request.may_write,
+                        stands_alone: close(&request.requests) && !was_open,
+                        may_drop_stream: request.may_drop_stream,
+                        charge: &mut charge,
+                    };
+                    Ok((pipeline.run(&request.requests)?, session.finish(&request.id)?))
+                });
+                let (results, mut ending) = match ran {
                     // Tills send sales again at any time, which must not cost a shop its cache.
                     Err(failure)
                         if !was_open && matches!(failure.error, Error::Identical { .. }) =>
@@ -124,9 +123,12 @@ impl Attempt {
                         undone = session.undone();
                         return Err(failure);
                     }
-                    results => results?,
+                    Err(failure) if failure.may_tell_of_data() && !request.shows_unsaved => {
+                        refused_in = session.take_turn();
+                        return Err(failure);
+                    }
+                    ran => ran?,
                 };
-                let mut ending = session.finish(&request.id)?;
                 if let Ending::Commit(_, proposal) = &mut ending {
                     proposal.attributes.set_author(request.author.as_ref());
                 }
@@ -159,6 +161,22 @@ impl Attempt {
         let (mut session, results, ending) = match outcome {
             Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
             Err(failure) if failure.is_too_slow() && lacked_time => Err(Failure::late()),
+            // It holds only if the state that it came from is saved.
+            Err(failure) if let Some(turn) = refused_in => {
+                let saved = settle(Ending::Confirm(turn), remote, self.attach, was_open, None);
+                let durable = saved.map(|saved| saved.and(Err(failure))).boxed();
+                let (open, share, results, charge, overdraft, commits) = Default::default();
+                return Ok(Ran {
+                    stream,
+                    open,
+                    share,
+                    results,
+                    charge,
+                    overdraft,
+                    commits,
+                    durable,
+                });
+            }
             outcome => outcome,
         }?;
         let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));

@@ -1,0 +1,18 @@
+# A write's count, its row's id and a refusal could rest on a commit that was then lost
+
+**Found by** a model that read the manual for bugs that stood there as limits.
+
+**How it showed.** While an insert waited for the bucket, an open transaction's `UPDATE` said at once that it had changed that row too. A request could be refused for a value in such a row.
+Had the sequencer died then, those answers would have been of a state that never was.
+
+**Cause.** Both were exempt from waiting, on purpose: `COMMIT` would fail, and hot shops were faster so. But a program can act on a count before it commits, and a refused request never commits.
+
+**Fix.** A write in an open transaction waits as a row does, if it has read a page of an unsaved commit. A refusal that data can cause is sent once its turn's state is confirmed. If that is lost, a batch runs again.
+Refusals for want of time or memory say nothing of the data, and do not wait.
+
+**Rejected.** Running the write on the saved state as well, and waiting only if the results differ. On a hot shop each sale's new row has another id there.
+
+**Cost.** Interactive sales that only write to a hot shop now go at one for each put, like those that read. @@ Batches and `unsaved/` are as before.
+
+**Test.** Three new cases of `test_what_tells_of_an_unsaved_commit_without_rows_waits` in `crates/sql/tests/test_sql_unsaved.py`.
+Three tests there counted on a write to the unsaved page not waiting. They now write elsewhere, or in the request that waits.
