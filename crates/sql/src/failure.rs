@@ -14,6 +14,7 @@ const WORN: &str = "WORN";
 const NO_TURN: &str = "NO_TURN";
 
 const UNSEARCHABLE: &str = "this id cannot be looked for";
+const CROWDED: &str = "other SQL has this node's cores; nothing was saved, so try again later";
 const TOO_SLOW: &str = "SQLITE_INTERRUPT";
 
 /// Why a write to a past state is forbidden.
@@ -173,6 +174,19 @@ impl Failure {
         let message =
             "the request did not get its turn and finish in time; nothing was saved, so try again";
         Error::Unavailable(message.into()).into()
+    }
+
+    pub(crate) fn is_late(&self) -> bool {
+        self.message == Self::late().message
+    }
+
+    /// Other SQL has had the cores.
+    pub(crate) fn crowded() -> Self {
+        Error::Overloaded(CROWDED.into()).into()
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        matches!(&self.error, Error::Overloaded(why) if why == CROWDED)
     }
 
     pub(crate) fn is_out_of_memory(&self) -> bool {

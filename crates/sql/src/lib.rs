@@ -12,7 +12,7 @@
 //! | module | job |
 //! |---|---|
 //! | `runner`, `pauses` | A request's way through its turn, its run and its commit. |
-//! | `runner::threads`, `runner::write_queue` | Which thread and task run it. |
+//! | `runner::threads`, `runner::cores`, `runner::write_queue` | Which thread and task run it, and when. |
 //! | `runner::seats` | One turn for a busy shop's next sales. |
 //! | `likely` | The pages that are fetched for a transaction whose statements are not known yet. |
 //! | `volumes`, `streams` | What is kept between requests. |

@@ -10,6 +10,7 @@
 //!   dropped, and it queues again.
 
 mod attempt;
+pub mod cores;
 mod seats;
 mod settling;
 pub mod threads;
@@ -19,9 +20,9 @@ use std::sync::Arc;
 
 use fencepost_core::{Author, CommitId, Error, Head, Lsn, Proposal, VolumeName};
 use fencepost_service::{Service, Transaction};
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Duration, Instant, timeout_at};
 
 use crate::Failure;
 use crate::hrana::{StreamRequest, StreamResult};
@@ -45,6 +46,9 @@ pub use write_queue::WriteQueue;
 /// After this many prefetch runs, a request waits for pages in its turn. It may want others at each
 /// run, as with `random()`, or more than the caches hold.
 const PREFETCH_RUNS_MAX: usize = 3;
+
+/// The part of a request's time that a wait for a core leaves for its commit.
+const COMMIT_TIME: Duration = Duration::from_millis(500);
 
 /// One pipeline.
 pub struct Request {
@@ -200,6 +204,7 @@ impl Runner {
             is_batch: false,
             may_be_brief: false,
             may_be_optimistic: false,
+            claim: None,
         };
         if open.is_some() {
             // Its client has seen some results already, and must decide afresh if it is lost.
@@ -210,6 +215,7 @@ impl Runner {
         let mut may_be_brief = is_batch;
         // A held stream must know its commit's tenure, or look for a ban.
         let mut may_skip_turn = stream.ticket.is_none() && writes;
+        let mut claim = None;
         loop {
             let misses =
                 if prefetch_runs < PREFETCH_RUNS_MAX { Misses::GiveWay } else { Misses::Wait };
@@ -219,11 +225,22 @@ impl Runner {
                 is_batch,
                 may_be_brief,
                 may_be_optimistic,
+                claim: claim.take(),
                 ..next(None, misses)
             };
             match self.attempt(attempt, writes).await {
                 Err(failure) if failure.is_long() => {
                     METERS.count_rerun("long");
+                    may_be_brief = false;
+                }
+                Err(failure) if failure.is_crowded() => {
+                    METERS.count_rerun("no_core");
+                    // With less than its whole time left, it would waste the core.
+                    let until = deadline - RUN_TIME_MAX - COMMIT_TIME;
+                    let wait =
+                        (Instant::now() < until).then(|| timeout_at(until, cores::claim(writes)));
+                    claim =
+                        Some(OptionFuture::from(wait).await.and_then(Result::ok).ok_or(failure)?);
                     may_be_brief = false;
                 }
                 Err(failure) if failure.is_worn() => may_inherit = false,
@@ -255,12 +272,12 @@ impl Runner {
         let prepare = async {
             let source = Source::in_turn(attempt.remote.latest().await?).await?;
             // The commit is sent only by polling `durable`, which is dropped here.
-            Ok(move || attempt.run(Some(source), kind, Pace::Apart).map(|ran| ran.open.is_some()))
+            Ok(move || attempt.run_apart(Some(source), kind).map(|ran| ran.open.is_some()))
         };
         match self.threads.run(kind, &volume.threads, prepare).await? {
             // Its next statements are not known yet, and will run in its turn.
             Ok(true) => volume.likely.fetch(&remote).await,
-            Err(failure) if failure.is_too_slow() => return Err(failure),
+            Err(failure) if failure.is_too_slow() || failure.is_crowded() => return Err(failure),
             Ok(false) | Err(_) => {}
         }
         Ok(())
@@ -381,7 +398,7 @@ impl Runner {
             if source.is_none() && !has_source {
                 source = Some(attempt.remote.snapshot().await?);
             }
-            Ok(move || attempt.run(source, kind, Pace::Apart))
+            Ok(move || attempt.run_apart(source, kind))
         };
         Box::pin(self.threads.run(kind, &volume.threads, prepare)).await?
     }

@@ -17,6 +17,7 @@ use crate::ids::{Found, Id, ROUND_COMMITS};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::mixing::Mixing;
+use crate::runner::cores;
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement, memory};
 use crate::transcript::Transcript;
@@ -227,6 +228,7 @@ impl Session {
 
     /// Must come before each statement is prepared.
     pub fn refresh(&mut self) -> Result<(), Failure> {
+        cores::look();
         if memory::is_late() {
             return Err(Failure::too_slow());
         }

@@ -62,6 +62,20 @@ def test_threads_that_outlast_their_answers_leave_other_volumes_readable(start_c
     assert till.one(TEA) == 10
 
 
+def test_reports_that_crowd_a_core_are_not_blamed_and_all_finish(start_cluster):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        cluster = start_cluster(nodes=1)
+    finally:
+        os.sched_setaffinity(0, cores)
+    # As many as may read on one node at once. Together they take twice the time limit.
+    for shop in range(64):
+        Stream(cluster.urls[0], f"shop-{shop}").script(SHOP)
+    report = f"{COUNT_TO.format(600_000)} SELECT count(*) FROM n"
+    assert cluster.run("sql", "--prefix", "shop-", report).count("600000") == 64
+
+
 def test_a_prefix_match_uses_an_index(till):
     [[(*_, plan)]] = till.run("EXPLAIN QUERY PLAN SELECT * FROM stock WHERE item GLOB 'te*'")
     assert "SEARCH stock USING INDEX" in plan

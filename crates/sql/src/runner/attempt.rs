@@ -6,6 +6,7 @@ use fencepost_core::{Error, Lsn};
 use futures::future::{BoxFuture, FutureExt};
 use tokio::time::Instant;
 
+use super::cores::{self, Claim};
 use super::{Attach, Request, settling::settle, threads::Kind};
 use crate::Failure;
 use crate::hrana::StreamResult;
@@ -44,6 +45,8 @@ pub struct Attempt {
     pub may_be_brief: bool,
     /// Whether it may do without a turn, if it is brief.
     pub may_be_optimistic: bool,
+    /// Set if it has waited for a core.
+    pub claim: Option<Claim>,
 }
 
 /// What a run does about a page that the node lacks.
@@ -78,6 +81,21 @@ impl Attempt {
         may_write.is_ok()
             && session.turn_ends_at().is_none()
             && session.wants_turn(writes || by_stored(), run_statements(requests))
+    }
+
+    /// Runs it on a thread of its own.
+    pub fn run_apart(mut self, source: Option<Source>, kind: Kind) -> Result<Ran, Failure> {
+        let (writes, claim) =
+            (matches!(kind, Kind::Writing | Kind::Prefetching), self.claim.take());
+        let can_start_again = self.open.is_none();
+        match cores::watching(writes, claim, can_start_again, || {
+            self.run(source, kind, Pace::Apart)
+        }) {
+            (Err(failure), true) if failure.is_too_slow() || failure.is_late() => {
+                Err(Failure::crowded())
+            }
+            (ran, _) => ran,
+        }
     }
 
     /// A `source` is given unless the open transaction has one.

@@ -9,6 +9,10 @@ use std::ffi::{c_char, c_int, c_void};
 use libsqlite3_sys as sys;
 
 use super::{drops::Drops, memory, naming::Naming, savepoints, text};
+use crate::runner::cores;
+
+/// Each takes one more reading of the clock.
+const LOOKS_PER_LOOK_AT_CORES: u64 = 16;
 
 /// Pragmas whose argument names what to look at, or a number that is kept in the database.
 const HARMLESS: [&str; 14] = [
@@ -167,5 +171,8 @@ pub unsafe extern "C" fn authorize(
 pub unsafe extern "C" fn is_late(guard: *mut c_void) -> c_int {
     let guard = unsafe { &*guard.cast::<Guard>() };
     guard.looks.set(guard.looks.get() + 1);
+    if guard.looks.get().is_multiple_of(LOOKS_PER_LOOK_AT_CORES) {
+        cores::look();
+    }
     memory::is_late().into()
 }

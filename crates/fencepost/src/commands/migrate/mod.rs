@@ -10,7 +10,7 @@ mod transactions;
 mod undoing;
 
 use std::cell::Cell;
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use fencepost::{Client, VolumeName};
@@ -69,7 +69,6 @@ pub fn run(args: Args) -> Result<()> {
                 builds: &builds,
                 bar: &bar,
                 steps: &steps,
-                timeout: Duration::from_secs(args.connect.timeout),
                 was_listed: args.prefix.is_some(),
             };
             let outcome = shop.migrate().await;

@@ -4,8 +4,6 @@
 //! row, so a step that has run fails there, whoever sends it and however late. That makes it safe
 //! to answer every doubt in one way: read the table again, and send the first step that it lacks.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost::Client;
 use fencepost_aside::{Job, Stop, build_index};
@@ -19,13 +17,12 @@ use super::sharing;
 use super::step::{Due, Step, checked_table, literal};
 use crate::commands::connect::{Refusal, error_code};
 use crate::commands::output::remark;
-use crate::commands::sql::stream::{Stream, may_pass};
+use crate::commands::sql::stream::{Stream, may_pass, of_a_read};
 
 /// In a volume of up to 8 MiB, an index is an ordinary transaction of about a tenth of a second.
 const SMALL_PAGES_MAX: i64 = 2048;
 /// How often a build starts, if changes of the schema or the like keep overtaking it.
 const BUILDS_MAX: u32 = 3;
-const PAUSE: Duration = Duration::from_millis(250);
 /// A request has room for the JSON of so many statements. More travel as texts.
 const BATCH_STATEMENTS_MAX: usize = 50_000;
 
@@ -37,8 +34,6 @@ pub struct Shop<'a> {
     pub builds: &'a Semaphore,
     pub bar: &'a ProgressBar,
     pub steps: &'a [Step<'a>],
-    /// How long one step is tried from its first failure on.
-    pub timeout: Duration,
     /// Whether the volume was found by its prefix. If it is gone by now, it must stay gone.
     pub was_listed: bool,
 }
@@ -46,13 +41,13 @@ pub struct Shop<'a> {
 impl Shop<'_> {
     /// Returns whether any step was missing.
     pub async fn migrate(&mut self) -> Result<bool> {
-        let (mut reached, mut failures) = (None, Failures::default());
+        let (mut reached, mut tries, mut is_in_doubt) = (None, self.stream.tries(), false);
         loop {
             let error = match self.next_step().await {
                 Ok(None) => return Ok(reached.is_some()),
                 Ok(Some(due)) => {
                     if reached.replace(due.at) != Some(due.at) {
-                        failures = Failures::default();
+                        (tries, is_in_doubt) = (self.stream.tries(), false);
                     }
                     let step = &self.steps[due.at];
                     match self.apply(&due).await.with_context(|| step.script.name.clone()) {
@@ -64,17 +59,12 @@ impl Shop<'_> {
                 Err(error) => error,
             };
             let code = error_code(&error);
-            failures.count += 1;
-            failures.leave_doubt |= code == "outcome_unknown";
-            // One node that hangs can use up all the time, so each gets a try.
-            let is_over = failures.first.get_or_insert_with(Instant::now).elapsed() >= self.timeout
-                && failures.count >= self.stream.node_count();
-            if is_over || !(may_pass(code) || code == "conflict") {
+            is_in_doubt |= code == "outcome_unknown";
+            if !((may_pass(code) || code == "conflict") && tries.pause(code).await) {
                 // Whatever ends the tries, an earlier one may still be saved.
                 let unknown = || refusal("outcome_unknown", &format!("{error:#}"));
-                return Err(if failures.leave_doubt { unknown() } else { error });
+                return Err(if is_in_doubt { unknown() } else { error });
             }
-            tokio::time::sleep(PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
@@ -160,10 +150,7 @@ impl Shop<'_> {
         &mut self,
         queries: impl IntoIterator<Item = Stmt>,
     ) -> Result<(Vec<StmtResult>, Option<hrana::Error>)> {
-        self.stream.once(queries).await.map_err(|error| match error_code(&error) {
-            "outcome_unknown" => refusal("unavailable", &format!("no answer to a read: {error}")),
-            _ => error,
-        })
+        self.stream.once(queries).await.map_err(of_a_read)
     }
 
     /// Returns whether the step is known to be saved. If not, the record tells.
@@ -288,14 +275,6 @@ impl Shop<'_> {
             Some(error) => Err(failure(&error, None)),
         }
     }
-}
-
-/// Those of one step.
-#[derive(Default)]
-struct Failures {
-    count: usize,
-    first: Option<Instant>,
-    leave_doubt: bool,
 }
 
 /// The result's first value.

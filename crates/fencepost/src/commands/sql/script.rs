@@ -82,7 +82,7 @@ impl Script {
                     let goes_again = match code {
                         _ if was_open => false,
                         "outcome_unknown" => false,
-                        _ if may_pass(code) => tries.pause().await,
+                        _ if may_pass(code) => tries.pause(code).await,
                         _ => count > 1,
                     };
                     if !goes_again {

@@ -29,6 +29,8 @@ pub struct Nodes {
     /// For each node, whether it has answered the last request.
     is_alive: Arc<[AtomicBool]>,
     timeout: Duration,
+    /// How many streams have ended.
+    ended: Arc<AtomicUsize>,
 }
 
 impl Nodes {
@@ -36,7 +38,14 @@ impl Nodes {
         let (http, urls) = (connect.http(PATIENCE)?, connect.urls()?);
         let is_alive = urls.iter().map(|_| false.into()).collect();
         let timeout = Duration::from_secs(connect.timeout);
-        Ok(Arc::new(Self { http, urls, preferred: AtomicUsize::new(0), is_alive, timeout }))
+        Ok(Arc::new(Self {
+            http,
+            urls,
+            preferred: AtomicUsize::new(0),
+            is_alive,
+            timeout,
+            ended: Arc::default(),
+        }))
     }
 
     /// For each node, the same with that one tried first.
@@ -47,6 +56,7 @@ impl Nodes {
             preferred: first.into(),
             is_alive: self.is_alive.clone(),
             timeout: self.timeout,
+            ended: self.ended.clone(),
         };
         (0..self.urls.len()).map(|first| nodes(first).into()).collect()
     }
@@ -66,12 +76,18 @@ pub struct Tries {
     nodes: Arc<Nodes>,
     count: usize,
     first_failure: Option<Instant>,
+    streams_ended: usize,
 }
 
 impl Tries {
     /// Follows a failure that [may pass](may_pass). Says whether to try again.
-    pub async fn pause(&mut self) -> bool {
+    pub async fn pause(&mut self, code: &str) -> bool {
         self.count += 1;
+        // Nodes that are busy with this command's other volumes, and finish some, do not fail.
+        let ended = self.nodes.ended.load(Relaxed);
+        if std::mem::replace(&mut self.streams_ended, ended) != ended && code == "overloaded" {
+            self.first_failure = None;
+        }
         // One node that hangs can use up all the time, so each gets a try.
         let is_over = self.first_failure.get_or_insert_with(Instant::now).elapsed()
             >= self.nodes.timeout
@@ -104,21 +120,17 @@ impl Stream {
         }
     }
 
-    pub fn at(self, at: At) -> Self {
-        let place = match at {
+    pub fn at(mut self, at: At) -> Self {
+        self.place = match at {
             At::Head => return self,
             At::Lsn(lsn) => format!("{}/at/{lsn}", self.place),
             At::Time(time) => format!("{}/at/{time}", self.place),
         };
-        Self { place, ..self }
+        self
     }
 
     pub fn tries(&self) -> Tries {
-        Tries { nodes: self.nodes.clone(), count: 0, first_failure: None }
-    }
-
-    pub fn node_count(&self) -> usize {
-        self.nodes.urls.len()
+        Tries { nodes: self.nodes.clone(), count: 0, first_failure: None, streams_ended: 0 }
     }
 
     /// Like [`Stream::batch`], in a request that also closes the stream. So a transaction that
@@ -255,6 +267,12 @@ impl Stream {
         }
         let why = format!("no node can be reached ({}); check --node", failures.join("; "));
         Err(fencepost::Error::from(ErrorKind::Unavailable(why)).into())
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.nodes.ended.fetch_add(1, Relaxed);
     }
 }
 
