@@ -104,3 +104,24 @@ def test_a_volumes_status_names_its_turn_and_its_slow_statement_without_values(
     code, text = commands.run("status", volume)
     assert code == 0 and costliest["sql"] in text and "ann" not in text
     assert "no volume" in commands.run("status", f"{volume}-none")[1]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_dry_run_that_is_ended_leaves_no_copy_of_a_shop(start_cluster, commands, is_killed):
+    cluster = start_cluster(nodes=1)
+    commands.env = cluster.env | {"FENCEPOST_NODE": cluster.urls[0]}
+    cluster.run("sql", "shop", "CREATE TABLE t AS SELECT 1 n")
+    script = commands.folder / "1.sql"
+    endless = "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i FROM s) SELECT max(i) FROM s"
+    script.write_text(f"UPDATE t SET n = ({endless})")
+    with fencepost.Client(cluster.urls) as client:
+        with commands.start("migrate", script, "--prefix", "shop", "--dry-run") as dry:
+            while not list(client.volumes("fencepost-dry-run")):
+                assert dry.poll() is None
+            dry.kill() if is_killed else dry.terminate()
+        assert dry.returncode != 0
+        assert cluster.run("sql", "--prefix", "", "SELECT n FROM t") == "volume\tn\nshop\t1\n"
+        if is_killed:
+            script.write_text("UPDATE t SET n = 2")
+            cluster.run("migrate", script, "--volume", "shop")
+        assert not list(client.volumes("fencepost-dry-run"))

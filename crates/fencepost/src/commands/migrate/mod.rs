@@ -14,13 +14,14 @@ use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use fencepost::{Client, VolumeName};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::pending, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::sync::Semaphore;
 
 use super::connect::{Connect, Refusal, error_code};
 use super::output::{Output, printable, remark};
+use super::signals::interruption;
 use super::sql::stream::{Nodes, Stream};
 use crate::commands::values;
 use shop::Shop;
@@ -57,6 +58,11 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.block_on(async |client| {
         let scripts = script::load(&args.scripts)?;
         let (steps, (volumes, damage)) = (Step::all(&scripts), args.volumes(client).await?);
+        if let Err(error) = rehearsal::tidy(client, args.prefix.as_deref(), &volumes).await {
+            remark(format_args!("Warning: an earlier dry run may have left forks: {error:#}"));
+        }
+        // A real run is safe to end at any point.
+        let stop = if args.dry_run { interruption()?.boxed() } else { pending().boxed() }.shared();
         let nodes = Nodes::new(&args.connect)?;
         let mut report = Report::new(volumes.len(), args.connect.json)?;
         let (builds, bar) = (Semaphore::new(args.builds.into()), report.bar.clone());
@@ -80,15 +86,17 @@ pub fn run(args: Args) -> Result<()> {
         };
         let migrate = async |volume: VolumeName| {
             let outcome = match args.dry_run {
-                true => rehearsal::on_fork(client, &volume, &migrate).await,
+                true => rehearsal::on_fork(client, &volume, stop.clone(), &migrate).await,
                 false => migrate(volume.clone()).await,
             };
             (volume, outcome)
         };
-        let mut outcomes = stream::iter(volumes).map(migrate).buffer_unordered(args.at_once.into());
+        let volumes = stream::iter(volumes).take_until(stop.clone());
+        let mut outcomes = volumes.map(migrate).buffer_unordered(args.at_once.into());
         while let Some((volume, outcome)) = outcomes.next().await {
             report.add(&volume, &outcome);
         }
+        ensure!(stop.peek().is_none(), rehearsal::INTERRUPTED);
         let finished = report.finish();
         if args.dry_run && !args.connect.json {
             remark("That was a dry run on forks, so no volume has changed.");

@@ -1,6 +1,8 @@
 //! `fencepost migrate --dry-run`: lets a fork stand in for each volume.
 
-use anyhow::{Context, Result};
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail};
 use fencepost::{Client, ErrorKind, VolumeName};
 use fencepost_core::limits::NAME_CHARS_MAX;
 use fencepost_history::Periods;
@@ -8,29 +10,59 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// No feed of the volumes' own prefix gets these.
 pub const PREFIX: &str = Periods::DRY_RUN_PREFIX;
+pub const INTERRUPTED: &str = "the dry run was interrupted";
 
-/// Runs `migrate` on a fork of the volume, and deletes that.
+/// Runs `migrate` on a fork of the volume, and deletes that, also once the command is to `stop`.
 pub async fn on_fork<T>(
     client: &Client,
     volume: &VolumeName,
+    stop: impl Future<Output = ()>,
     migrate: impl AsyncFnOnce(VolumeName) -> Result<T>,
 ) -> Result<T> {
-    // A deleted volume's name is kept for ever, so each run uses the same.
+    let name = name_for(volume);
+    delete(client, &name).await.with_context(|| format!("cannot rehearse in {name}"))?;
+    let outcome = async {
+        let state = client.latest(volume.as_str()).await?;
+        if state.exists() {
+            client.fork(volume.as_str(), state, &name).await?;
+        }
+        tokio::select! {
+            outcome = migrate(name.parse()?) => outcome,
+            () = stop => bail!(INTERRUPTED),
+        }
+    };
+    let outcome = outcome.await;
+    delete(client, &name).await.with_context(|| format!("cannot delete {name}")).and(outcome)
+}
+
+/// Deletes the forks that a dry run of these volumes, or of their `prefix`, has left by being killed.
+pub async fn tidy(client: &Client, prefix: Option<&str>, volumes: &[VolumeName]) -> Result<()> {
+    let left = match client.list_partly(PREFIX).await {
+        Err(error) if matches!(error.kind(), ErrorKind::Forbidden(_)) => return Ok(()),
+        listed => listed?.0,
+    };
+    let names = HashSet::<_>::from_iter(volumes.iter().map(name_for));
+    for name in left.iter().map(|(name, _)| name.as_str()) {
+        if names.contains(name) || prefix.is_some_and(|it| name[PREFIX.len()..].starts_with(it)) {
+            delete(client, name).await.with_context(|| format!("cannot delete {name}"))?;
+        }
+    }
+    Ok(())
+}
+
+/// A deleted volume's name is kept for ever, so each run uses the same.
+fn name_for(volume: &VolumeName) -> String {
     let mut name = format!("{PREFIX}{volume}");
     if name.len() > NAME_CHARS_MAX {
         let hash = format!("{:016x}", xxh3_64(name.as_bytes()));
         name.replace_range(NAME_CHARS_MAX - hash.len().., &hash);
     }
-    let delete = async || match client.delete(&name).await {
+    name
+}
+
+async fn delete(client: &Client, name: &str) -> fencepost::Result<()> {
+    match client.delete(name).await {
         Err(error) if matches!(error.kind(), ErrorKind::NoSuchVolume { .. }) => Ok(()),
         deleted => deleted.map(drop),
-    };
-    delete().await.with_context(|| format!("cannot rehearse in {name}"))?;
-    let state = client.latest(volume.as_str()).await?;
-    if state.exists() {
-        client.fork(volume.as_str(), state, &name).await?;
     }
-    let outcome = migrate(name.parse()?).await;
-    let deleted = delete().await.with_context(|| format!("cannot delete {name}"));
-    outcome.and_then(|outcome| deleted.map(|()| outcome))
 }

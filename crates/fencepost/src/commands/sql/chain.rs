@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, io, iter::once, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use fencepost::{At, Client, Follow, Head, VolumeName};
+use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
@@ -33,6 +34,9 @@ pub async fn ask(
     if at != At::Head && damage.is_none() {
         volumes.extend(deleted(client, prefix, &volumes).await?);
     }
+    // A dry run's forks would make each shop count twice.
+    let is_of_dry_run = |name: &str| name.starts_with(Periods::DRY_RUN_PREFIX);
+    volumes.retain(|(volume, _)| is_of_dry_run(prefix) || !is_of_dry_run(volume.as_str()));
     ensure!(!volumes.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
     // A shard's volumes lie side by side in the bucket, so one node reads them at one time.
     volumes.sort_by_key(|(volume, _)| volume.shard());

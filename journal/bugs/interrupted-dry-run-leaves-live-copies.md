@@ -1,0 +1,15 @@
+# Ctrl-C on a dry run left live copies of shops
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** Each fork under way stayed. `sql --prefix ""` then counted those shops' sales twice, and a customer who was later erased was still in the fork.
+
+**Cause.** The forks were deleted only at the end, and `migrate` handled no signal. Only another dry run of the same shop deleted one that was left.
+
+**Fix.** At Ctrl-C or SIGTERM a dry run deletes its forks, and exits with 1. For one that is killed, every later `migrate` of those volumes deletes them, and `sql --prefix` leaves them out meanwhile.
+
+**Left.** Until that next run, a killed dry run's forks are ordinary volumes to feeds, backups and erasing.
+
+**Cost.** One listing for each `migrate`. A real run spoils a dry run of the same volumes that is under way.
+
+**Test.** `test_a_dry_run_that_is_ended_leaves_no_copy_of_a_shop` in `tests/commands/test_past_and_many.py`.
