@@ -12,7 +12,7 @@ Refusals for want of time or memory say nothing of the data, and do not wait.
 
 **Rejected.** Running the write on the saved state as well, and waiting only if the results differ. On a hot shop each sale's new row has another id there.
 
-**Cost.** Interactive sales that only write to a hot shop now go at one for each put, like those that read. @@ Batches and `unsaved/` are as before.
+**Cost.** Interactive sales that only write to a hot shop now go at one for each put, like those that read. In one pair of runs of `hot-shop.js` on a busy machine they made 15 a second, in a debug build, and 116 on 0.5, which makes about 300 on a quiet one. Batches and `unsaved/` are as before.
 
 **Test.** Three new cases of `test_what_tells_of_an_unsaved_commit_without_rows_waits` in `crates/sql/tests/test_sql_unsaved.py`.
 Three tests there counted on a write to the unsaved page not waiting. They now write elsewhere, or in the request that waits.
