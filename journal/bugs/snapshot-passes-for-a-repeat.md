@@ -15,3 +15,4 @@ The manual said to drop each row whose LSN and place are not past the last. So a
 | Number a snapshot's rows after its commit's | It would have to decode that commit, which may have expired. |
 
 **Still open, by reading.** A snapshot without rows has no message. So if a shop is emptied between the crash and the next run, a reader keeps the rows that it got before.
+That is [fixed since](empty-snapshot-leaves-rows.md).

@@ -88,6 +88,13 @@ def test_a_handler_gets_all_of_its_batch_though_follow_is_killed(shop):
     assert sum(len(event["pages"]) for event in shop.events()) == 100
 
 
+def test_follow_waits_for_its_handler_after_sigterm_though_it_has_no_consumer(shop):
+    shop.sell(1)
+    handler = f"kill $PPID; sleep 0.2; cat > {shop.handled}"
+    assert shop.commands.run("follow", shop.name, "--after", "0", "--exec", handler)[0] == 0
+    assert len(shop.events()) == 1
+
+
 def test_a_batch_has_no_half_of_a_commit_that_a_reconnection_has_split(commands, start_cluster):
     cluster = start_cluster(nodes=1)
     others, folder = [f"shop-{number}" for number in range(8)], commands.folder

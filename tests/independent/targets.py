@@ -25,15 +25,18 @@ class Target(ExitStack):
     # What a sink needs in order to get in.
     env: dict[str, str]
 
-    def __init__(self, folder: Path, handler: type[BaseRequestHandler]) -> None:
+    def __init__(
+        self, folder: Path, handler: type[BaseRequestHandler], is_authority: bool = False
+    ) -> None:
         super().__init__()
         self.is_down = False
         self.refusals = 0
         self.bytes_max = 1 << 20
         self._messages: list[dict[str, Any]] = []
         key, self.certificate = folder / "key.pem", folder / "certificate.pem"
+        mark = str(is_authority).upper()
         make = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=target -addext"
-        extensions = "subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        extensions = f"subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:{mark}"
         command = [*make.split(), *extensions.split(), "-keyout", str(key)]
         subprocess.run([*command, "-out", self.certificate], check=True, capture_output=True)
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -68,8 +71,8 @@ def read_whole(source: Any, length: int) -> bytes:
 
 
 class Hook(Target):
-    def __init__(self, folder: Path) -> None:
-        super().__init__(folder, HookHandler)
+    def __init__(self, folder: Path, is_authority: bool = False) -> None:
+        super().__init__(folder, HookHandler, is_authority)
         self.url = f"https://127.0.0.1:{self.port}/secret-path"
         self.env = {
             "FENCEPOST_TARGET_CA_FILE": str(self.certificate),

@@ -1,14 +1,15 @@
 """`fencepost sink` into Kafka and into a web hook."""
 
-import subprocess
 import threading
 import time
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 
 import pytest
 from independent.targets import SECRET, Hook, Kafka
 
 import fencepost
+
+from .support import ends, until
 
 
 @pytest.fixture(params=[Kafka, Hook])
@@ -18,30 +19,11 @@ def target(request, tmp_path):
 
 
 @pytest.fixture
-def sink(binary, cluster, target, volume):
+def sink(spawn, target, volume):
     """Starts a sink of the volumes that start with `volume`."""
-
-    def start(*options, url=target.url, cluster=cluster, **variables):
-        env = cluster.env | target.env | {"FENCEPOST_NODE": ",".join(cluster.urls), "NO_PROXY": "*"}
-        command = [binary, "sink", url, "--prefix", volume, "--consumer", volume, *options]
-        process = subprocess.Popen(command, env=env | variables, stderr=subprocess.PIPE, text=True)
-        stack.enter_context(process)
-        stack.callback(process.kill)
-        return process
-
-    with ExitStack() as stack:
-        yield start
-
-
-def ends(process, code=0):
-    errors = process.communicate()[1]
-    assert process.returncode == code, errors
-    return errors
-
-
-def until(condition):
-    while not condition():
-        time.sleep(0.05)
+    return lambda *options, url=target.url, **more: spawn(
+        "sink", url, "--prefix", volume, "--consumer", volume, *options, **target.env | more
+    )
 
 
 def values(target, count):
@@ -63,10 +45,10 @@ def test_rows_come_in_debeziums_envelope_and_a_second_run_goes_on(cluster, targe
         (it["op"], it["before"], it["after"], it["source"]["lsn"], *it["transaction"].values())
         for it in values(target, 4)
     ] == [
-        ("r", None, first, 1, f"{volume}:1", 1, True),
-        ("u", first, first | {"n": blob}, 2, f"{volume}:2", 1, False),
-        ("c", None, second, 2, f"{volume}:2", 2, True),
-        ("d", second, None, 3, f"{volume}:3", 1, True),
+        ("r", None, first, 1, f"{volume}:1", 1, 1, True),
+        ("u", first, first | {"n": blob}, 2, f"{volume}:2", 1, 1, False),
+        ("c", None, second, 2, f"{volume}:2", 2, 2, True),
+        ("d", second, None, 3, f"{volume}:3", 1, 1, True),
     ]
     assert target.messages()[-1]["key"] == {"db": volume, "table": "t", "key": {"k": 2.5}}
 
@@ -80,7 +62,7 @@ def test_a_large_commit_comes_in_requests_that_fit_and_a_row_that_does_not_is_na
     cluster.run("sql", volume, "INSERT INTO t VALUES (0, randomblob(30000))")
     assert f"a row of {volume} at LSN 2" in ends(sink("--once"), 1)
     got = [(it["after"]["n"], *it["transaction"].values()) for it in values(target, count)]
-    assert got == [(n, f"{volume}:1", n, n == count) for n in range(1, count + 1)]
+    assert got == [(n, f"{volume}:1", n, n, n == count) for n in range(1, count + 1)]
     cluster.run("skip", volume, "2", "--consumer", volume)
     cluster.run("sql", volume, "INSERT INTO t VALUES (-1, NULL)")
     ends(sink("--once"))

@@ -14,7 +14,7 @@ pub struct Cursors {
     unfinished: FxHashSet<VolumeName>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Progress {
     /// The last commit delivered whole.
     after: Cursor,
@@ -29,6 +29,8 @@ struct Progress {
     seen_alive: bool,
     /// Set while a snapshot is due: its LSN, or 0 before its first part.
     snapshot: Option<Lsn>,
+    /// Whether it may have no other snapshot than that, which can be none.
+    is_fixed: bool,
 }
 
 impl Cursors {
@@ -46,6 +48,9 @@ impl Cursors {
             if !first && progress.after.lsn != after.lsn {
                 return Err(gap(volume.as_str(), progress.after.lsn, after.lsn.next()));
             }
+            if let Some(lsn) = cursor.snapshot.filter(|_| first) {
+                (progress.snapshot, progress.is_fixed) = ((lsn > 0).then_some(Lsn(lsn)), true);
+            }
             progress.rows_received = 0;
             progress.after =
                 Cursor { checksum: progress.after.checksum.or(after.checksum), ..after };
@@ -58,16 +63,49 @@ impl Cursors {
     }
 
     /// Lets each volume that is at 0 start with a snapshot.
-    pub fn await_snapshots(&mut self) {
+    pub fn await_snapshots(&mut self, request: &proto::FollowRequest) -> Result<(), ErrorKind> {
+        // A volume without a cursor starts at 0, unless the node took it to start from now.
+        let given = request.cursors.iter().filter(|cursor| cursor.after() > 0).count();
+        let moved = self.iter().filter(|(_, at)| at.lsn > Lsn::EMPTY).count();
+        if moved > given && request.consumer.is_empty() {
+            return Err(no_snapshots());
+        }
         let new = self.volumes.values_mut().filter(|cursor| cursor.after.lsn == Lsn::EMPTY);
-        new.for_each(|cursor| cursor.snapshot = Some(Lsn::EMPTY));
+        new.filter(|cursor| !cursor.is_fixed).for_each(|cursor| cursor.snapshot = Some(Lsn::EMPTY));
+        Ok(())
     }
 
     /// The same for one volume, if the feed has it. With `lsn` 0 it may be of any state.
     pub fn await_snapshot(&mut self, volume: &str, lsn: Lsn) {
-        if let Some(cursor) = self.volumes.get_mut(volume) {
-            cursor.snapshot = Some(lsn);
+        if let Some(cursor) = self.volumes.get_mut(volume).filter(|cursor| !cursor.is_fixed) {
+            (cursor.snapshot, cursor.is_fixed) = (Some(lsn), lsn > Lsn::EMPTY);
         }
+    }
+
+    /// The LSN of the volume's snapshot, if one is due that cannot change.
+    pub fn fixed_snapshot(&self, volume: &VolumeName) -> Option<Lsn> {
+        self.volumes.get(volume).filter(|cursor| cursor.is_fixed)?.snapshot
+    }
+
+    /// The volumes that are inside a commit, each with the LSN before it.
+    pub fn unfinished(&self) -> impl Iterator<Item = (&VolumeName, Lsn)> {
+        self.unfinished.iter().map(|volume| (volume, self.volumes[volume].after.lsn))
+    }
+
+    /// Goes on inside the commits that an earlier feed had begun, and gives those that it does not have.
+    pub fn succeed(&mut self, earlier: &Self) -> Vec<(VolumeName, Lsn)> {
+        let mut cut = Vec::new();
+        for (volume, after) in earlier.unfinished() {
+            let begun = earlier.volumes[volume];
+            match self.volumes.get_mut(volume) {
+                Some(own) if (own.after.lsn, own.snapshot) == (after, begun.snapshot) => {
+                    *own = Progress { rows_received: 0, ..begun };
+                    self.unfinished.insert(volume.clone());
+                }
+                _ => cut.push((volume.clone(), after)),
+            }
+        }
+        cut
     }
 
     /// The cursors from which another stream goes on.
@@ -98,9 +136,9 @@ impl Cursors {
         self.unfinished.remove(&volume);
         // The consumer discards the parts that it has, so all of them are due again.
         if let Some(progress) = self.volumes.get_mut(&volume) {
-            let Progress { after, seen_alive, snapshot, .. } = *progress;
-            let snapshot = snapshot.map(|_| Lsn::EMPTY);
-            *progress = Progress { after, seen_alive, snapshot, ..Progress::default() };
+            let Progress { after, seen_alive, snapshot, is_fixed, .. } = *progress;
+            let snapshot = snapshot.map(|lsn| if is_fixed { lsn } else { Lsn::EMPTY });
+            *progress = Progress { after, seen_alive, snapshot, is_fixed, ..Progress::default() };
         }
         self.troubles.insert(volume, trouble.clone()).is_none().then_some(trouble)
     }
@@ -123,6 +161,7 @@ impl Cursors {
         let is_snapshot = event.rows.origin == Some(crate::Origin::Snapshot);
         let is_due = match cursor.snapshot {
             Some(lsn) if is_snapshot => lsn == Lsn::EMPTY || lsn == event.head.lsn,
+            Some(_) if cursor.is_fixed => return Err(no_snapshots()),
             _ => !is_snapshot && event.head.lsn == cursor.after.lsn.next(),
         };
         if !is_due {
@@ -173,6 +212,11 @@ fn byte(page: PageNo, offset: usize) -> u64 {
     u64::from(page) * PAGE_BYTES as u64 + offset as u64
 }
 
+/// A node of 0.2 ignores a request for a snapshot.
+fn no_snapshots() -> ErrorKind {
+    ErrorKind::Invalid("the node is too old to send a snapshot; upgrade the nodes first".into())
+}
+
 /// Another node may do better, so this counts as a passing failure.
 fn gap(volume: &str, after: Lsn, found: Lsn) -> ErrorKind {
     ErrorKind::Unavailable(format!("the feed of {volume} went from LSN {after} to {found}"))
@@ -212,6 +256,29 @@ mod tests {
         }
         for (volume, lsn) in [("a", 5), ("b", 1), ("a", 6)] {
             assert!(cursors.receive(event(volume, lsn)).unwrap().is_some());
+        }
+    }
+
+    #[test]
+    fn a_node_that_ignores_a_request_for_a_snapshot_is_refused() {
+        let from_now = crate::Follow::new().volume("a", None).snapshot();
+        assert_eq!(started(None).await_snapshots(&from_now.0), Err(no_snapshots()));
+        let mut cursors = Cursors::new(None);
+        cursors.start(vec![at("a", 0)], true).unwrap();
+        cursors.await_snapshot("a", Lsn(3));
+        assert_eq!(cursors.receive(event("a", 1)), Err(no_snapshots()));
+    }
+
+    #[test]
+    fn a_worker_asks_for_the_same_snapshots_after_a_trouble_or_a_reconnection() {
+        for (fixed, asked) in [(7, Some(7)), (0, None)] {
+            let mut cursors = Cursors::new(None);
+            cursors
+                .start(vec![proto::Cursor { snapshot: Some(fixed), ..at("a", 0) }], true)
+                .unwrap();
+            cursors.await_snapshots(&Default::default()).unwrap();
+            cursors.note_trouble("a".parse().unwrap(), ErrorKind::TooLarge("a row".into()));
+            assert_eq!(cursors.resumption()[0].snapshot, asked);
         }
     }
 

@@ -25,8 +25,21 @@ pub struct Trouble {
     pub volume: VolumeName,
     /// Its last commit that was delivered whole.
     pub after: Lsn,
-    /// `NotADatabase`, `MalformedDatabase`, `TooLarge` or `Expired`.
+    /// `NotADatabase`, `MalformedDatabase`, `TooLarge` or `Expired`, unless it
+    /// [was handed over](Trouble::is_handover).
     pub cause: ErrorKind,
+}
+
+impl Trouble {
+    /// Whether nothing is wrong: a [`Worker`](crate::Worker) that interleaves has only lost the
+    /// volume inside a large commit. Discard its parts, as after any trouble.
+    pub fn is_handover(&self) -> bool {
+        matches!(self.cause, ErrorKind::Unavailable(_))
+    }
+
+    pub(crate) fn handover(volume: VolumeName, after: Lsn) -> Self {
+        Self { volume, after, cause: ErrorKind::Unavailable("it went to another worker".into()) }
+    }
 }
 
 impl fmt::Display for Trouble {

@@ -81,6 +81,8 @@ impl Follow {
     /// Like [`Follow::rows`], and each existing volume without a cursor past 0 starts with all its rows.
     /// They come as the inserts of one commit, with [`Origin::Snapshot`](crate::Origin::Snapshot) and
     /// the head's LSN. The volume's cursor stays 0 until that commit is whole.
+    ///
+    /// All [workers](Client::work) of a consumer get the heads that the first of them found.
     pub fn snapshot(mut self) -> Self {
         self.0.rows.get_or_insert_default().snapshot = true;
         self
@@ -136,7 +138,7 @@ impl Follow {
 pub struct Feed {
     client: Client,
     request: FollowRequest,
-    cursors: Cursors,
+    pub(crate) cursors: Cursors,
     state: State,
     rows: RowDecoder,
     /// Counts failures since the feed last heard a commit or a heartbeat.
@@ -172,7 +174,7 @@ impl Client {
         let mut cursors = Cursors::new(request.prefix.clone());
         cursors.start(std::mem::take(&mut stream.started), true)?;
         if request.rows.as_mut().is_some_and(|rows| std::mem::take(&mut rows.snapshot)) {
-            cursors.await_snapshots();
+            cursors.await_snapshots(&request)?;
         }
         for named in &request.cursors {
             named.snapshot.inspect(|&lsn| cursors.await_snapshot(&named.volume, Lsn(lsn)));

@@ -33,7 +33,8 @@ pub struct Lease {
 struct Shared {
     client: Client,
     consumer: String,
-    worker: String,
+    /// `None` for one that is alone. It has all volumes, and its heartbeats only save its cursors.
+    worker: Option<String>,
     state: Mutex<State>,
     changed: Notify,
 }
@@ -61,11 +62,20 @@ impl Client {
     /// Joins a consumer's workers. A worker that neither waits in [`Lease::changed`] nor calls
     /// [`Lease::ack`] for `hung_after` loses its share, and gets a new one when it is back.
     pub async fn join(&self, consumer: &str, hung_after: Duration) -> Result<Lease> {
+        self.lease(consumer, Some(random_id().to_string()), hung_after).await
+    }
+
+    pub(crate) async fn lease(
+        &self,
+        consumer: &str,
+        worker: Option<String>,
+        hung_after: Duration,
+    ) -> Result<Lease> {
         let busy_since = Some(Instant::now());
         let shared = Arc::new(Shared {
             client: self.clone(),
             consumer: consumer.into(),
-            worker: random_id().to_string(),
+            worker,
             state: Mutex::new(State { hung_after, busy_since, ..State::default() }),
             changed: Notify::new(),
         });
@@ -126,6 +136,10 @@ impl Lease {
         }
     }
 
+    pub(crate) fn note_progress(&self) {
+        self.shared.state.lock().note_progress();
+    }
+
     pub(crate) fn set_hung_after(&self, time: Duration) {
         self.shared.state.lock().hung_after = time;
     }
@@ -175,31 +189,44 @@ impl Shared {
     async fn heartbeat(&self, is_last: bool) -> Result<()> {
         let (holds, leaves, cursors) = {
             let mut state = self.state.lock();
-            if state.busy_since.is_some_and(|since| since.elapsed() > state.hung_after) {
+            let is_hung = state.busy_since.is_some_and(|since| since.elapsed() > state.hung_after);
+            if is_hung && self.worker.is_some() {
                 (state.is_hung, state.granted) = (true, Share::default());
             }
             // The worker may take up its grant while this heartbeat is on its way.
             (state.following.0 | state.granted.0, is_last || state.is_hung, state.unsaved.clone())
         };
-        let request = &HeartbeatRequest {
-            consumer: self.consumer.clone(),
-            worker: self.worker.clone(),
-            cursors: cursors
-                .iter()
-                .map(|(v, at)| proto::Cursor::new(v.as_str(), Some(*at)))
-                .collect(),
-            holds,
-            leaves,
+        let share = match self.worker.clone() {
+            None => self.save_alone(cursors.clone()).await.map(|()| Share::ALL)?,
+            Some(worker) => {
+                let cursors = cursors
+                    .iter()
+                    .map(|(v, at)| proto::Cursor::new(v.as_str(), Some(*at)))
+                    .collect();
+                let consumer = self.consumer.clone();
+                let request = &HeartbeatRequest { consumer, worker, cursors, holds, leaves };
+                let reply = self.client.nodes.ask(|this| {
+                    this.node.call(this.by, async |mut rpc| rpc.heartbeat(request.clone()).await)
+                });
+                Share(reply.await?.share)
+            }
         };
-        let reply = self.client.nodes.ask(|this| {
-            this.node.call(this.by, async |mut rpc| rpc.heartbeat(request.clone()).await)
-        });
-        let share = Share(reply.await?.share);
         let mut state = self.state.lock();
         state.unsaved.retain(|volume, cursor| cursors.get(volume) != Some(cursor));
         state.granted = share;
         self.changed.notify_one();
         Ok(())
+    }
+
+    async fn save_alone(&self, cursors: BTreeMap<VolumeName, Cursor>) -> Result<()> {
+        if cursors.is_empty() {
+            return Ok(());
+        }
+        match self.client.save_cursors(&self.consumer, cursors).await {
+            // They are saved all the same, and the feed reports that volume.
+            Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => Ok(()),
+            saved => saved,
+        }
     }
 }
 

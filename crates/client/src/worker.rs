@@ -1,12 +1,14 @@
 //! One of several processes that share a consumer's volumes.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use fencepost_proto::{self as proto, FollowRequest};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 
 use crate::{
-    Client, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result, VolumeName,
+    Client, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result, Share, Trouble,
+    VolumeName,
 };
 
 /// While a volume waits, the worker looks this often whether an operator has moved its cursor.
@@ -24,29 +26,53 @@ pub struct Worker {
     feed: Feed,
     lease: Lease,
     look: Option<BoxFuture<'static, Result<Saved>>>,
-    /// Waiting volumes whose saved cursors are ahead of the feed's.
+    /// Waiting volumes that the consumer starts later than the feed does.
     skipped: Saved,
+    /// The volumes that it has lost inside a commit, each with the LSN before that commit.
+    cut: BTreeMap<VolumeName, Lsn>,
+    /// Those of them that the caller has yet to hear of.
+    untold: Vec<Trouble>,
 }
 
 impl Client {
     /// Joins the workers of the consumer that `follow` names. All of them should follow the same.
-    pub async fn work(&self, Follow(request): Follow) -> Result<Worker> {
+    pub async fn work(&self, follow: Follow) -> Result<Worker> {
+        let feed = self.first_feed(&follow, Share(0)).await?;
+        let lease = self.join(&follow.0.consumer, HUNG_AFTER).await?;
+        Ok(Worker::new(self, follow, feed, lease))
+    }
+
+    /// Starts a worker that has all volumes, and joins no others. So it never waits for the share
+    /// of one that has died, and if two run, each gets every commit.
+    pub async fn work_alone(&self, follow: Follow) -> Result<Worker> {
+        let feed = self.first_feed(&follow, Share::ALL).await?;
+        // Fails at once if the token may not save, and shows the consumer's lag from the start.
+        feed.save().await?;
+        let lease = self.lease(&follow.0.consumer, None, HUNG_AFTER).await?;
+        Ok(Worker::new(self, follow, feed, lease))
+    }
+
+    async fn first_feed(&self, follow @ Follow(request): &Follow, share: Share) -> Result<Feed> {
         let has_cursor = request.cursors.iter().any(|cursor| cursor.after.is_some());
         let has_volumes = request.prefix.is_some() || !request.cursors.is_empty();
         if request.consumer.is_empty() || has_cursor || !has_volumes {
             let why = "a worker needs a consumer's name, and a prefix or volumes without cursors";
             return Err(ErrorKind::Invalid(why.into()).into());
         }
-        let feed = self.follow(Follow(FollowRequest { share: Some(0), ..request.clone() })).await?;
-        let lease = self.join(&request.consumer, HUNG_AFTER).await?;
-        Ok(Worker {
-            client: self.clone(),
-            request,
-            feed,
-            lease,
-            look: None,
-            skipped: BTreeMap::new(),
-        })
+        self.follow(follow.clone().share(share)).await
+    }
+
+    /// The snapshots that a worker's feed would get now. None if it cannot start.
+    async fn fixed_snapshots(&self, request: FollowRequest) -> Saved {
+        if request.cursors.is_empty() {
+            return Saved::new();
+        }
+        let Ok(feed) = self.follow(Follow(request).share(Share::ALL)).await else {
+            return Saved::new();
+        };
+        let fixed =
+            |volume: &VolumeName| Some((volume.clone(), feed.cursors.fixed_snapshot(volume)?));
+        feed.cursors().filter_map(|(volume, _)| fixed(volume)).collect()
     }
 
     /// A consumer's cursors. Beside a damaged shard, only those of `wanted` that a feed can start from.
@@ -72,6 +98,11 @@ impl Client {
 }
 
 impl Worker {
+    fn new(client: &Client, Follow(request): Follow, feed: Feed, lease: Lease) -> Self {
+        let (look, skipped, cut, untold) = Default::default();
+        Self { client: client.clone(), request, feed, lease, look, skipped, cut, untold }
+    }
+
     /// A worker that calls neither [`Worker::next`] nor [`Worker::ack`] for this long counts as hung,
     /// and the others get its volumes until it is back. The default is [`HUNG_AFTER`].
     #[must_use]
@@ -82,23 +113,22 @@ impl Worker {
 
     /// The next commit, or part of one, as [`Feed::next`] gives it. Volumes are handed over only
     /// here, so [`Worker::ack`] what has been handled first.
+    ///
+    /// With [`Follow::interleave`], a volume may go inside a large commit, which
+    /// [a trouble](Trouble::is_handover) reports.
     pub async fn next(&mut self) -> Result<Event> {
         loop {
             let _waiting = self.lease.waiting();
-            if !self.feed.is_inside_commit() {
+            if self.may_hand_over() {
                 self.take_up_share().await?;
             }
+            self.tell_of_handover()?;
             if self.look.is_none() && self.feed.troubles().next().is_some() {
-                let (client, name) = (self.client.clone(), self.request.consumer.clone());
-                let waiting = self.feed.troubles().map(|it| it.volume.clone()).collect();
-                self.look = Some(Box::pin(async move {
-                    tokio::time::sleep(LOOK_GAP).await;
-                    client.saved_cursors(&name, waiting).await
-                }));
+                self.look = Some(self.look_for_skips());
             }
             tokio::select! {
                 biased;
-                () = self.lease.changed(), if !self.feed.is_inside_commit() => {}
+                () = self.lease.changed(), if self.may_hand_over() => {}
                 Some(found) = OptionFuture::from(self.look.as_mut()) => {
                     self.look = None;
                     self.note_skips(found?);
@@ -114,6 +144,7 @@ impl Worker {
     /// The next event, if it has arrived. This hands no volume over, so it can fill a batch that is
     /// handled and acknowledged as a whole.
     pub fn try_next(&mut self) -> Result<Option<Event>> {
+        self.tell_of_handover()?;
         self.feed.next().now_or_never().unwrap_or(Ok(None))
     }
 
@@ -130,6 +161,16 @@ impl Worker {
         self.lease.ack(volume, cursor);
     }
 
+    /// Shows that the worker is not hung, though it has no commit to mark yet.
+    pub fn note_progress(&self) {
+        self.lease.note_progress();
+    }
+
+    /// The feed of its share, which tells its cursors and troubles.
+    pub fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
     /// The volumes that this worker follows now.
     pub fn volumes(&self) -> impl Iterator<Item = &VolumeName> {
         self.feed.cursors().map(|(volume, _)| volume)
@@ -141,8 +182,37 @@ impl Worker {
         self.lease.leave().await
     }
 
+    /// A feed that interleaves may always be inside some commit, so it cannot wait for all to end. It
+    /// cuts none short twice, or a worker that often counts as hung would never finish a large one.
+    fn may_hand_over(&self) -> bool {
+        let interleaves = self.request.rows.as_ref().is_some_and(|rows| rows.interleave);
+        let mut unfinished = self.feed.cursors.unfinished();
+        unfinished.all(|(volume, after)| interleaves && self.cut.get(volume) != Some(&after))
+    }
+
+    fn tell_of_handover(&mut self) -> Result<()> {
+        self.untold.pop().map_or(Ok(()), |trouble| Err(trouble.into()))
+    }
+
+    /// After a while, gives the LSNs at which the consumer starts the waiting volumes.
+    fn look_for_skips(&self) -> BoxFuture<'static, Result<Saved>> {
+        let waiting = Vec::from_iter(self.feed.troubles().map(|it| it.volume.clone()));
+        let in_snapshots =
+            waiting.iter().filter(|it| self.feed.cursors.fixed_snapshot(it).is_some());
+        let cursors = in_snapshots.map(|it| proto::Cursor::new(it.as_str(), None)).collect();
+        let request = FollowRequest { cursors, prefix: None, ..self.request.clone() };
+        let client = self.client.clone();
+        Box::pin(async move {
+            tokio::time::sleep(LOOK_GAP).await;
+            let mut saved = client.saved_cursors(&request.consumer, waiting).await?;
+            saved.extend(client.fixed_snapshots(request).await);
+            Ok(saved)
+        })
+    }
+
     fn note_skips(&mut self, saved: Saved) {
-        let waiting = BTreeMap::from_iter(self.feed.troubles().map(|it| (&it.volume, it.after)));
+        let place = |it: &Trouble| self.feed.cursors.fixed_snapshot(&it.volume).unwrap_or(it.after);
+        let waiting = BTreeMap::from_iter(self.feed.troubles().map(|it| (&it.volume, place(it))));
         self.skipped = saved;
         self.skipped.retain(|volume, saved| waiting.get(volume).is_some_and(|lsn| lsn < saved));
     }
@@ -152,20 +222,26 @@ impl Worker {
         if share == self.feed.share() && self.skipped.is_empty() {
             return Ok(());
         }
-        // The node leaves out those of these volumes that are no longer in the share.
-        let skipped = self.skipped.iter().map(|(volume, lsn)| (volume, Cursor::from(*lsn)));
-        let delivered = self.feed.checked_cursors().chain(skipped);
-        let delivered: BTreeMap<_, _> = delivered.map(|(name, at)| (name.as_str(), at)).collect();
+        // The consumer says where any other volume starts.
+        let unfinished =
+            BTreeSet::from_iter(self.feed.cursors.unfinished().map(|it| it.0.as_str()));
+        let mut resumed = self.feed.cursors.resumption();
+        resumed.retain(|it| it.after() > 0 || unfinished.contains(&*it.volume));
+        resumed.retain(|it| !self.skipped.contains_key(&*it.volume));
+        let names = BTreeSet::from_iter(resumed.iter().map(|it| &*it.volume));
         // A volume that comes back starts from its saved cursor, which must have this worker's marks.
-        self.lease.saved(|volume| !delivered.contains_key(volume.as_str())).await?;
+        self.lease.saved(|volume| !names.contains(volume.as_str())).await?;
         let mut request = FollowRequest { share, ..self.request.clone() };
-        request.cursors.retain(|cursor| !delivered.contains_key(cursor.volume.as_str()));
-        request
-            .cursors
-            .extend(delivered.iter().map(|(name, at)| proto::Cursor::new(name, Some(*at))));
-        let feed = self.client.follow(Follow(request)).await?;
+        request.cursors.retain(|cursor| !names.contains(&*cursor.volume));
+        // The node leaves out those that are no longer in the share.
+        request.cursors.extend(resumed);
+        let mut feed = self.client.follow(Follow(request)).await?;
         // A cursor at 0 moves nothing, but holds retention back in a volume that had none.
         feed.cursors().for_each(|(volume, _)| self.lease.ack(volume, Cursor::default()));
+        for (volume, after) in feed.cursors.succeed(&self.feed.cursors) {
+            self.cut.insert(volume.clone(), after);
+            self.untold.push(Trouble::handover(volume, after));
+        }
         self.feed = feed;
         self.skipped.clear();
         Ok(())

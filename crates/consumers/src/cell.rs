@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
+use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_core::{Error, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::turn::Turn;
 const WRITE_GAP: Duration = Duration::from_secs(1);
 
 /// A value with what makes its bytes unique.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Stamped<T> {
     pub value: T,
     /// By the writer's clock. It only paces writes.
@@ -38,6 +39,11 @@ pub trait Value: Stored + Default + Clone + PartialEq {
     /// A value that an earlier format stored otherwise reads both forms here.
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
         Stamped::open(key, bytes)
+    }
+
+    /// A value that has gained a field since its format was released writes it here, after the stamp.
+    fn seal_stamped(stamped: &Stamped<Self>) -> Bytes {
+        stamped.seal()
     }
 }
 
@@ -75,7 +81,8 @@ impl<T: Value> Cell<T> {
         if let Some(damaged) = found.filter(|found| T::open_stamped(key, &found.bytes).is_err()) {
             let host = store.host();
             let stamped = Stamped { value: fresh, written: host.now(), nonce: host.random() };
-            let race = store.put(key, stamped.seal(), Condition::Is(damaged.version)).await?;
+            let race =
+                store.put(key, T::seal_stamped(&stamped), Condition::Is(damaged.version)).await?;
             if matches!(race, Race::Won(_)) {
                 return Ok(());
             }
@@ -132,7 +139,11 @@ impl<T: Value> Cell<T> {
             }
             let host = self.store.host().clone();
             let stamped = Stamped { value, written: host.now(), nonce: host.random() };
-            match self.store.put(&self.key, stamped.seal(), self.condition.clone()).await? {
+            match self
+                .store
+                .put(&self.key, T::seal_stamped(&stamped), self.condition.clone())
+                .await?
+            {
                 Race::Won(version) => {
                     self.adopt(stamped, version);
                     turn.note_write(self.condition.clone());

@@ -17,7 +17,7 @@ use crate::expiry::{Defence, Oldest};
 use crate::handover::{Handover, Peers, RECENT};
 use crate::lineage::{CopyId, Lineage};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record, Standing};
-use crate::{Heartbeat, cell::Cell, turn::Turn};
+use crate::{FixedSnapshots, Heartbeat, cell::Cell, turn::Turn};
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
 const REQUESTS_MAX: usize = 80;
@@ -106,6 +106,22 @@ impl Consumers {
     /// Makes a consumer that starts after `heads`, unless it exists. Of several at once, one counts.
     pub async fn begin(&self, name: &str, heads: CheckedCursors) -> Result<()> {
         self.write(name, heads, Occasion::Beginning).await.map(drop)
+    }
+
+    /// Fixes the snapshots of the volumes whose starts are not decided. Of several at once, one counts.
+    pub async fn fix_snapshots(&self, name: &str, offered: FixedSnapshots) -> Result<()> {
+        let cursors = offered.lsns.keys().map(|it| (it.clone(), Cursor::default())).collect();
+        self.write(name, cursors, Occasion::Snapshots(offered)).await.map(drop)
+    }
+
+    /// The LSNs of the snapshots that are due. `None` unless all these volumes' starts are decided.
+    pub async fn snapshots(
+        &self,
+        name: &str,
+        prefix: Option<&str>,
+        named: &[VolumeName],
+    ) -> Result<Option<Cursors>> {
+        Ok(self.read(name).await?.into_value().into_snapshots(prefix, named))
     }
 
     /// Saves a worker's cursors and renews its lease in one write, and gives its share.
@@ -324,7 +340,7 @@ impl Consumers {
         let lost = self.defend(key, cell.value(), batch).await?;
         let verdict = |(merged, save): (Result<Share>, &Save)| {
             // A worker's feed tells of that volume, and the worker needs its share for the others.
-            let is_told = !matches!(save.occasion, Occasion::Heartbeat(_));
+            let is_told = !matches!(save.occasion, Occasion::Heartbeat(_) | Occasion::Snapshots(_));
             let passed = save.cursors.keys().find_map(|volume| lost.get_key_value(volume));
             merged.and_then(|share| match passed.filter(|_| is_told) {
                 None => Ok(share),

@@ -15,6 +15,7 @@ mod lanes;
 mod lineage;
 mod record;
 mod retention;
+mod snapshots;
 mod turn;
 mod workers;
 
@@ -27,4 +28,5 @@ pub use lanes::LanePlan;
 pub use lineage::{CopyId, mark_copied};
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
 pub use retention::{horizon, retention, set_prefix_retention, set_retention};
+pub use snapshots::FixedSnapshots;
 pub use workers::{Heartbeat, LEASE};

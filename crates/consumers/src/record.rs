@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use fencepost_bucket::envelope::Stored;
 use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, Timestamp, VolumeName};
+use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::cell::{Stamped, Value};
 use crate::lineage::CopyId;
+use crate::snapshots::FixedSnapshots;
 use crate::workers::{Heartbeat, Workers};
 
 /// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
@@ -38,6 +41,9 @@ pub struct Record {
     prefixes: BTreeSet<String>,
     /// The last copying of the store after which an operator has let this consumer go on.
     pub confirmed: Option<CopyId>,
+    /// Stored apart: see [`RecordWithSnapshots`].
+    #[serde(skip)]
+    snapshots: FixedSnapshots,
 }
 
 /// Where a consumer is, for its lag and for retention.
@@ -83,6 +89,8 @@ pub enum Occasion {
     Skip(Gap),
     /// There are none. A feed starts to follow this prefix.
     Prefix(String),
+    /// They are at 0, and hold retention back for these snapshots.
+    Snapshots(FixedSnapshots),
 }
 
 impl Record {
@@ -100,6 +108,17 @@ impl Record {
     /// Whether it has followed every volume that has this prefix.
     pub fn has_prefix(&self, prefix: &str) -> bool {
         self.prefixes.iter().any(|known| prefix.starts_with(known))
+    }
+
+    /// The LSNs of the snapshots that are due. `None` unless all these volumes' starts are decided.
+    pub fn into_snapshots(self, prefix: Option<&str>, named: &[VolumeName]) -> Option<Cursors> {
+        let is_decided = |volume| self.has_moved(volume) || self.snapshots.decides(volume);
+        (prefix.is_none_or(|it| self.snapshots.covers(it)) && named.iter().all(is_decided))
+            .then_some(self.snapshots.lsns)
+    }
+
+    fn has_moved(&self, volume: &VolumeName) -> bool {
+        self.cursors.get(volume).is_some_and(|at| at.lsn > Lsn::EMPTY)
     }
 
     /// Forgets all but the count of removals, and an operator's confirmation.
@@ -123,6 +142,15 @@ impl Record {
             }
             Occasion::Skip(gap) => self.skip(cursors, gap)?,
             Occasion::Prefix(prefix) => self.add_prefix(prefix)?,
+            Occasion::Snapshots(offered) => {
+                if self.snapshots.prefixes.len() >= PREFIXES_MAX {
+                    return Err(too_many_prefixes());
+                }
+                self.advance(cursors)?;
+                let mut offered = offered.clone();
+                offered.lsns.retain(|volume, _| !self.has_moved(volume));
+                self.snapshots.add(offered);
+            }
             Occasion::Heartbeat(heartbeat) => {
                 self.advance(cursors)?;
                 return self.workers.hear(heartbeat, now);
@@ -135,8 +163,7 @@ impl Record {
         if !self.has_prefix(prefix) {
             self.prefixes.retain(|known| !known.starts_with(prefix));
             if self.prefixes.len() >= PREFIXES_MAX {
-                let why = format!("a consumer follows at most {PREFIXES_MAX} prefixes");
-                return Err(Error::TooLarge(why));
+                return Err(too_many_prefixes());
             }
             self.prefixes.insert(prefix.into());
         }
@@ -156,7 +183,9 @@ impl Record {
             return Err(Error::TooLarge(format!("a consumer has at most {GAPS_MAX} gaps")));
         }
         gap.check_follows(self.cursors.get(&gap.volume).map_or(Lsn::EMPTY, |at| at.lsn))?;
-        self.advance(cursors)?;
+        if !self.snapshots.skip(gap)? {
+            self.advance(cursors)?;
+        }
         self.gaps.push(gap.clone());
         Ok(())
     }
@@ -172,14 +201,27 @@ impl Record {
             let cursor = self.cursors.entry(volume.clone()).or_default();
             if new.lsn > cursor.lsn {
                 *cursor = new;
+                self.snapshots.lsns.remove(volume);
             }
         }
         Ok(())
     }
 }
 
+fn too_many_prefixes() -> Error {
+    Error::TooLarge(format!("a consumer follows at most {PREFIXES_MAX} prefixes"))
+}
+
 impl Stored for Record {
     const KIND: [u8; 4] = *b"FPCP";
+}
+
+/// A node of 0.5 reads only the first part, and drops the second when it saves.
+#[derive(Serialize, Deserialize)]
+struct RecordWithSnapshots(Stamped<Record>, Added<FixedSnapshots>);
+
+impl Stored for RecordWithSnapshots {
+    const KIND: [u8; 4] = Record::KIND;
 }
 
 /// A consumer of format 4. Its next save replaces it.
@@ -229,6 +271,13 @@ impl Stored for BareRecord {
 }
 
 impl Value for Record {
+    fn seal_stamped(stamped: &Stamped<Self>) -> Bytes {
+        match &stamped.value.snapshots {
+            none if *none == FixedSnapshots::default() => stamped.seal(),
+            some => RecordWithSnapshots(stamped.clone(), Added(some.clone())).seal(),
+        }
+    }
+
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
         let upgrade = |GaplessRecord { removals, cursors, has_begun, workers }| Self {
             removals,
@@ -249,7 +298,8 @@ impl Value for Record {
             return Ok(Stamped::open(key, bytes)?.map(upgrade));
         }
         if !bytes.starts_with(&BareRecord::KIND) {
-            return Stamped::open(key, bytes);
+            let RecordWithSnapshots(stamped, Added(snapshots)) = Stored::open(key, bytes)?;
+            return Ok(stamped.map(|record| Self { snapshots, ..record }));
         }
         Ok(Stamped::open(key, bytes)?.map(|BareRecord { removals, cursors }| Self {
             removals,

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost::{Client, ErrorKind, Event, Feed, Follow, Lsn, Origin, PAGE_BYTES, Value};
+use fencepost::{
+    Client, ErrorKind, Event, Feed, Follow, Lsn, Origin, PAGE_BYTES, Share, Value, VolumeName,
+};
 use fencepost_bucket::{S3Bucket, Store, SystemHost};
 use fencepost_cluster::{Disk, StoreKind};
 
@@ -174,6 +176,43 @@ async fn a_consumer_gets_a_snapshot_until_it_has_saved_one() {
     let mut feed = client.follow(follow).await.unwrap();
     let later = next(&mut feed).await;
     assert_eq!((later.head.lsn, ids(&mut feed, later).await), (Lsn(3), vec![3]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_hands_one_large_commit_over_and_goes_on_inside_another() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    // The first worker keeps the lower half of the shards.
+    let [kept, lost] = [true, false].map(|is_kept| {
+        let mut names = (0..).map(|n| format!("shop-{n}").parse::<VolumeName>().unwrap());
+        names.find(|it| Share(u32::MAX.into()).covers(it) == is_kept).unwrap()
+    });
+    for shop in [&kept, &lost] {
+        import(&client, shop.as_str(), 40_000).await;
+    }
+    let follow = Follow::new().prefix("shop-").consumer("c").snapshot().interleave();
+    let (mut worker, mut second) = (client.work(follow).await.unwrap(), None);
+    let (mut ids, mut has_both, mut handed_over) = (Vec::new(), false, None);
+    while ids.len() < 40_000 {
+        match patiently(worker.next()).await {
+            Ok(part) if part.volume == kept => {
+                ids.extend(part.rows.rows.iter().filter_map(|row| row.key.get("id")?.as_integer()));
+            }
+            Ok(_) => {
+                assert_eq!(handed_over, None);
+                has_both = !ids.is_empty();
+            }
+            Err(error) => handed_over = error.trouble().filter(|it| it.is_handover()).cloned(),
+        }
+        if has_both && second.is_none() {
+            second = Some(client.join("c", Duration::MAX).await.unwrap());
+        }
+        if handed_over.is_none() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+    assert_eq!(handed_over.map(|it| it.volume), Some(lost));
+    assert!(ids.into_iter().eq(1..=40_000));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fencepost_consumers::{Backlog, CheckedCursors, CopyId, Heartbeat, Roll, Standing};
+use fencepost_consumers::{
+    Backlog, CheckedCursors, CopyId, Cursors, FixedSnapshots, Heartbeat, Roll, Standing,
+};
 use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
 use futures::future::{try_join, try_join_all};
@@ -303,15 +305,50 @@ impl Caller {
     /// before anything is delivered, so that a second run does not start at later heads.
     async fn begin_at_heads(&self, name: &str, follow: &Follow) -> Result<CheckedCursors> {
         self.grant().may_steer(name)?;
-        check_cursors(follow)?;
-        let from_now = Follow { prefix_from_head: true, share: None, ..follow.clone() };
-        let first = self.service().follow(from_now).await?.try_next().await?;
-        let Some(FeedItem::Started(heads)) = first else {
-            unreachable!("a feed begins with its cursors")
-        };
-        self.node().consumers.begin(name, heads.into_iter().collect()).await?;
+        let heads = self.start_from_now(Follow { share: None, ..follow.clone() }).await?;
+        self.node().consumers.begin(name, heads).await?;
         // Another feed may have made it first.
         Ok(self.cursors(name, None).await?.unwrap_or_default())
+    }
+
+    /// The LSNs of a worker's snapshots. The first worker to ask fixes them at the heads, for all.
+    /// `None` for any other feed, which takes its own.
+    ///
+    /// Call it before [`Caller::resume`], as a snapshot is forgotten once its cursor is saved.
+    pub(super) async fn fixed_snapshots(
+        &self,
+        consumer: Option<&str>,
+        follow: &Follow,
+    ) -> Result<Option<Cursors>> {
+        let (consumers, prefix) = (&self.node().consumers, follow.prefix.as_deref());
+        let is_worker = follow.share.is_some() && (prefix.is_some() || !follow.cursors.is_empty());
+        let Some(name) = consumer.filter(|it| is_worker && self.grant().may_steer(it).is_ok())
+        else {
+            return Ok(None);
+        };
+        let named = Vec::from_iter(follow.cursors.iter().map(|(volume, _)| volume.clone()));
+        loop {
+            if let Some(fixed) = consumers.snapshots(name, prefix, &named).await? {
+                return Ok(Some(fixed));
+            }
+            // One that waits to be confirmed must fail here.
+            consumers.resume(name, None).await?;
+            let cursors = named.iter().map(|volume| (volume.clone(), None)).collect();
+            let all = Follow { cursors, share: Some(Share::ALL), ..follow.clone() };
+            let heads = self.start_from_now(all).await?;
+            let lsns = heads.into_iter().map(|(volume, head)| (volume, head.lsn)).collect();
+            let prefixes = prefix.map(String::from).into_iter().collect();
+            consumers.fix_snapshots(name, FixedSnapshots { lsns, prefixes }).await?;
+        }
+    }
+
+    async fn start_from_now(&self, follow: Follow) -> Result<CheckedCursors> {
+        check_cursors(&follow)?;
+        let from_now = Follow { prefix_from_head: true, ..follow };
+        match self.service().follow(from_now).await?.try_next().await? {
+            Some(FeedItem::Started(heads)) => Ok(heads.into_iter().collect()),
+            _ => unreachable!("a feed begins with its cursors"),
+        }
     }
 
     fn may_watch(&self, name: &str) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc};
 
+use fencepost_consumers::Cursors;
 use fencepost_core::{Changes, Commit, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write};
 use fencepost_history::upload_stretches;
 use fencepost_service::{Feed, FeedItem, Service};
@@ -58,6 +59,8 @@ pub struct Delivery {
     commits: Option<(VolumeName, VecDeque<Arc<Commit>>)>,
     /// They leave with the next part.
     rows: Option<Arc<RowPart>>,
+    /// They leave with the first step.
+    fixed_snapshots: Cursors,
     pub watch: Arc<Watch>,
     _ticket: Ticket,
 }
@@ -86,6 +89,7 @@ impl Delivery {
         caller: Caller,
         detail: Detail,
         first: Option<FeedItem>,
+        fixed_snapshots: Cursors,
         rest: Either<Feed, Box<Merge>>,
         watch: Watch,
         ticket: Ticket,
@@ -102,6 +106,7 @@ impl Delivery {
             unplanned: Box::new(iter::empty()),
             commits: None,
             rows: None,
+            fixed_snapshots,
             watch: watch.into(),
             _ticket: ticket,
         };
@@ -207,7 +212,9 @@ impl Delivery {
             Some(Ok(Item::Trouble(volume, error))) => Step::Trouble(Some(volume), error),
             Some(Ok(Item::Plain(FeedItem::Damage(error)))) => Step::Trouble(None, error),
             Some(Ok(Item::Plain(FeedItem::Portion(_)))) => unreachable!("portions become rows"),
-            Some(Ok(Item::Plain(FeedItem::Started(cursors)))) => Step::Started(cursors),
+            Some(Ok(Item::Plain(FeedItem::Started(cursors)))) => {
+                Step::Started(cursors, mem::take(&mut self.fixed_snapshots))
+            }
             Some(Ok(Item::Plain(FeedItem::Heartbeat | FeedItem::CatchingUp))) => Step::Heartbeat,
             Some(Err(error)) => {
                 self.feed = None;
@@ -233,7 +240,7 @@ impl Delivery {
 
     fn note(&self, step: &Step) {
         match step {
-            Step::Started(cursors) => self.watch.started(cursors),
+            Step::Started(cursors, _) => self.watch.started(cursors),
             Step::Part(part) if !part.more => self.watch.sent(&part.volume, part.commit.lsn(), 1),
             Step::Failed(error) => self.watch.failed(error.code()),
             Step::Part(_) | Step::Trouble(..) | Step::Heartbeat => {}

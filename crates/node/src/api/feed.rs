@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fencepost_consumers::Cursors;
 use fencepost_core::{
     Changes, Commit, Cursor, Error, PageNo, PageSet, Patch, Result, VolumeName, Write, WriteRef,
     check_prefix,
@@ -33,8 +34,8 @@ pub struct Wanted {
 
 /// One step of a feed.
 pub enum Step {
-    /// The first step: the cursors from which delivery starts.
-    Started(Vec<(VolumeName, Cursor)>),
+    /// The first step: the cursors from which delivery starts, and the LSNs of a worker's snapshots.
+    Started(Vec<(VolumeName, Cursor)>, Cursors),
     Part(Part),
     /// The volume's next commit has no readable rows. It waits, and the others go on.
     /// Without a name, all volumes of a damaged shard wait.
@@ -144,7 +145,11 @@ impl Caller {
         let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
         let tables_bytes = rows.as_ref().map_or(0, |rows| rows.tables.weight_bytes());
         ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
+        let mut fixed_snapshots = Cursors::new();
         let start = async {
+            let wants_snapshots = rows.as_ref().is_some_and(|rows| rows.snapshots.has_any());
+            let fixed =
+                self.fixed_snapshots(consumer.filter(|_| wants_snapshots), &request).await?;
             self.resume(consumer, &mut request).await?;
             // A worker resumes with the cursors of its share alone, which may have none.
             if !(request.share.is_some() && consumer.is_none() && request.cursors.is_empty()) {
@@ -163,6 +168,9 @@ impl Caller {
             let is_single =
                 request.cursors.len() == 1 && request.prefix.is_none() && request.share.is_none();
             options.reports_troubles &= !is_single;
+            if let Some(fixed) = fixed {
+                options.snapshots.fix(&mut request, fixed);
+            }
             let has_snapshot = options.snapshots.prepare(&mut request)?;
             let mut feed = follow(Follow { in_portions: true, ..request }).await?;
             let (mut first, mut snapshots) = (feed.next().await.transpose()?, Vec::new());
@@ -172,6 +180,7 @@ impl Caller {
                     self.check_database(volume, *cursor).await?;
                 }
                 snapshots = take_snapshots(cursors, has_snapshot);
+                fixed_snapshots = options.snapshots.fixed_for(cursors);
             }
             Ok((first, Either::Right(Box::new(Merge::new(self.clone(), feed, options, snapshots)))))
         };
@@ -182,7 +191,7 @@ impl Caller {
             ticket.grow(cursors.len().saturating_sub(named) * CURSOR_BYTES)?;
         }
         let watch = self.observer().watch(name);
-        Ok(Delivery::new(self.clone(), detail, first, feed, watch, ticket))
+        Ok(Delivery::new(self.clone(), detail, first, fixed_snapshots, feed, watch, ticket))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Feeds as gRPC messages.
 
 use bytes::Bytes;
+use fencepost_consumers::Cursors;
 use fencepost_core::{Changes, Cursor, Error, Lsn, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, EventEncoder, FeedMessage, encode_rows, status_of};
 use fencepost_rows::Tables;
@@ -37,7 +38,8 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
     let snapshots = request.cursors.iter().zip(&follow.cursors);
     let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
     let rows = request.rows.as_ref().map(|filter| {
-        let snapshots = Snapshots { of_all: filter.snapshot, named: named.collect() };
+        let snapshots =
+            Snapshots { of_all: filter.snapshot, named: named.collect(), are_fixed: false };
         RowOptions {
             tables: Tables::named(&filter.tables).restating(filter.restate),
             reports_troubles: filter.report_troubles,
@@ -57,11 +59,12 @@ pub fn detail(request: &proto::FollowRequest) -> Result<Detail> {
     }
 }
 
-pub fn cursors(started: Vec<(VolumeName, Cursor)>) -> Vec<proto::Cursor> {
-    started
-        .iter()
-        .map(|(volume, after)| proto::Cursor::new(volume.as_str(), Some(*after)))
-        .collect()
+pub fn cursors(started: &[(VolumeName, Cursor)], snapshots: &Cursors) -> Vec<proto::Cursor> {
+    let cursor = |(volume, after): &(VolumeName, Cursor)| proto::Cursor {
+        snapshot: snapshots.get(volume).map(|lsn| lsn.0),
+        ..proto::Cursor::new(volume.as_str(), Some(*after))
+    };
+    started.iter().map(cursor).collect()
 }
 
 fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status>> {
@@ -69,8 +72,11 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
     let mut events = Vec::with_capacity(steps.len());
     for step in steps {
         match step {
-            Step::Started(started) => {
-                start = Some(FeedMessage { started: cursors(started), events: Vec::new() });
+            Step::Started(started, snapshots) => {
+                start = Some(FeedMessage {
+                    started: cursors(&started, &snapshots),
+                    events: Vec::new(),
+                });
             }
             Step::Part(part) => events.push(proto::Event {
                 rows: part.rows.as_ref().map(|part| (&part.rows).into()),

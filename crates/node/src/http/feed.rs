@@ -187,7 +187,7 @@ struct Open {
 impl Encoder {
     fn step(&mut self, step: Step) {
         match step {
-            Step::Started(cursors) => self.started(&cursors),
+            Step::Started(cursors, _) => self.started(&cursors),
             Step::Part(part) => self.part(part),
             // A comment would end the line of an unfinished event.
             Step::Heartbeat if self.open.is_some() => self.text.push(' '),

@@ -61,8 +61,8 @@ pub enum Command {
     Replica(Connected<replica::Args>),
     /// Writes the rows that commits change to Parquet files, Kafka or a web hook.
     ///
-    /// With --once, it fails if a volume's rows cannot be read, or the target's bucket fails.
-    /// Otherwise it warns and keeps trying, but fails once all its volumes are deleted, unless it
+    /// With --once, it fails if a volume's rows cannot be read, or the target fails. Otherwise it
+    /// warns and keeps trying. A sink to files fails once all its volumes are deleted, unless it
     /// has a prefix.
     ///
     /// A second sink on a local folder is refused, unless both are workers. A worker may add tables

@@ -1,8 +1,9 @@
 //! Starts a volume with all the rows that it has, and not with its first commit.
 //!
 //! The engine follows on from the snapshot's LSN. The client is told that the volume starts at 0, so a
-//! cursor that is saved before the snapshot's last part leads to a new snapshot, and skips nothing.
+//! cursor that is saved before the snapshot's last part leads to a snapshot again, and skips nothing.
 
+use fencepost_consumers::Cursors;
 use fencepost_core::{Cursor, Error, Lsn, Result, VolumeName};
 use fencepost_service::Follow;
 use rustc_hash::FxHashMap;
@@ -14,11 +15,40 @@ pub struct Snapshots {
     pub of_all: bool,
     /// These, at these LSNs. With 0 it is the head.
     pub named: FxHashMap<VolumeName, Lsn>,
+    /// Whether they are a consumer's, for all its workers.
+    pub are_fixed: bool,
 }
 
 impl Snapshots {
     pub fn has_any(&self) -> bool {
         self.of_all || !self.named.is_empty()
+    }
+
+    /// Takes the consumer's snapshots in the place of any at the head.
+    pub fn fix(&mut self, request: &mut Follow, mut fixed: Cursors) {
+        let of_all = std::mem::take(&mut self.of_all);
+        fixed.retain(|volume, _| request.share.is_none_or(|share| share.covers(volume)));
+        for (volume, cursor) in &request.cursors {
+            let is_new = cursor.is_none_or(|cursor| cursor.lsn == Lsn::EMPTY);
+            let is_open = self.named.get(volume).map_or(of_all && is_new, |at| *at == Lsn::EMPTY);
+            if let Some(lsn) = fixed.remove(volume).filter(|_| is_open) {
+                self.named.insert(volume.clone(), lsn);
+            }
+        }
+        if let Some(prefix) = request.prefix.as_ref().filter(|_| of_all) {
+            fixed.retain(|volume, lsn| *lsn > Lsn::EMPTY && volume.as_str().starts_with(prefix));
+            request.cursors.extend(fixed.keys().map(|volume| (volume.clone(), None)));
+            self.named.extend(fixed);
+        }
+        self.named.retain(|_, at| *at > Lsn::EMPTY);
+        self.are_fixed = true;
+    }
+
+    /// What a worker must ask for when it reconnects, for each volume that starts at 0: the LSN of
+    /// its snapshot, or 0 for none. Empty for any other feed.
+    pub fn fixed_for(&self, started: &[(VolumeName, Cursor)]) -> Cursors {
+        let new = started.iter().filter(|(_, at)| self.are_fixed && at.lsn == Lsn::EMPTY);
+        new.map(|(it, _)| (it.clone(), self.named.get(it).copied().unwrap_or_default())).collect()
     }
 
     /// Moves the request's cursors to the snapshots, and says for each volume whether it has one.

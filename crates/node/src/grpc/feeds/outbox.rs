@@ -159,8 +159,8 @@ impl Outbox {
                 None => break Poll::Ready(None),
                 Some(Step::Failed(error)) => break Poll::Ready(Some(error)),
                 Some(Step::Heartbeat) => None,
-                Some(Step::Started(started)) => {
-                    share.started = cursors(started);
+                Some(Step::Started(started, snapshots)) => {
+                    share.started = cursors(&started, &snapshots);
                     batch.bytes += share.encoded_len();
                     None
                 }

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use self::handler::Handler;
 use self::recipient::{Recipient, prints_into_pipe};
-pub use self::source::{Cursors, Source};
+use self::source::{Cursors, Source};
 use super::{Run, events, interruption};
 use crate::commands::output::{Output, printable, remark, unless_pipe_closed};
 use crate::commands::values;
@@ -144,7 +144,8 @@ impl Run for Args {
         let saves = self.consumer.is_some() && can_tell;
         // From before a worker joins, or a signal could end it with a share that nobody frees.
         // With nothing to finish, a signal may end the process as usual, even in a blocked write.
-        let interrupted = (saves || self.worker).then(interruption).transpose()?;
+        let interrupted =
+            (saves || self.worker || self.exec.is_some()).then(interruption).transpose()?;
         let mut interrupted = OptionFuture::from(interrupted);
         let opening = self.open(client, saves);
         let source = tokio::select! {
@@ -246,20 +247,21 @@ impl Relay<'_> {
 }
 
 /// Fails unless the feed can go on after this error.
-pub fn bear(error: fencepost::Error) -> Result<()> {
+pub fn bear(error: fencepost::Error) -> fencepost::Result<()> {
     match error.trouble() {
+        Some(trouble) if trouble.is_handover() => {}
         Some(trouble) => {
             let cause = printable(&trouble.to_string());
             remark(format_args!("Warning: {cause}; the other volumes go on"));
         }
         None if error.is_partial() => warn_of_damage(&error),
         None if error.kind().is_transient() => warn(&error),
-        None => return Err(error.into()),
+        None => return Err(error),
     }
     Ok(())
 }
 
-pub fn warn_of_damage(error: &fencepost::Error) {
+fn warn_of_damage(error: &fencepost::Error) {
     let cause = printable(&error.to_string());
     remark(format_args!("Warning: {cause}; that shard's volumes wait, and the others go on"));
 }

@@ -33,6 +33,10 @@ pub struct Bucket {
 
 impl Bucket {
     pub async fn open(url: &str, role_credentials: bool) -> Result<Self> {
+        // Checked first, so that no message repeats a password.
+        let has_login =
+            url.split_once('@').is_some_and(|(login, _)| login.matches(':').count() > 1);
+        ensure!(!has_login, "give the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
         // A failure at the start is more likely a wrong name or key than an outage.
         let give_up = CancellationToken::new();
         give_up.cancel();

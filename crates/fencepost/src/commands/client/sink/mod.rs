@@ -7,6 +7,7 @@ mod bucket;
 mod checkpoint;
 mod columns;
 mod folder;
+mod goal;
 mod run;
 mod selection;
 pub mod skip;
@@ -25,7 +26,8 @@ use tokio_util::sync::CancellationToken;
 
 use self::checkpoint::{Role, Wish};
 use self::{run::Sink, selection::Selection, target::Target};
-use super::{Run, follow::warn, interruption};
+use super::follow::{bear, warn};
+use super::{Run, interruption};
 use crate::commands::output::Output;
 use crate::commands::values;
 
@@ -83,9 +85,6 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
 
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
-        if let Some(target) = stream::Target::parse(&self.target.to_string_lossy(), &self.stream)? {
-            return stream::run(&self, target, client).await;
-        }
         let interrupted = CancellationToken::new();
         let give_up = interrupted.child_token();
         if self.once {
@@ -94,6 +93,9 @@ impl Run for Args {
         // A task of its own, so that it also ends the wait for a bucket that fails.
         let guard = interrupted.clone().drop_guard();
         tokio::spawn(interruption()?.map(move |()| drop(guard)));
+        if let Some(target) = stream::Target::parse(&self.target.to_string_lossy(), &self.stream)? {
+            return stream::run(&self, target, client, interrupted).await;
+        }
         let role = if self.worker { Role::Worker } else { Role::Alone };
         let wish = Wish { tables: Selection::named(&self.table), backfills: !self.start_at_head };
         let target =
@@ -112,7 +114,12 @@ impl Run for Args {
 
 impl Args {
     fn cannot_write(&self) -> String {
-        format!("cannot write to {}", self.target.display())
+        format!("cannot write to {}", target::shown(&self.target))
+    }
+
+    /// Fails unless the feed can go on after this error, and the sink has time for that.
+    fn bear(&self, error: fencepost::Error) -> fencepost::Result<()> {
+        if self.once { Err(error) } else { bear(error) }
     }
 
     /// Has the consumer record the prefix, so that its lag counts the volumes made later. The sink's

@@ -15,9 +15,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::batch::{Batch, Lot};
 use super::checkpoint::{Purpose, Step};
-use super::{Args, RETRY_AFTER, follow_heads, selection::Selection, target::Target};
-use crate::commands::client::follow::{warn, warn_of_damage};
-use crate::commands::output::{Output, printable, remark};
+use super::{Args, RETRY_AFTER, follow_heads, goal::Goal, selection::Selection, target::Target};
+use crate::commands::client::follow::warn;
+use crate::commands::output::{Output, remark};
 
 /// While a volume waits, the sink looks this often whether an operator has moved its cursor.
 const LOOK_GAP: Duration = Duration::from_secs(2);
@@ -39,10 +39,7 @@ pub struct Sink<'a> {
 /// What outlasts a feed.
 #[derive(Default)]
 pub struct Notes {
-    /// The heads that `--once` has yet to reach.
-    awaited: BTreeMap<VolumeName, Lsn>,
-    /// Those of them that it cannot reach.
-    stuck: BTreeMap<VolumeName, Trouble>,
+    goal: Goal,
     /// The volumes that start with a snapshot, as their first commits have expired.
     expired: BTreeSet<VolumeName>,
     /// Why volumes could not get the snapshots of added tables.
@@ -67,15 +64,11 @@ struct Pass {
 
 impl Sink<'_> {
     pub async fn run(mut self) -> Result<()> {
-        if self.args.once {
-            let heads = follow_heads(self.client, self.args.heads()).await?;
-            self.notes.awaited = heads.cursors().map(|(name, lsn)| (name.clone(), lsn)).collect();
-        }
+        self.notes.goal = Goal::of(self.args, self.client).await?;
         while !self.interrupted.is_cancelled() {
             let Some(feed) = self.open().await? else { continue };
             let committed = feed.cursors().map(|(name, lsn)| (name.clone(), lsn)).collect();
-            self.notes.stuck.clear();
-            feed.cursors().for_each(|(volume, lsn)| self.notes.arrive(volume, lsn));
+            self.notes.goal.start(feed.cursors());
             self.ack(feed.checked_cursors());
             // The first step marks the target as begun, and shows the consumer's lag.
             let (batch, due) = (Batch::default(), Some(Instant::now()));
@@ -89,18 +82,11 @@ impl Sink<'_> {
                 break;
             }
         }
-        let Notes { awaited, stuck, unfilled, .. } = &self.notes;
+        let Notes { goal, unfilled, .. } = &self.notes;
         if let Some((volume, cause)) = unfilled.first_key_value().filter(|_| self.args.once) {
             bail!("{} volumes lack the added tables, such as {volume}: {cause}", unfilled.len());
         }
-        if let Some(first) = stuck.values().next() {
-            bail!("not every commit was written ({} waiting): {first}", stuck.len());
-        }
-        ensure!(
-            !self.args.once || awaited.is_empty(),
-            "it was stopped before every commit was written; the next start goes on from there"
-        );
-        Ok(())
+        goal.verdict()
     }
 
     /// `None` if it should be tried again.
@@ -173,7 +159,7 @@ impl Sink<'_> {
         let mut interrupted = pin!(self.interrupted.clone().cancelled_owned());
         let mut has_ended = false;
         loop {
-            has_ended |= self.args.once && self.notes.awaited.len() == self.notes.stuck.len();
+            has_ended |= self.notes.goal.is_done();
             if pass.look_at.take_if(|at| *at <= Instant::now()).is_some() {
                 self.look_for_skips(pass).await?;
             }
@@ -208,7 +194,7 @@ impl Sink<'_> {
                         event.rows.rows.retain(|row| tables.has(&row.table));
                     }
                     if !event.more {
-                        self.notes.arrive(&event.volume, event.head.lsn);
+                        self.notes.goal.arrive(&event.volume, event.head.lsn);
                     }
                     pass.batch.add(event);
                     pass.step_within(self.args.every);
@@ -226,11 +212,11 @@ impl Sink<'_> {
                         discarded.await.with_context(|| self.args.cannot_write())?;
                         self.note_trouble(trouble, pass);
                     }
-                    None if error.is_partial() && !self.args.once => warn_of_damage(&error),
-                    None if error.kind().is_transient() && !self.args.once => warn(&error),
                     None => {
-                        self.step(pass).await?;
-                        return self.bear_in_only_volume(error).map(|()| false);
+                        if let Err(error) = self.args.bear(error) {
+                            self.step(pass).await?;
+                            return self.bear_in_only_volume(error).map(|()| false);
+                        }
                     }
                 },
             }
@@ -242,11 +228,7 @@ impl Sink<'_> {
             pass.is_outdated = true;
             return pass.step_within(GATHER_FOR);
         }
-        let hint = "the other volumes go on, and `fencepost skip` moves past it";
-        remark(format_args!("Warning: {}; {hint}", printable(&trouble.to_string())));
-        if self.args.once && self.notes.awaited.contains_key(&trouble.volume) {
-            self.notes.stuck.insert(trouble.volume.clone(), trouble.clone());
-        }
+        self.notes.goal.note_trouble(trouble);
         // A skip begins at the target's cursor, so that must reach the commit.
         pass.step_within(GATHER_FOR);
         pass.look_at.get_or_insert(Instant::now() + LOOK_GAP);
@@ -285,7 +267,7 @@ impl Sink<'_> {
         let purpose = Purpose::Commits { incomplete: pass.incomplete.keys().cloned().collect() };
         let step = Step { cursors: moved.clone(), files: Vec::new(), purpose };
         if !self.write(&mut pass.batch, step).await.with_context(|| self.args.cannot_write())? {
-            self.notes.await_again(&moved);
+            moved.iter().for_each(|(volume, _, to)| self.notes.goal.await_again(volume, to.lsn));
             return Ok(false);
         }
         self.ack(moved.iter().map(|(volume, _, to)| (volume, *to)));
@@ -335,20 +317,6 @@ impl Sink<'_> {
 }
 
 impl Notes {
-    fn arrive(&mut self, volume: &VolumeName, lsn: Lsn) {
-        if self.awaited.get(volume).is_some_and(|head| *head <= lsn) {
-            self.awaited.remove(volume);
-        }
-        self.stuck.remove(volume);
-    }
-
-    /// What a step that failed had reached.
-    fn await_again(&mut self, moved: &[(VolumeName, Lsn, Cursor)]) {
-        for (volume, _, to) in moved {
-            self.awaited.entry(volume.clone()).or_insert(to.lsn);
-        }
-    }
-
     /// The files have nothing of a volume at 0, so a snapshot makes them right.
     fn chooses_snapshot(&mut self, Trouble { volume, after, cause }: &Trouble) -> bool {
         let helps = *after == Lsn::EMPTY && matches!(cause, ErrorKind::Expired { .. });

@@ -9,8 +9,8 @@ use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::{Purpose, Role, Staged, Step};
-use super::table::encode_gap;
-use super::target::{Target, now};
+use super::target::{Target, now, shown};
+use super::{stream, table::encode_gap};
 use crate::commands::{client::Run, output::Output};
 
 #[derive(clap::Args)]
@@ -25,7 +25,13 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_CONSUMER", value_name = "NAME", group = "whose")]
     consumer: Option<String>,
     /// Moves the cursor of the sink that writes to this folder, or to this s3://BUCKET/PREFIX.
-    #[arg(long, env = "FENCEPOST_SINK", value_name = "TARGET", group = "whose")]
+    #[arg(
+        long,
+        env = "FENCEPOST_SINK",
+        hide_env_values = true,
+        value_name = "TARGET",
+        group = "whose"
+    )]
     sink: Option<PathBuf>,
     /// Why, for those who later find the gap.
     #[arg(long, env = "FENCEPOST_REASON", default_value = "")]
@@ -47,8 +53,12 @@ impl Run for Args {
             client.skip(name, &self.volume, self.commits.clone(), &self.reason).await?;
         }
         if let Some(target) = &self.sink {
+            ensure!(
+                stream::split_url(&target.to_string_lossy()).is_none(),
+                "a sink to Kafka or a web hook keeps its cursors in a consumer; give --consumer NAME"
+            );
             let skipped = self.skip_in(target, client).await;
-            skipped.with_context(|| format!("cannot skip in {}", target.display()))?;
+            skipped.with_context(|| format!("cannot skip in {}", shown(target)))?;
         }
         let (volume, (first, last)) = (self.volume, self.commits.into_inner());
         let commits = if first == last { first.to_string() } else { format!("{first}-{last}") };

@@ -249,6 +249,17 @@ pub fn now() -> Timestamp {
     SystemHost::shared().now()
 }
 
+/// A target's name for a message. A URL that is no plain bucket's may hold a secret anywhere.
+pub fn shown(name: &Path) -> String {
+    let text = name.to_string_lossy();
+    match scheme(text.trim_start()) {
+        Some(scheme) if !scheme.eq_ignore_ascii_case("s3") || text.contains('@') => {
+            "that URL".into()
+        }
+        _ => text.into(),
+    }
+}
+
 /// That of a URL, also of one that lacks a slash.
 fn scheme(text: &str) -> Option<&str> {
     let (scheme, _) = text.split_once(":/")?;

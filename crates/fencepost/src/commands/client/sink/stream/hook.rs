@@ -1,10 +1,14 @@
 //! Posts rows to a URL.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, USER_AGENT};
 use reqwest::{Certificate, StatusCode, Url, redirect};
 
-use super::{Message, Options, Refusal, in_requests};
+use super::sender::{Refusal, count_within, in_time};
+use super::{Message, Options};
+
+/// Common firewalls refuse a request that has none.
+const AGENT: &str = concat!("fencepost/", env!("CARGO_PKG_VERSION"));
 
 pub struct Hook {
     http: reqwest::Client,
@@ -17,6 +21,7 @@ impl Hook {
         ensure!(options.sasl.is_none(), "--sasl is for Kafka; a web hook takes --authorization");
         let mut headers = HeaderMap::new();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        headers.insert(USER_AGENT, HeaderValue::from_static(AGENT));
         if let Some(text) = &options.authorization {
             let value = text.trim().parse().context("--authorization must be one line of text")?;
             headers.insert(AUTHORIZATION, value);
@@ -30,9 +35,17 @@ impl Hook {
         Ok(Self { http: http.build()?, url: url.parse().context("the hook's URL is wrong")? })
     }
 
-    /// Removes the messages that the hook has confirmed.
-    pub(super) async fn send(&self, messages: &mut Vec<Message>) -> Result<(), Refusal> {
-        in_requests(messages, async |messages| self.post(messages).await).await
+    pub(super) async fn send(
+        &self,
+        messages: &mut Vec<Message>,
+        bytes_max: usize,
+    ) -> Result<(), Refusal> {
+        let count = count_within(messages, bytes_max);
+        if count > 0 {
+            in_time(self.post(&messages[..count])).await?;
+            messages.drain(..count);
+        }
+        Ok(())
     }
 
     async fn post(&self, messages: &[Message]) -> Result<(), Refusal> {

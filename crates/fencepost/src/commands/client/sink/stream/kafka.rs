@@ -14,7 +14,8 @@ use rskafka::{BackoffConfig, chrono::DateTime, record::Record};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Message, Options, Refusal, in_requests, in_time};
+use super::sender::{Refusal, count_within, in_time};
+use super::{Message, Options};
 
 const USUAL_PORT: u16 = 9092;
 
@@ -74,7 +75,11 @@ impl Kafka {
     }
 
     /// Removes the messages that all replicas in sync have confirmed.
-    pub(super) async fn send(&mut self, messages: &mut Vec<Message>) -> Result<(), Refusal> {
+    pub(super) async fn send(
+        &mut self,
+        messages: &mut Vec<Message>,
+        bytes_max: usize,
+    ) -> Result<(), Refusal> {
         if self.partitions.is_empty() {
             self.partitions = in_time(self.connect()).await?;
         }
@@ -83,11 +88,17 @@ impl Kafka {
             let number = xxh3_64(message.volume.as_str().as_bytes()) % shares.len() as u64;
             shares[number as usize].1.push(message);
         }
-        let sends = shares.iter_mut().map(|(partition, share)| {
-            in_requests(share, async |messages| produce(partition, messages).await)
+        shares.retain(|(_, share)| !share.is_empty());
+        let sends = shares.into_iter().map(async |(partition, mut share)| {
+            let count = count_within(&share, bytes_max);
+            let sent = in_time(produce(partition, &share[..count])).await;
+            (sent.map(|()| drop(share.drain(..count))), share)
         });
-        let sent: Result<(), _> = join_all(sends).await.into_iter().collect();
-        messages.extend(shares.into_iter().flat_map(|(_, left)| left));
+        let mut outcomes = join_all(sends).await;
+        outcomes.sort_by_key(|(sent, _)| sent.is_ok());
+        let (sent, left): (Vec<_>, Vec<_>) = outcomes.into_iter().unzip();
+        messages.extend(left.into_iter().flatten());
+        let sent: Result<(), _> = sent.into_iter().collect();
         sent.inspect_err(|_| self.partitions.clear())
     }
 

@@ -3,30 +3,29 @@
 //! Such a target cannot keep cursors, so a named consumer does. Rows go out in batches, each of all
 //! that has arrived, and the cursors move once the target has confirmed the whole batch. After a
 //! crash rows therefore repeat, and none is missed.
+//!
+//! The sink is always a [`Worker`], if only a lone one, because the workers of a consumer all get the
+//! same snapshots. So whichever of them send a volume, in turn or at once, each sends a stretch of one
+//! sequence, from a place that the target has reached. A reader needs only to drop what is not new.
 
 mod envelope;
 mod hook;
 mod kafka;
+mod sender;
 
-use std::{collections::BTreeMap, path::PathBuf, pin::pin, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use fencepost::{Client, Cursor, Event, Follow, VolumeName};
-use tokio::time::{sleep, timeout};
+use anyhow::{Context, Result, ensure};
+use fencepost::{Client, Cursor, Event, Follow, VolumeName, Worker};
+use tokio_util::sync::CancellationToken;
 
 use self::envelope::{Envelopes, Message};
-use super::{Args, follow_heads};
-use crate::commands::client::follow::{Cursors, Source, bear, warn};
-use crate::commands::client::interruption;
+use self::sender::{Refusal, Sender};
+use super::Args;
+use super::goal::{Goal, STOPPED};
 
 /// A batch is closed at this size. It never waits to fill up.
 const BATCH_BYTES: usize = 4 << 20;
-/// One request has this much, unless it is a single row. Kafka and nginx take 1 MB by default.
-const REQUEST_BYTES: usize = 512 << 10;
-/// After this long without an answer, a request is sent again.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
-const RETRY_AFTER_MIN: Duration = Duration::from_millis(100);
-const RETRY_AFTER_MAX: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,129 +51,59 @@ pub enum Target {
     Hook(hook::Hook),
 }
 
-/// Why a target has not confirmed some rows. It may have them all the same.
-enum Refusal {
-    /// Waiting may help.
-    ForNow(anyhow::Error),
-    /// Smaller requests may help.
-    TooLarge,
-    ForGood(anyhow::Error),
-}
-
-impl Refusal {
-    /// Sorts a failure to reach the target. Neither client gives these causes a type.
-    fn of_connection(error: impl Into<anyhow::Error>) -> Self {
-        let error = error.into();
-        let text = format!("{error:#}");
-        let lasting =
-            ["invalid peer certificate", "SaslAuthenticationFailed", "UnsupportedSaslMechanism"];
-        if lasting.iter().any(|cause| text.contains(cause)) {
-            return Self::ForGood(error);
-        }
-        Self::ForNow(error)
-    }
-}
-
 impl Target {
     /// `None` if the text names a folder or a bucket.
     pub fn parse(text: &str, options: &Options) -> Result<Option<Self>> {
-        let Some((scheme, rest)) = text.trim().split_once("://") else { return Ok(None) };
-        Ok(Some(match &*scheme.to_ascii_lowercase() {
-            "kafka" => Self::Kafka(kafka::Kafka::new(rest, false, options)?),
-            "kafka+tls" => Self::Kafka(kafka::Kafka::new(rest, true, options)?),
+        let Some((scheme, rest)) = split_url(text) else { return Ok(None) };
+        Ok(Some(match scheme {
             "http" | "https" => Self::Hook(hook::Hook::new(text, options)?),
-            _ => return Ok(None),
+            _ => Self::Kafka(kafka::Kafka::new(rest, scheme == "kafka+tls", options)?),
         }))
     }
 
-    /// Removes the messages as the target confirms them. Unless it `waits`, an outage is an error.
-    async fn deliver(&mut self, messages: &mut Vec<Message>, waits: bool) -> Result<()> {
-        let mut pause = RETRY_AFTER_MIN;
-        loop {
-            let sent = match self {
-                Self::Kafka(kafka) => kafka.send(messages).await,
-                Self::Hook(hook) => hook.send(messages).await,
-            };
-            match sent {
-                Ok(()) => return Ok(()),
-                Err(Refusal::ForNow(error)) if waits || pause < RETRY_AFTER_MAX => {
-                    warn(&format_args!("{error:#}"));
-                }
-                Err(Refusal::ForNow(error) | Refusal::ForGood(error)) => return Err(error),
-                Err(Refusal::TooLarge) => unreachable!("requests shrink down to one row"),
-            }
-            sleep(pause).await;
-            pause = RETRY_AFTER_MAX.min(2 * pause);
+    /// Sends the next request, or one to each of Kafka's brokers, and removes the messages that are
+    /// confirmed. After a refusal, those of that request come first.
+    async fn send(&mut self, messages: &mut Vec<Message>, bytes_max: usize) -> Result<(), Refusal> {
+        match self {
+            Self::Kafka(kafka) => kafka.send(messages, bytes_max).await,
+            Self::Hook(hook) => hook.send(messages, bytes_max).await,
         }
     }
 }
 
-/// Sends messages in order, one request at a time, and removes those that were confirmed.
-async fn in_requests(
-    messages: &mut Vec<Message>,
-    send: impl AsyncFn(&[Message]) -> Result<(), Refusal>,
-) -> Result<(), Refusal> {
-    let mut count_max = usize::MAX;
-    while let Some(first) = messages.first() {
-        let mut bytes = 0;
-        let fits = |message: &&Message| {
-            bytes += message.size_bytes();
-            bytes <= REQUEST_BYTES
-        };
-        let count = messages.iter().take(count_max).take_while(fits).count().max(1);
-        match in_time(send(&messages[..count])).await {
-            Ok(()) => drop(messages.drain(..count)),
-            Err(Refusal::TooLarge) if count > 1 => count_max = count / 2,
-            Err(Refusal::TooLarge) => {
-                let (Message { volume, lsn, .. }, bytes) = (first, first.size_bytes());
-                return Err(Refusal::ForGood(anyhow!(
-                    "a row of {volume} at LSN {lsn} has {bytes} bytes, which is too large for the \
-                     target; raise its limit, leave the table out, or use `fencepost skip`"
-                )));
-            }
-            Err(refusal) => return Err(refusal),
-        }
-    }
-    Ok(())
+/// The scheme and the rest, if the text names Kafka or a web hook.
+pub fn split_url(text: &str) -> Option<(&'static str, &str)> {
+    let (scheme, rest) = text.trim().split_once("://")?;
+    let mut known = ["kafka", "kafka+tls", "http", "https"].into_iter();
+    Some((known.find(|known| scheme.eq_ignore_ascii_case(known))?, rest))
 }
 
-async fn in_time<T>(call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
-    let silent = |_| Refusal::ForNow(anyhow!("the target gave no answer in {ANSWER_TIME_MAX:?}"));
-    timeout(ANSWER_TIME_MAX, call).await.map_err(silent)?
-}
-
-pub async fn run(args: &Args, mut target: Target, client: &Client) -> Result<()> {
+pub async fn run(
+    args: &Args,
+    target: Target,
+    client: &Client,
+    interrupted: CancellationToken,
+) -> Result<()> {
     let consumer = args.consumer.as_ref();
     let consumer = consumer.context("this target keeps no cursors, so give --consumer a name")?;
-    let mut interrupted = pin!(interruption()?);
+    let mut sender = Sender::new(target, !args.once, interrupted.clone());
     let opening = async {
         // A misspelt topic must not leave a consumer behind, which would hold retention back.
-        target.deliver(&mut Vec::new(), !args.once).await?;
-        loop {
-            match open(args, consumer.as_str(), client).await {
-                Err(error) if error.kind().is_transient() && !args.once => warn(&error),
-                opened => return anyhow::Ok(opened?),
-            }
-            sleep(super::RETRY_AFTER).await;
-        }
+        sender.deliver(&mut Vec::new(), || ()).await?;
+        args.persist(&interrupted, || open(args, consumer.as_str(), client)).await
     };
-    let (source, ends) = tokio::select! {
-        () = &mut interrupted => return Ok(()),
-        opened = opening => opened?,
+    let opened = interrupted.run_until_cancelled(opening).await;
+    let Some((worker, goal)) = opened.transpose()?.flatten() else {
+        ensure!(!args.once, STOPPED);
+        return Ok(());
     };
-    let mut relay = Relay { source, ends, envelopes: Envelopes::default() };
-    let relayed = tokio::select! {
-        () = interrupted => Ok(()),
-        relayed = relay.run(&mut target) => relayed,
-    };
-    relayed.and(relay.source.close().await)
+    let mut relay = Relay { args, worker, goal, envelopes: Envelopes::default() };
+    let relayed = relay.run(&mut sender, &interrupted).await;
+    let left = relay.worker.leave().await;
+    relayed.and(left.map_err(Into::into))
 }
 
-async fn open(
-    args: &Args,
-    consumer: &str,
-    client: &Client,
-) -> fencepost::Result<(Source, Option<Cursors>)> {
+async fn open(args: &Args, consumer: &str, client: &Client) -> fencepost::Result<(Worker, Goal)> {
     let mut follow = Follow::new().consumer(consumer).restate().interleave();
     follow = args.volume.iter().fold(follow, |all, name| all.volume(name.as_str(), None));
     follow = args.prefix.iter().fold(follow, |all, prefix| all.prefix(prefix));
@@ -185,27 +114,20 @@ async fn open(
     if args.start_at_head {
         follow = follow.start_at_head();
     }
-    if args.worker {
-        let worker = client.work(follow).await?.hung_after(Duration::from_secs(args.hung_after));
-        return Ok((Source::Worker(worker.into()), None));
-    }
-    let (feed, mut ends) = (client.follow(follow).await?, None);
-    if args.once {
-        let starts = Cursors::from_iter(feed.checked_cursors().map(|(it, at)| (it.clone(), at)));
-        let heads = follow_heads(client, args.heads()).await?;
-        let ahead = heads.checked_cursors().filter(|(volume, head)| {
-            head.lsn > starts.get(*volume).copied().unwrap_or_default().lsn
-        });
-        ends = Some(ahead.map(|(volume, head)| (volume.clone(), head)).collect());
-    }
-    Ok((Source::saving(feed, client, consumer).await?, ends))
+    let worker = match args.worker {
+        true => client.work(follow).await?.hung_after(Duration::from_secs(args.hung_after)),
+        false => client.work_alone(follow).await?,
+    };
+    let mut goal = Goal::of(args, client).await?;
+    goal.start(worker.feed().cursors());
+    Ok((worker, goal))
 }
 
-struct Relay {
-    source: Source,
+struct Relay<'a> {
+    args: &'a Args,
+    worker: Worker,
+    goal: Goal,
     envelopes: Envelopes,
-    /// With `--once`, the heads that it has yet to reach.
-    ends: Option<Cursors>,
 }
 
 #[derive(Default)]
@@ -216,48 +138,38 @@ struct Batch {
     commits: Vec<(VolumeName, Cursor)>,
 }
 
-impl Batch {
-    /// For each volume, the last commit before any message that is left.
-    fn confirmed(self) -> Cursors {
-        let left = BTreeMap::from_iter(self.messages.iter().rev().map(|it| (&it.volume, it.lsn)));
-        let commits = self.commits.into_iter();
-        commits.filter(|(volume, at)| left.get(volume).is_none_or(|lsn| at.lsn < *lsn)).collect()
-    }
-}
-
-impl Relay {
-    async fn run(&mut self, target: &mut Target) -> Result<()> {
-        let waits = self.ends.is_none();
-        while !self.has_ended() {
+impl Relay<'_> {
+    async fn run(&mut self, sender: &mut Sender, interrupted: &CancellationToken) -> Result<()> {
+        while !self.goal.is_done() && !interrupted.is_cancelled() {
             let mut batch = Batch::default();
-            let gathered = self.gather(&mut batch).await;
-            let delivered = target.deliver(&mut batch.messages, waits).await;
-            self.source.ack(batch.confirmed());
-            delivered.and(gathered)?;
+            let gathered = interrupted.run_until_cancelled(self.gather(&mut batch)).await;
+            let delivered =
+                sender.deliver(&mut batch.messages, || self.worker.note_progress()).await;
+            self.ack(batch);
+            delivered.and(gathered.unwrap_or(Ok(())))?;
         }
-        Ok(())
-    }
-
-    fn has_ended(&self) -> bool {
-        self.ends.as_ref().is_some_and(Cursors::is_empty)
+        self.goal.verdict()
     }
 
     /// Waits for an event, and takes it with all that have arrived behind it.
     async fn gather(&mut self, batch: &mut Batch) -> Result<()> {
         tokio::task::consume_budget().await;
-        let mut next = Some(self.source.next().await?);
+        let mut next = Some(self.worker.next().await);
         while let Some(step) = next {
             match step {
-                Ok(Some(event)) => self.add(event, batch),
-                Ok(None) => self.ends = Some(Cursors::new()),
-                Err(error) if self.ends.is_some() => bail!(error),
-                Err(error) => {
-                    error.trouble().inspect(|trouble| self.envelopes.forget(&trouble.volume));
-                    bear(error)?;
-                }
+                Ok(event) => self.add(event, batch),
+                Err(error) => match error.trouble() {
+                    Some(trouble) => {
+                        self.envelopes.forget(&trouble.volume);
+                        if !trouble.is_handover() {
+                            self.goal.note_trouble(trouble);
+                        }
+                    }
+                    None => self.args.bear(error)?,
+                },
             }
-            let has_room = batch.bytes < BATCH_BYTES && !self.has_ended();
-            next = has_room.then(|| self.source.try_next()).flatten();
+            let has_room = batch.bytes < BATCH_BYTES && !self.goal.is_done();
+            next = has_room.then(|| self.worker.try_next().transpose()).flatten();
         }
         Ok(())
     }
@@ -265,17 +177,24 @@ impl Relay {
     fn add(&mut self, event: Event, batch: &mut Batch) {
         if !event.more {
             batch.commits.push((event.volume.clone(), event.head.into()));
-            if let Some(ends) = &mut self.ends
-                && ends.get(&event.volume).is_some_and(|end| end.lsn <= event.head.lsn)
-            {
-                ends.remove(&event.volume);
-            }
+            self.goal.arrive(&event.volume, event.head.lsn);
         }
         // Commits without rows count too, or a long run of them would move no cursor.
         batch.bytes += size_of::<Event>();
         for message in self.envelopes.of(event) {
             batch.bytes += message.size_bytes();
             batch.messages.push(message);
+        }
+    }
+
+    /// Marks each volume's commits before the first of which a message is left.
+    fn ack(&mut self, Batch { messages, commits, .. }: Batch) {
+        let left = BTreeMap::from_iter(messages.iter().rev().map(|it| (&it.volume, it.lsn)));
+        for (volume, at) in commits {
+            match left.get(&volume).is_none_or(|lsn| at.lsn < *lsn) {
+                true => self.worker.ack_up_to(&volume, at),
+                false => self.goal.await_again(&volume, at.lsn),
+            }
         }
     }
 }

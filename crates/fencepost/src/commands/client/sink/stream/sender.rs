@@ -1,0 +1,132 @@
+//! Cuts messages into requests that the target can take, and sends each until it is confirmed.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::{Message, Target};
+use crate::commands::client::follow::warn;
+
+/// One request has this much, unless it is a single row. Kafka and nginx take 1 MB by default.
+const REQUEST_BYTES_MAX: usize = 512 << 10;
+/// After this long without an answer, a request is sent again.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
+/// Requests that were halved grow again only while answers come this soon.
+const QUICK_ANSWER: Duration = Duration::from_secs(5);
+const RETRY_AFTER_MIN: Duration = Duration::from_millis(100);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(3);
+
+/// Why a target has not confirmed a request. It may have its rows all the same.
+pub enum Refusal {
+    /// Waiting may help.
+    ForNow(anyhow::Error),
+    /// Smaller requests may help.
+    TooLarge,
+    ForGood(anyhow::Error),
+}
+
+pub struct Sender {
+    target: Target,
+    /// Otherwise an outage is an error.
+    waits: bool,
+    interrupted: CancellationToken,
+    /// The size of the next request. Any failure halves it, since a target that finds a request too
+    /// large or too slow may show that by silence, by a gateway's error or by hanging up.
+    request_bytes: usize,
+    /// Half of the last request that the target has called too large.
+    request_bytes_max: usize,
+}
+
+impl Refusal {
+    /// Sorts a failure to reach the target. Neither client gives these causes a type.
+    pub fn of_connection(error: impl Into<anyhow::Error>) -> Self {
+        let error = error.into();
+        let text = format!("{error:#}");
+        if text.contains("CaUsedAsEndEntity") {
+            return Self::ForGood(anyhow!(
+                "the target's certificate is marked as an authority, which a server's must not be; \
+                 make a self-signed one with `openssl req -x509 -addext basicConstraints=CA:FALSE`"
+            ));
+        }
+        let lasting =
+            ["invalid peer certificate", "SaslAuthenticationFailed", "UnsupportedSaslMechanism"];
+        if lasting.iter().any(|cause| text.contains(cause)) {
+            return Self::ForGood(error);
+        }
+        Self::ForNow(error)
+    }
+}
+
+impl Sender {
+    pub fn new(target: Target, waits: bool, interrupted: CancellationToken) -> Self {
+        let (request_bytes, request_bytes_max) = (REQUEST_BYTES_MAX, REQUEST_BYTES_MAX);
+        Self { target, waits, interrupted, request_bytes, request_bytes_max }
+    }
+
+    /// Removes the messages as the target confirms them, and reports each such step. After an
+    /// interruption it waits for the answer that is due, and leaves the other messages.
+    pub async fn deliver(
+        &mut self,
+        messages: &mut Vec<Message>,
+        on_progress: impl Fn(),
+    ) -> Result<()> {
+        let mut pause = RETRY_AFTER_MIN;
+        while !self.interrupted.is_cancelled() {
+            let began = Instant::now();
+            let Err(refusal) = self.target.send(messages, self.request_bytes).await else {
+                on_progress();
+                if messages.is_empty() {
+                    break;
+                }
+                if began.elapsed() < QUICK_ANSWER {
+                    self.request_bytes = self.request_bytes_max.min(2 * self.request_bytes);
+                }
+                pause = RETRY_AFTER_MIN;
+                continue;
+            };
+            let refused = &messages[..count_within(messages, self.request_bytes)];
+            if refused.len() > 1 {
+                self.request_bytes = refused.iter().map(Message::size_bytes).sum::<usize>() / 2;
+            }
+            let error = match (refusal, refused) {
+                (Refusal::ForGood(error), _) => return Err(error),
+                (Refusal::TooLarge, [row]) => return Err(anyhow!(row.too_large("is"))),
+                (Refusal::TooLarge, _) => {
+                    self.request_bytes_max = self.request_bytes;
+                    continue;
+                }
+                (Refusal::ForNow(error), [row]) if row.size_bytes() > self.request_bytes_max => {
+                    anyhow!("{error:#}; {}", row.too_large("may be"))
+                }
+                (Refusal::ForNow(error), _) => error,
+            };
+            if !self.waits && pause == RETRY_AFTER_MAX {
+                return Err(error);
+            }
+            warn(&format_args!("{error:#}"));
+            self.interrupted.run_until_cancelled(sleep(pause)).await;
+            pause = RETRY_AFTER_MAX.min(2 * pause);
+        }
+        Ok(())
+    }
+}
+
+/// How many of the first messages make a request. One that is too large by itself goes alone.
+pub fn count_within(messages: &[Message], bytes_max: usize) -> usize {
+    let mut bytes = 0;
+    let fits = |message: &&Message| {
+        bytes += message.size_bytes();
+        bytes <= bytes_max
+    };
+    let count = messages.iter().take_while(fits).count().max(messages.len().min(1));
+    // It ends with a commit if it can, so that a sink which is stopped there repeats nothing.
+    let whole = messages[..count].iter().rposition(|message| message.is_last);
+    whole.filter(|_| count < messages.len()).map_or(count, |last| last + 1)
+}
+
+pub async fn in_time<T>(call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+    let silent = |_| Refusal::ForNow(anyhow!("the target gave no answer in {ANSWER_TIME_MAX:?}"));
+    timeout(ANSWER_TIME_MAX, call).await.map_err(silent)?
+}

@@ -1,0 +1,47 @@
+"""The size and the form of a web hook's requests."""
+
+import pytest
+from independent.targets import Hook
+
+from .support import copy_of, ends, numbers
+
+ROWS = 3000
+
+
+@pytest.fixture(autouse=True)
+def rows(cluster, volume):
+    cluster.run("sql", volume, f"CREATE TABLE t AS {numbers(ROWS)}")
+
+
+def test_a_request_names_its_sender_and_has_at_most_512_kib(hook, post):
+    requests = []
+    hook.answer = lambda request: requests.append(request) or 204
+    ends(post("--once"))
+    assert 500 << 10 < max(len(it.body) for it in requests) <= 512 << 10
+    assert all(it.headers["User-Agent"].startswith("fencepost/") for it in requests)
+
+
+@pytest.mark.parametrize("refusals", [[504], [None], [413, None]], ids=str)
+def test_requests_shrink_however_the_hook_shows_that_they_are_too_much(hook, post, refusals):
+    def answer(request):
+        if len(request.body) < 100_000:
+            return 204
+        refusals.append(refusals.pop(0))
+        return refusals[-1]
+
+    hook.answer = answer
+    ends(post("--once"))
+    assert copy_of(hook.messages) == list(range(1, ROWS + 1))
+
+
+def test_a_large_row_at_which_the_hook_hangs_up_is_named(cluster, hook, post, volume):
+    cluster.run("sql", volume, "INSERT INTO t VALUES (zeroblob(900000))")
+    hook.answer = lambda request: 204 if len(request.body) < 1_000_000 else None
+    assert f"a row of {volume} at LSN 2" in ends(post("--once"), 1)
+
+
+def test_a_certificate_that_is_marked_as_an_authority_gets_advice(spawn, volume, tmp_path):
+    with Hook(tmp_path, is_authority=True) as hook:
+        assert "CA:FALSE" in ends(
+            spawn("sink", hook.url, volume, "--consumer", volume, **hook.env), 1
+        )
