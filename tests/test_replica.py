@@ -71,6 +71,16 @@ def site(cluster, binary, volume, tmp_path):
         yield site
 
 
+def test_a_mistyped_volume_does_not_claim_the_file(site, volume):
+    site.load(BANK)
+    site.command[2] = f"{volume}x"
+    assert site.once().returncode != 0
+    site.command[2] = volume
+    done = site.once()
+    assert (done.returncode, done.stderr) == (0, "")
+    site.assert_equal_to_the_volume()
+
+
 def test_readers_see_only_whole_commits_while_it_is_killed_again_and_again(site, extension):
     site.load(BANK)
     assert site.once().returncode == 0

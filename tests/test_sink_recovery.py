@@ -126,6 +126,26 @@ def test_a_skip_does_not_hide_that_the_bucket_was_put_back(lone, is_put_back_fir
     assert sold(lone) == [1]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=FileExistsError,
+    reason="a file that was moved away looks like one that was never copied into place",
+)
+def test_a_file_that_was_moved_away_is_not_written_again(lone, binary, tmp_path):
+    bucket = BucketSink(lone.cluster, binary, "shop", tmp_path)
+    sell(bucket, "shop", 1)
+    bucket.cluster.set_store_faults({"kind": "lose_reply", "client": "sink", "path": "/sales/"})
+    with bucket.start("--every", "0") as process:
+        until(bucket.files, process)
+    bucket.cluster.set_store_faults()
+    [file] = bucket.files()
+    bucket.s3.delete_file(file)
+    assert file not in bucket.paths()
+    assert bucket.once().returncode == 0
+    if file in bucket.paths():
+        raise FileExistsError(file)
+
+
 def test_a_file_that_was_moved_away_leaves_the_bucket_as_before_its_copy(lone, binary, tmp_path):
     """So no next start can both write a file that is due and leave out one that was moved."""
 

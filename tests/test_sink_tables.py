@@ -85,6 +85,24 @@ def test_a_snapshot_that_fails_holds_up_no_other_table_and_is_taken_later(sink, 
     assert sorted(sink.run(TOTALS)) == [(good, 100), (bad, 102)]
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_skipped_volume_that_is_no_database_lacks_no_table(sink, volume, tmp_path, is_old):
+    stray, tables = f"{volume}-stray", [] if is_old else ["--table", "stock"]
+    sink.cluster.run("sql", volume, SHOP)
+    (tmp_path / "logo").write_bytes(b"x" * 4096)
+    sink.cluster.run("import", stray, tmp_path / "logo")
+    assert sink.once(*tables).returncode == 1
+    sink.cluster.run("skip", stray, "1", "--sink", sink.folder)
+    if is_old:
+        forget_tables(sink)
+    take(sink)
+    sink.cluster.run("delete", stray)
+    sink.cluster.run("export", volume, tmp_path / "shop.db")
+    sink.cluster.run("import", stray, tmp_path / "shop.db")
+    take(sink)
+    assert sorted(sink.run(TOTALS)) == [(volume, 100), (stray, 100)]
+
+
 def test_a_table_whose_files_have_a_gap_is_not_taken_again(sink, volume):
     sink.cluster.run("sql", volume, SHOP)
     take(sink)

@@ -32,6 +32,14 @@ def test_a_total_has_the_fractions_of_an_integer_column(sink, volume):
     assert sink.run(TOTALS) == [(volume, 8)]
 
 
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a column of Parquet has one type")
+def test_a_word_among_numbers_is_in_its_column_and_they_can_still_be_summed(sink, volume):
+    write(sink, volume, "CREATE TABLE sales(pence INT); INSERT INTO sales VALUES (5), ('n/a')")
+    assert sink.run(TOTALS) == [(volume, 5)]
+    if nulls := sink.query("sales", "rescued_after", "WHERE after.pence IS NULL"):
+        raise LookupError(nulls)
+
+
 def test_a_total_has_the_numbers_that_were_stored_as_text(sink, volume):
     write(sink, volume, "CREATE TABLE sales(pence); INSERT INTO sales VALUES (5)")
     write(sink, volume, "INSERT INTO sales VALUES ('7'), (' 0.5 '), ('nan'), ('free')")

@@ -9,3 +9,4 @@
 - **Test:** `test_values_that_their_declared_type_misdescribes_are_not_null`.
 - **Cost:** An `INT` column whose very first value is `'n/a'` is `VARCHAR` for good, and sums over it need a cast.
 - **Left:** Text or a blob among the numbers of an `INT` or untyped column is still null there, and exact in `rescued_after`. Files that are written keep their nulls.
+- **Looked at again for 0.6:** No type of column serves both. As `BIGINT` or `DOUBLE` it cannot hold the word. With one file in which it is `VARCHAR`, DuckDB refuses `sum` over the folder, so every query written for 0.5 would fail from the first stray word on. No value is lost, so it stays, as [a known issue](../../docs/known-issues.md) with a test that is expected to fail.

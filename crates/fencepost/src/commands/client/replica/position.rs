@@ -66,8 +66,13 @@ impl PositionFile {
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         // If a power cut tore it, the replica is whole all the same, and is taken for a changed one.
-        let unknown = |_| Content { volume: volume.clone(), positions: Vec::new() };
-        let content = serde_json::from_slice(&bytes).unwrap_or_else(unknown);
+        let content = serde_json::from_slice::<Content>(&bytes).ok();
+        // A volume of which it has no state, such as a mistyped one, has no claim to it.
+        let counts = |it: &Content| {
+            it.volume == *volume || it.positions.iter().any(|at| at.cursor().is_some())
+        };
+        let unknown = || Content { volume: volume.clone(), positions: Vec::new() };
+        let content = content.filter(counts).unwrap_or_else(unknown);
         ensure!(
             content.volume == *volume,
             "it is a replica of {}; choose another name",

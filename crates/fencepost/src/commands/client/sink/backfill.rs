@@ -66,10 +66,14 @@ impl Sink<'_> {
                     whole.extend((!part.more).then_some(lack));
                     batch.add(part);
                 }
-                Some((Lack { volume, .. }, Err(error))) => {
+                Some((lack @ Lack { volume, .. }, Err(error))) => {
                     let discarded = self.target.discard(batch.abandon(volume)).await;
                     discarded.with_context(|| self.args.cannot_write())?;
-                    self.note_unfilled(volume, error)?;
+                    match error.kind() {
+                        // A skip has put the cursor there, where it has no table to lack.
+                        ErrorKind::NotADatabase(_) => whole.push(lack),
+                        _ => self.note_unfilled(volume, error)?,
+                    }
                 }
                 None => return self.commit(&whole, batch).await.map(drop),
             }
