@@ -11,7 +11,7 @@ The feed reached only programs in Rust and Python, and Parquet files. A chain's 
 
 Neither was timed against the other. An idempotent producer would not end repeats, as a killed sink starts from its saved cursors anyway.
 
-`rskafka` takes a connection and a request for each partition. A topic of hundreds was not measured.
+`rskafka` takes a connection and a request for each partition. A topic of hundreds was not measured. Release 0.6 [replaced it](bugs/kafka-client-stalls-the-sink.md).
 
 ## One batch at a time
 

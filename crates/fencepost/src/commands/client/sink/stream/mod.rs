@@ -61,6 +61,13 @@ impl Target {
         }))
     }
 
+    /// Waits for as long as the target has asked.
+    async fn rest(&self) {
+        if let Self::Kafka(kafka) = self {
+            kafka.rest().await;
+        }
+    }
+
     /// Sends the next request, or one to each of Kafka's brokers, and removes the messages that are
     /// confirmed. After a refusal, those of that request come first.
     async fn send(&mut self, messages: &mut Vec<Message>, bytes_max: usize) -> Result<(), Refusal> {

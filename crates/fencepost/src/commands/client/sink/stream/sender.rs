@@ -40,7 +40,7 @@ pub struct Sender {
 }
 
 impl Refusal {
-    /// Sorts a failure to reach the target. Neither client gives these causes a type.
+    /// Sorts a failure to reach the target. `reqwest` gives these causes no type.
     pub fn of_connection(error: impl Into<anyhow::Error>) -> Self {
         let error = error.into();
         let text = format!("{error:#}");
@@ -50,9 +50,7 @@ impl Refusal {
                  make a self-signed one with `openssl req -x509 -addext basicConstraints=CA:FALSE`"
             ));
         }
-        let lasting =
-            ["invalid peer certificate", "SaslAuthenticationFailed", "UnsupportedSaslMechanism"];
-        if lasting.iter().any(|cause| text.contains(cause)) {
+        if text.contains("invalid peer certificate") {
             return Self::ForGood(error);
         }
         Self::ForNow(error)
@@ -73,7 +71,7 @@ impl Sender {
         on_progress: impl Fn(),
     ) -> Result<()> {
         let mut pause = RETRY_AFTER_MIN;
-        while !self.interrupted.is_cancelled() {
+        while self.interrupted.run_until_cancelled(self.target.rest()).await.is_some() {
             let began = Instant::now();
             let Err(refusal) = self.target.send(messages, self.request_bytes).await else {
                 on_progress();

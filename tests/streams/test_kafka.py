@@ -1,0 +1,98 @@
+"""The sink, when a broker does what Kafka's do now and then."""
+
+import socket
+import ssl
+import subprocess
+from itertools import pairwise
+
+import pytest
+from independent.targets import SASL_AUTHENTICATION_FAILED, SECRET
+
+from .broker import Broker
+from .support import ends, numbers, until
+
+NOT_LEADER, CLUSTER_AUTHORIZATION_FAILED = 6, 31
+
+
+@pytest.fixture
+def broker():
+    with Broker() as broker:
+        yield broker
+        broker.shutdown()
+
+
+@pytest.fixture
+def sink(cluster, spawn, broker, volume):
+    cluster.run("sql", volume, "CREATE TABLE t AS SELECT 0 n")
+    return lambda *options, url=f"kafka://127.0.0.1:{broker.port}/rows": spawn(
+        "sink", url, "--prefix", volume, "--consumer", volume, *options
+    )
+
+
+def test_a_request_past_the_quota_counts_and_the_next_waits(cluster, broker, sink, volume):
+    broker.throttle_ms = 300
+    cluster.run("sql", volume, f"INSERT INTO t {numbers(3000)}")
+    process = sink("--once")
+    until(lambda: process.poll() is not None or broker.records[0] > 3001)
+    assert (process.poll(), broker.records[0]) == (0, 3001)
+    assert min(later - earlier for earlier, later in pairwise(broker.produced_at)) >= 0.3
+
+
+def test_partitions_share_a_connection_and_only_one_that_refuses_is_sent_again(
+    cluster, broker, sink, volume
+):
+    broker.partitions, broker.refusals = 128, [0, 0, NOT_LEADER, 0, 0, NOT_LEADER]
+    cluster.run("fork", volume, *(f"{volume}-{number}" for number in range(29)))
+    assert "NotLeader" in ends(sink("--once"))
+    assert broker.records.total() == 30 and len(broker.records) > 10
+    assert broker.connections <= 6
+
+
+def test_a_broker_that_lists_no_topic_as_it_starts_is_waited_for(cluster, broker, sink, volume):
+    process = sink()
+    until(lambda: broker.records)
+    broker.refusals, broker.empty_listings = [NOT_LEADER], 4
+    cluster.run("sql", volume, "INSERT INTO t VALUES (1)")
+    until(lambda: broker.records[0] == 2 or process.poll() is not None)
+    assert (process.poll(), broker.empty_listings) == (None, 0)
+
+
+def test_a_lasting_refusal_ends_the_sink(broker, sink):
+    broker.refusals = [CLUSTER_AUTHORIZATION_FAILED]
+    assert "ClusterAuthorizationFailed" in ends(sink("--once"), 1)
+
+
+def test_a_silent_broker_in_the_url_delays_nothing(broker, sink):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"kafka://127.0.0.1:{silent.getsockname()[1]},127.0.0.1:{broker.port}/rows"
+        process = sink(url=url)
+        until(lambda: broker.records, 60)
+        process.terminate()
+        assert ends(process) == ""
+
+
+@pytest.mark.parametrize("mechanism", ["scram-sha-256", "scram-sha-512"])
+def test_scram_logs_in_and_a_wrong_password_ends_the_sink(broker, sink, mechanism):
+    login = ["--once", "--sasl", mechanism, "--sasl-user", "sink", "--sasl-password"]
+    for broker.wrong_password_code in (SASL_AUTHENTICATION_FAILED, 0):
+        assert "still trying" not in ends(sink(*login, "wrong"), 1)
+    ends(sink(*login, SECRET))
+    assert broker.records[0] == 1
+
+
+def test_tls_reaches_an_ipv6_address(sink, tmp_path):
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    make = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=broker -addext subjectAltName=IP:::1"
+    options = ["-addext", "basicConstraints=CA:FALSE", "-keyout", key, "-out", certificate]
+    subprocess.run([*make.split(), *options], check=True, capture_output=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate, key)
+    try:
+        broker = Broker("::1", tls)
+    except OSError:
+        pytest.skip("this machine has no IPv6")
+    with broker:
+        url = f"kafka+tls://[::1]:{broker.port}/rows"
+        ends(sink("--once", "--target-ca-file", certificate, url=url))
+        broker.shutdown()
+    assert broker.records[0] == 1
