@@ -39,5 +39,5 @@ The budget is the largest that an open connection asks for. With the first one's
 ## Left
 
 - 909 MiB is well over 512. With one arena of glibc it was 882, so arenas no longer explain it. With a budget of 64 MiB it was 230. About 90 MiB are Python and
-  SQLite's caches. The rest grows with the budget, and is probably the buffers in which pages arrive; that was not traced.
+  SQLite's caches. The rest is [mostly the buffers in which pages arrive](bugs/scans-pass-the-page-cache.md).
 - A reader fetches a page that has changed since its state from the node, where its own cache used to have it.

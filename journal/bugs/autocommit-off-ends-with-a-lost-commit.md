@@ -12,7 +12,9 @@
   A later test found that a change of the schema or the header was still saved at once, and so were a blob and a released savepoint. It now begins one for these too.
   It does not for every statement, since programs run `COMMIT` and then `BEGIN IMMEDIATE`, `VACUUM` or `PRAGMA foreign_keys`.
 - **Test:** `python/tests/test_connect_autocommit.py`, on Python 3.12. The independent test's scripts also pass on 3.13, 3.14 and 3.15.
-- **Left:** A connection that was opened before the extension was loaded is not known, and may attach a volume. And plain `sqlite3` does not go on by itself. After a full disk a local file does both, so they are lines in the manual.
+- **Second fix:** A connection that was opened before the extension was loaded was not known, and may attach a volume. The load now has Python show the hook all open connections, which takes one walk of its objects.
+  `test_nor_on_the_connection_that_loaded_the_extension` failed without that.
+- **Left:** Older connections after a load from within SQL, which comes without Python's lock, and releases after 3.15. And plain `sqlite3` [does not go on by itself](traps-of-a-file.md).
 - **Attempts and wrong guesses:** A lost `COMMIT` was made to give plain `SQLITE_BUSY`, the only code after which SQLite keeps the transaction. It did stay open. But the manual promises `SQLITE_BUSY_SNAPSHOT`, and says that
   a statement may be tried again after the plain code: this one never succeeded. A program that does not roll back also runs its next lone statements inside the dead transaction. That was undone.
   Beginning a transaction in the driver's place was not tried, since a second `commit()` would then succeed with nothing saved.

@@ -64,3 +64,8 @@ old and new differed only where the old had failed in or after `serialize`.
 
 **Tests.** Those on exclusive mode and on an attached volume in `crates/sqlite/tests/test_sqlite_other_databases.py`. `test_exclusive_mode_never_leaves_a_schema_stale` fails without the fifth fix.
 `test_no_lock_outlives_an_attach` and `test_auto_vacuum_may_be_set_after_a_read` fail without theirs.
+
+**Sixth fix, for one pool of pages.** No call tells a connection's authorizer, but its memory does, at the place where a scratch connection has ours. So each lock of such a volume installs our authorizer,
+and has it call the program's own afterwards. Other builds of SQLite never run this code. Six cases of `test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension` failed without it.
+
+**Still open** is a program on such a SQLite that replaces the authorizer inside the read, and sets the mode before that read ends. SQLite makes no call to the extension between the two. That case of the test is expected to fail.

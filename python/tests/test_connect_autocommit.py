@@ -137,6 +137,30 @@ def test_a_released_savepoint_saves_nothing_by_itself(connect, overtake):
     assert balances(connect()) == [5, 5]
 
 
+LOADER = f"""
+import contextlib, sqlite3, sys
+db = sqlite3.connect(":memory:", uri=True, autocommit=False)
+db.enable_load_extension(True)
+db.load_extension(sys.argv[1])
+db.execute("ATTACH ? AS bank", [sys.argv[2]])
+db.execute("{DEBIT}")
+input("waiting\\n")
+for step in (db.commit, lambda: db.execute("{DEBIT}")):
+    with contextlib.suppress(sqlite3.OperationalError):
+        step()
+"""
+
+
+def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume):
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
+    command = [sys.executable, "-c", LOADER, fencepost.extension_path(), uri]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as loader:
+        loader.stdout.readline()
+        overtake()
+        loader.communicate(b"\n")
+    assert balances(connect()) == [5, 5]
+
+
 LARGE = "INSERT INTO visits VALUES (zeroblob(3000000))"
 
 

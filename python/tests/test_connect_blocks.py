@@ -5,7 +5,7 @@ import sqlite3
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, nullcontext, suppress
 
 import pytest
@@ -182,6 +182,16 @@ def test_a_block_that_has_committed_outlives_the_failure_of_an_inner_one(connect
             db.execute(CLASH)
         book(db, "credit")
     assert sides(connect()) == ["debit", "credit"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="threads share the transaction")
+def test_the_commit_of_another_thread_saves_no_half_of_a_block(connect):
+    db = connect()
+    with ThreadPoolExecutor(1) as pool, suppress(KeyError), db:
+        book(db, "debit")
+        wait([pool.submit(db.commit)], timeout=1)
+        raise KeyError
+    assert sides(connect()) == []
 
 
 def test_a_block_may_wait_for_a_thread_that_commits(connect):

@@ -168,6 +168,25 @@ def test_a_write_gives_no_row_before_it_is_saved(connect, sell_elsewhere):
         db.execute("UPDATE stock SET label = overtake() RETURNING item").fetchone()
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="these are two transactions, as on a local file",
+)
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_a_read_outside_any_check_loses_no_update(
+    connect, sell_elsewhere, cluster, volume, is_plain
+):
+    uri = fencepost.sqlite_uri(volume, cluster.urls)
+    with closing(
+        sqlite3.connect(uri, uri=True) if is_plain else connect(isolation_level=None)
+    ) as db:
+        count = oil(db)
+        sell_elsewhere()
+        with refused():
+            db.execute("UPDATE stock SET count = ?", [count - 1])
+
+
 def test_a_function_may_query_while_its_own_cursor_is_fetching(connect, sell_elsewhere):
     db = connect()
     db.create_function("oil", 1, lambda _: oil(db))

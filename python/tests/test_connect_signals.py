@@ -3,7 +3,7 @@
 import sqlite3
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 from interrupts import Late, interrupts
@@ -94,4 +94,19 @@ def test_a_block_may_be_entered_through_a_stack(connect):
         stack.enter_context(db)
         sell(db)
         assert books(connect()) == 0
+    assert books(connect()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its generator is still in the block")
+def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
+    @contextmanager
+    def transaction():
+        with db:
+            yield
+
+    db, wrapper = connect(), transaction()
+    # As when a handler raises before the first line of its `__exit__`, and a traceback keeps it.
+    wrapper.__enter__()
+    sell(db)
+    del wrapper
     assert books(connect()) == 1

@@ -183,3 +183,18 @@ def test_a_node_that_ignores_the_wish_for_a_snapshot_is_refused():
     request = pb.FollowRequest(cursors=[pb.Cursor(volume="a")], rows=pb.RowFilter(snapshot=True))
     with pytest.raises(fencepost.Invalid, match="too old to send a snapshot"):
         Feed(script, request, 30)
+
+
+def test_a_signal_while_a_stream_starts_does_not_start_another():
+    def wait():
+        if len(script.requests) > 1:
+            del script.wait
+            raise KeyboardInterrupt
+
+    script = Script()
+    script.steps += [started("a"), CUT, started("a"), part("a", 1, False)]
+    with follow(script) as feed:
+        script.wait = wait
+        with pytest.raises(KeyboardInterrupt):
+            next(feed)
+        assert len(script.steps) == 2 and next(feed).lsn == 1 and len(script.requests) == 2

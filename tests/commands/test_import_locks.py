@@ -25,3 +25,23 @@ def test_an_open_transaction_still_keeps_other_programs_out(cluster, volume, tmp
             assert b"locked" in other.stderr
         client.import_file(f"{volume}-again", path)
     assert path not in {entry.resolve() for entry in Path("/dev/fd").iterdir()}
+
+
+def test_so_does_one_that_begins_just_as_the_import_closes_a_file(cluster, volume, tmp_path):
+    def begin_at_a_close(_, event, function):
+        if event == "c_call" and function.__name__ == "close" and not opened:
+            opened.append(sqlite3.connect(path, isolation_level=None))
+            opened[0].executescript("BEGIN; SELECT * FROM t")
+
+    path, opened = tmp_path / "shop.db", []
+    with closing(sqlite3.connect(path)) as db:
+        db.execute("CREATE TABLE t(a)")
+    with fencepost.Client(cluster.urls) as client:
+        sys.setprofile(begin_at_a_close)
+        try:
+            client.import_file(volume, path)
+        finally:
+            sys.setprofile(None)
+    with closing(opened[0]):
+        other = subprocess.run([sys.executable, "-c", WRITE, path], capture_output=True)
+    assert b"locked" in other.stderr

@@ -5,8 +5,10 @@ import pickle
 import shutil
 import socket
 import sqlite3
+import subprocess
 import threading
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 
 import pytest
 
@@ -123,6 +125,16 @@ def test_a_file_on_standard_input_is_checked_like_one_that_is_named(commands, vo
     assert importer.returncode == 1
 
 
+@pytest.mark.xfail(strict=True, reason="these pages fit each other, and a pipe shows no journal")
+def test_half_a_transaction_is_not_imported_from_a_pipe(commands, volume, crashed):
+    with (
+        subprocess.Popen(["cat", crashed], stdout=subprocess.PIPE) as cat,
+        commands.start("import", volume, "-", stdin=cat.stdout) as importer,
+    ):
+        importer.communicate()
+    assert importer.returncode == 1
+
+
 def test_a_journal_that_cannot_be_read_counts_as_live(commands, client, volume, crashed):
     journal = crashed.with_name("shop.db-journal")
     # Unlike a mode, a loop of links also stops root.
@@ -141,6 +153,13 @@ def test_an_unknown_outcome_outlives_its_client(volume, relay, large):
         cut.import_file(volume, large)
     assert unknown.value.settle() == 1
     assert pickle.loads(pickle.dumps(unknown.value)).id == unknown.value.id
+
+
+def test_an_import_that_breaks_leaves_no_file_for_the_collector_to_close(volume, relay, large):
+    with fencepost.Client(relay(lambda: True), timeout=0) as cut:
+        with pytest.raises(fencepost.OutcomeUnknown):
+            cut.import_file(volume, large)
+        assert large not in {entry.resolve() for entry in Path("/dev/fd").iterdir()}
 
 
 def test_python_imports_no_file_that_changes_meanwhile(client, volume, relay, large):

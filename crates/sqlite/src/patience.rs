@@ -24,15 +24,21 @@ const OWN_TURN_TIME: Duration = Duration::from_millis(500);
 pub struct Patience<'a> {
     connection: &'a Connection,
     may_wait_for_itself: bool,
+    limit: Option<Duration>,
     began: Instant,
     busy_timeout: OnceCell<Option<Duration>>,
 }
 
 impl<'a> Patience<'a> {
-    pub fn new(connection: &'a Connection, may_wait_for_itself: bool) -> Self {
+    pub fn new(
+        connection: &'a Connection,
+        may_wait_for_itself: bool,
+        limit: Option<Duration>,
+    ) -> Self {
         Self {
             connection,
             may_wait_for_itself,
+            limit,
             began: Instant::now(),
             busy_timeout: OnceCell::new(),
         }
@@ -43,6 +49,9 @@ impl<'a> Patience<'a> {
         if self.connection.is_interrupted() {
             let message = "interrupted while waiting for a turn";
             return Err(Fault::new(sys::SQLITE_INTERRUPT, message));
+        }
+        if self.limit.is_some_and(|limit| self.began.elapsed() >= limit) {
+            return Err(Fault::new(sys::SQLITE_BUSY, "no spare turn came"));
         }
         if self.may_wait_for_itself && served.is_some_and(|at| at.elapsed() >= OWN_TURN_TIME) {
             self.connection.spend_busy_timeout();

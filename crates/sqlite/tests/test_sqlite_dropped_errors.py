@@ -32,6 +32,16 @@ def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, capf
     assert tea(overtaken) == 9
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the driver drops the code of the reset"
+)
+def test_a_commit_that_fails_at_a_reset_fails_that_call(overtaken):
+    sale = overtaken.execute("INSERT INTO stock VALUES ('a', overtake()), ('b', 1) RETURNING item")
+    assert sale.fetchone() == ("a",)
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        sale.close()
+
+
 def test_a_commit_whose_failure_was_reported_fails_nothing_more(overtaken):
     with fails("SQLITE_BUSY_SNAPSHOT"):
         overtaken.execute("INSERT INTO stock VALUES ('a', overtake()) RETURNING item").fetchall()
@@ -143,6 +153,11 @@ def test_a_change_of_encoding_is_named(reencoded):
     with fails("SQLITE_ERROR"):
         one(reencoded, "SELECT count(*) FROM stock")
     assert "encoding has changed" in one(reencoded, "SELECT fencepost_error()")
+
+
+@pytest.mark.xfail(strict=True, reason="SQLite never changes a connection's encoding")
+def test_a_connection_goes_on_in_another_encoding(reencoded):
+    assert one(reencoded, "SELECT count(*) FROM stock") == 0
 
 
 def test_a_second_copy_of_sqlite_is_refused(extension, cluster, volume, shop, tmp_path):

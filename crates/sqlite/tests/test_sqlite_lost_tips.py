@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import django
 import pytest
@@ -154,6 +154,30 @@ def test_the_packages_connection_raises_the_loss_itself(tip, end):
             db.execute(REPEAT)
         one(db, "SELECT lose(max(id)) FROM orders")
         db.execute(end) if end.isupper() else getattr(db, end)()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="SQLite ignores what a rollback and a close return",
+)
+def test_another_driver_hears_of_the_loss_before_it_closes(tip):
+    with fails("SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_UNLOCK"), tip.open() as db:
+        tip.follow(db)
+        with suppress(sqlite3.IntegrityError):
+            db.execute(REPEAT)
+        db.rollback()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite rolls back by itself")
+def test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end(tip):
+    """With `autocommit=False`, Python begins the next transaction only as it ends one."""
+    with tip.open() as db:
+        tip.follow(db)
+        tip.lose()
+        with fails("SQLITE_BUSY_SNAPSHOT"):
+            db.commit()
+        assert db.in_transaction
 
 
 def leave_a_block(tip, leave):

@@ -62,9 +62,9 @@ def test_a_lost_sale_that_is_run_to_its_end_throws_once(node, call):
 
 
 @pytest.mark.parametrize("guard", [manuals_guard, str])
-def test_a_lost_sale_whose_rows_are_left_early_throws(node, guard):
-    # From Node 24 the driver clears the error, as it does on a file.
-    is_cleared = guard is str and int(node("console.log(parseInt(process.versions.node))")) >= 24
+def test_a_lost_sale_whose_rows_are_left_early_throws(node, request, guard):
+    if guard is str and int(node("console.log(parseInt(process.versions.node))")) >= 24:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="the driver clears the error"))
     program = """
     db.function("overtake", sellElsewhere);
     const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
@@ -72,8 +72,7 @@ def test_a_lost_sale_whose_rows_are_left_early_throws(node, guard):
     try { db.exec("SELECT * FROM stock"); } catch (error) { console.log(error.code); }
     """
     next_statement = ["SQLITE_IOERR_UNLOCK"] if guard is str else []
-    at_once = [] if is_cleared else ["SQLITE_BUSY_SNAPSHOT"]
-    assert node(guard() + program, turn=0.01).split() == at_once + next_statement
+    assert node(guard() + program, turn=0.01).split() == ["SQLITE_BUSY_SNAPSHOT", *next_statement]
 
 
 @pytest.mark.parametrize("end", ["", "db.close()", "rows = null; gc(); gc()"])

@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from itertools import product
 from random import Random
 
 import pytest
@@ -295,35 +296,43 @@ def test_an_attached_volume_reads_as_a_local_database_does(
 
 # All connections then share one pool of pages, as with SQLITE_ENABLE_MEMORY_MANAGEMENT.
 ONE_POOL = ["-threadsafe", "0", "-pagecache", "4400", "100", "-cmd", "ATTACH 'a.db' AS a"]
-KEEPS_THE_FIRST_PAGE = pytest.mark.xfail(strict=True, reason="SQLite does not read it again")
+KEEPS_THE_FIRST_PAGE = pytest.mark.xfail(strict=True, reason="SQLite makes no call that tells")
 NORMAL = "PRAGMA locking_mode = NORMAL"
 
 
 @pytest.mark.parametrize(
-    ("options", "afterwards", "read"),
+    ("options", "afterwards", "read", "authorizer_at"),
     [
-        *(([], afterwards, read) for afterwards in ("", NORMAL) for read in READS),
-        (ONE_POOL, "", READS[0]),
-        pytest.param(ONE_POOL, NORMAL, READS[0], marks=KEEPS_THE_FIRST_PAGE),
-        pytest.param(ONE_POOL, "", READS[2], marks=KEEPS_THE_FIRST_PAGE),
+        *product([[], ONE_POOL], ["", NORMAL], READS, [None]),
+        (ONE_POOL, "", READS[2], 0),
+        (ONE_POOL, "", READS[2], 3),
+        pytest.param(ONE_POOL, "", READS[2], 4, marks=KEEPS_THE_FIRST_PAGE),
     ],
 )
 def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension(
-    binary, extension, cluster, volume, shop, tmp_path, read, options, afterwards
+    binary, extension, cluster, volume, shop, tmp_path, read, options, afterwards, authorizer_at
 ):
     (tmp_path / "change.sql").write_text("UPDATE stock SET count = 9; CREATE TABLE jobs(x)")
     script = [
         f".load {extension}",
         f"ATTACH '{uri(volume, cluster.urls[0])}' AS shop",
-        "BEGIN; SELECT * FROM stock WHERE 0; PRAGMA locking_mode = EXCLUSIVE; COMMIT",
+        "" if authorizer_at is None else "SELECT * FROM stock",
+        "BEGIN; SELECT * FROM stock WHERE 0",
+        "PRAGMA locking_mode = EXCLUSIVE;\nCOMMIT",
         f".shell {binary} sql --node {cluster.urls[0]} {volume} <change.sql",
         f"{afterwards}; {read}",
     ]
+    if authorizer_at is not None:
+        script.insert(authorizer_at, ".auth on")
+        script.insert(5, "SELECT item FROM stock WHERE upper(item) = ''")
     for shell in "sqlite3", OLD_SHELL:
         shop.executescript("UPDATE stock SET count = 10; DROP TABLE IF EXISTS jobs")
-        command = [shell, *options, ":memory:", *script]
-        done = subprocess.run(command, cwd=tmp_path, text=True, capture_output=True)
+        # On its input, the shell goes on after an error.
+        lines = "".join(line + ("\n" if line[:1] == "." else ";\n") for line in script)
+        command = [shell, *options, ":memory:"]
+        done = subprocess.run(command, input=lines, cwd=tmp_path, text=True, capture_output=True)
         assert tea(shop) == 9 and "exclusive locking" in done.stderr
+        assert authorizer_at is None or 'FUNCTION NULL "upper"' in done.stdout
 
 
 @pytest.mark.parametrize("verdict", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])

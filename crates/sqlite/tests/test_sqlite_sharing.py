@@ -2,10 +2,13 @@
 
 import os
 import sqlite3
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import pytest
 from test_sqlite_page_cache import ITEMS, ROWS, contents, reads, reprice, warm
 from volumes import assert_sound, fails, one, uri
 
@@ -144,3 +147,25 @@ def test_a_writer_that_waits_fetches_the_tops_of_the_trees(start_cluster, connec
         holder.execute("COMMIT")
         waiting.result()
     assert has_come
+
+
+SCANS = """
+import sys, fencepost
+from concurrent.futures import ThreadPoolExecutor
+peak_mib = lambda: int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) >> 10
+options = {"page_cache": "2MiB", "check_same_thread": False}
+dbs = [fencepost.connect(*sys.argv[1:], **options) for _ in range(31)]
+def scan(rows):
+    with ThreadPoolExecutor(len(dbs)) as pool:
+        query = f"PRAGMA cache_size = 10; SELECT sum(length(x)) FROM t WHERE rowid <= {rows}"
+        list(pool.map(lambda db: db.executescript(query), dbs))
+    return peak_mib()
+print(-scan(1) + scan(8000))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="messages' buffers are not counted")
+def test_many_scans_stay_within_the_budget(extension, cluster, volume):
+    rows = "WITH n(i) AS (SELECT 1 UNION ALL SELECT 1 FROM n LIMIT 8000)"
+    cluster.run("sql", volume, f"CREATE TABLE t AS {rows} SELECT zeroblob(1000) AS x FROM n")
+    assert int(subprocess.check_output([sys.executable, "-c", SCANS, volume, cluster.urls[0]])) <= 2

@@ -91,3 +91,17 @@ def test_a_blob_that_loses_its_turn_says_so(connect, shop, capfd):
     assert "nothing was saved" in one(slow, "SELECT fencepost_error()")
     assert "nothing was saved" in capfd.readouterr().err
     assert one(shop, "SELECT x FROM t") == bytes(2)
+
+
+@pytest.mark.parametrize("begin", ["", "BEGIN"])
+def test_a_reader_that_has_lost_a_race_does_not_wait_out_a_writer(connect, shop, begin):
+    db = connect(1)
+    db.executescript("BEGIN; SELECT * FROM stock")
+    sell(shop)
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        sell(db)
+    db.rollback()
+    with turn_held(shop):
+        began = time.monotonic()
+        db.execute(begin)
+        assert tea(db) == 9 and time.monotonic() - began < 10

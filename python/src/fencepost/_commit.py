@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from io import BytesIO
 from pathlib import Path
 
 from . import _files, _sqlite_file
@@ -86,21 +87,17 @@ def plain(request: pb.CommitRequest) -> Outgoing:
 def from_file(request: pb.CommitRequest, path: Path) -> Outgoing:
     """A commit that writes the file as it is now. Once the file has changed, it is sent no more."""
     path, changed = path.resolve(), f"{path} changed while it was imported; import a copy"
-    with _files.reading(path) as file:
-        version = _sqlite_file.version(file)
+    version = _sqlite_file.version(path)
     _sqlite_file.check(path)
     if path.stat().st_size != request.page_count * PAGE_BYTES:
         raise Invalid(changed)
 
     def batches() -> Iterator[list[pb.Write]]:
-        with _files.reading(path) as file:
-            for first in range(0, request.page_count, MESSAGE_PAGES_MAX):
-                pages = range(first, min(first + MESSAGE_PAGES_MAX, request.page_count))
-                file.seek(first * PAGE_BYTES)
-                writes = [pb.Write(page=page, data=file.read(PAGE_BYTES)) for page in pages]
-                if _sqlite_file.version(file) != version:
-                    raise OSError(changed)
-                yield writes
+        for number, pages in enumerate(in_messages(range(request.page_count))):
+            block = BytesIO(_files.read_block(path, MESSAGE_PAGES_MAX * PAGE_BYTES, number))
+            if _sqlite_file.version(path) != version:
+                raise OSError(changed)
+            yield [pb.Write(page=page, data=block.read(PAGE_BYTES)) for page in pages]
 
     def send_once(node: Node) -> pb.CommitReply:
         try:

@@ -57,6 +57,10 @@ class _Due(NamedTuple):
     begun: tuple[pb.VolumeState, int] | None = None
 
 
+def _open(node: Node, request: pb.FollowRequest) -> Stream[pb.FeedMessage]:
+    return node.stream("Follow", [request], pb.FeedMessage)
+
+
 def _noted(report: pb.Event, what_waits: str) -> Error:
     error = from_failure(report.trouble)
     # What `add_note` does, which Python 3.10 lacks.
@@ -98,7 +102,7 @@ class Feed:
         self._snapshots: dict[str, int] = {}
         self._closed = False
         self._saver: Saver | None = None
-        self._stream = nodes.insist(lambda node: self._open(node, request))
+        self._stream = nodes.insist(lambda node: self._begin(_open(node, request), request))
         if request.HasField("share"):
             self._saver = Lease(nodes, request.consumer, hung_after_s)
         elif request.consumer:
@@ -167,6 +171,7 @@ class Feed:
             else:
                 self._wait()
             if self._due is None or self._closed:
+                self._stream.close()
                 raise StopIteration
             item, begun = self._due
             # In each case, no call comes between forgetting the item and giving it.
@@ -206,9 +211,10 @@ class Feed:
             raise Invalid("only a feed with a consumer's name saves cursors; pass consumer=")
         return self._saver
 
-    def _open(self, node: Node, request: pb.FollowRequest) -> Stream[pb.FeedMessage]:
-        stream = node.stream("Follow", [request], pb.FeedMessage)
-        first = next(stream, None)
+    def _begin(
+        self, stream: Stream[pb.FeedMessage], request: pb.FollowRequest
+    ) -> Stream[pb.FeedMessage]:
+        node, first = stream.node, next(stream, None)
         if first is None:
             raise Unreachable(f"{node.url} ended the feed before it started")
         if request.rows.snapshot and not request.consumer:
@@ -261,14 +267,18 @@ class Feed:
 
     def _follow(self, connected: bool) -> Iterator[None]:
         patience = Patience(math.inf)
-        node = self._stream.node
+        node = self._stream.node if connected else self._nodes.current
         while not self._closed:
             try:
                 if not connected:
                     if isinstance(self._saver, Lease):
                         # A volume that comes back starts from its saved cursor.
                         self._saver.save_unless_in(self._cursors)
-                    self._stream, connected = self._open(node, self._resumption()), True
+                    request = self._resumption()
+                    self._stream, self._awaits_message = _open(node, request), True
+                    yield
+                    self._begin(self._stream, request)
+                    connected = True
                     continue
                 for due in self._receive():
                     if due:
@@ -291,7 +301,6 @@ class Feed:
                     self._nodes.leave(node, error)
                     patience.wait(error)
                     node, connected = self._nodes.current, False
-        self._stream.close()
 
     def _receive(self) -> Iterator[_Due | None]:
         """Gives `None` before each wait for a message."""

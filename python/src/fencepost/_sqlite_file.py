@@ -1,10 +1,8 @@
 """Tells a SQLite file whose bytes alone would not be its database on a volume."""
 
-import os
 import sqlite3
 from contextlib import closing
 from pathlib import Path
-from typing import BinaryIO
 
 from . import _files
 from ._errors import Invalid
@@ -18,17 +16,15 @@ _HEADER_BYTES = 100
 _JOURNAL_HEADER_BYTES = 28
 
 
-def version(file: BinaryIO) -> tuple[object, ...]:
+def version(path: Path) -> tuple[object, ...]:
     """Differs once the file has changed. SQLite's header also tells where times are coarse."""
-    facts = os.fstat(file.fileno())
-    file.seek(0)
-    return facts.st_ino, facts.st_size, facts.st_mtime_ns, file.read(_HEADER_BYTES)
+    header, facts = _files.read_block(path, _HEADER_BYTES), path.stat()
+    return facts.st_ino, facts.st_size, facts.st_mtime_ns, header
 
 
 def check(path: Path) -> None:
     """Refuses a database that is not whole, or that would not work as a volume."""
-    with _files.reading(path) as file:
-        header = file.read(_HEADER_BYTES)
+    header = _files.read_block(path, _HEADER_BYTES)
     # A new database has zeros there until its first commit.
     is_blank = not any(header)
     if not (is_blank or header.startswith(_MAGIC)):

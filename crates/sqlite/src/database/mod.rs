@@ -44,6 +44,9 @@ use untold::Untold;
 
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
 const SPARE_TURN: Duration = Duration::from_secs(1);
+/// It may only read, so it waits no longer for that turn. Each further lost race doubles this.
+const SPARE_WAIT: Duration = Duration::from_millis(500);
+const SPARE_WAIT_DOUBLINGS_MAX: u32 = 5;
 /// How long a transaction that has seen unsaved commits waits for them before it gives up. It
 /// cannot start again by itself, so this is enough for a very slow bucket.
 const SAVE_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -87,7 +90,9 @@ pub struct Database {
     /// Whether statements may be left that were prepared under cookie 0, before the schema was made.
     /// An emptied volume has that cookie again, and they would let SQLite keep its schema.
     has_early_statements: bool,
-    /// Whether the last transaction read, and then found that it was too late to write.
+    /// How many transactions in a row have read, and then found that it was too late to write.
+    lost_races: u32,
+    /// Whether the last one was among them.
     lost_race: bool,
     /// Whether that was a backup, which SQLite has been told to start again.
     backup_lost_race: bool,
@@ -133,6 +138,7 @@ impl Database {
             sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,
             has_early_statements: false,
+            lost_races: 0,
             lost_race: false,
             backup_lost_race: false,
             turn_is_spare: false,
@@ -205,6 +211,7 @@ impl Database {
         let may_go_stale = self.may_go_stale();
         if may_go_stale {
             self.connection.check_unlocking()?;
+            self.connection.keep_authorizer();
         }
         self.phase = self.begin()?;
         let shown = self.lock_to_serialize().and_then(|()| self.show());
@@ -250,28 +257,38 @@ impl Database {
         [0].into_iter().chain(self.lens.schema_pages().filter(|page| *page > 0)).collect()
     }
 
-    fn take_turn(&mut self, length: Duration, must_be_saved: bool) -> Result<Turn> {
+    fn take_turn(&mut self, must_be_saved: bool, spare_wait: Option<Duration>) -> Result<Turn> {
         self.end_other_guesses()?;
         let may_wait_for_itself = self.remote.process().thread_may_write(&self.remote.options);
-        let (wanted, patience) =
-            (self.first_pages(), Patience::new(&self.connection, may_wait_for_itself));
+        let patience = Patience::new(&self.connection, may_wait_for_itself, spare_wait);
+        let length = if spare_wait.is_some() { SPARE_TURN } else { self.remote.options.turn };
+        let wanted = self.first_pages();
         Turn::take(&mut self.remote, &wanted, length, must_be_saved, &patience)
+    }
+
+    /// How long to wait for a spare turn, if this may be the next try of one that lost a race.
+    fn spare_wait(&mut self) -> Option<Duration> {
+        self.lost_races = if std::mem::take(&mut self.lost_race) { self.lost_races + 1 } else { 0 };
+        // Few lone queries are followed by a write while their cursor is open.
+        let needed = if self.connection.is_in_transaction() { 1 } else { 2 };
+        let doublings = self.lost_races.checked_sub(needed)?.min(SPARE_WAIT_DOUBLINGS_MAX);
+        Some(SPARE_WAIT * (1 << doublings))
     }
 
     fn begin(&mut self) -> Result<Phase> {
         if !self.is_live() {
             return Ok(Phase::Reading);
         }
-        let lost_race = std::mem::take(&mut self.lost_race);
+        let spare_wait = self.spare_wait();
         let is_rerun = std::mem::take(&mut self.backup_lost_race)
             || (self.reruns.count > 0 && self.connection.can_rerun());
         let writes = !self.read_only && (is_rerun || self.connection.is_writing());
         let process = self.remote.process();
-        if (writes || lost_race)
+        if (writes || spare_wait.is_some())
             && process.may_claim(self.connection.id(), &self.remote.options).is_ok()
         {
-            let length = if writes { self.remote.options.turn } else { SPARE_TURN };
-            match self.take_turn(length, writes && !self.remote.options.shows_unsaved) {
+            let must_be_saved = writes && !self.remote.options.shows_unsaved;
+            match self.take_turn(must_be_saved, spare_wait.filter(|_| !writes)) {
                 Ok(turn) => return self.enter(turn, !writes),
                 // A token for reading is enough if the statement writes to another database.
                 Err(fault) if fault.code == sys::SQLITE_PERM => {}
@@ -330,7 +347,7 @@ impl Database {
             Phase::Turn(_) => {}
             Phase::Unlocked | Phase::Reading => {
                 // Only the state that it has read will do, and that one is saved.
-                let turn = self.take_turn(self.remote.options.turn, false)?;
+                let turn = self.take_turn(false, None)?;
                 if !turn.state.is(&self.durable.state.head) {
                     self.lost_race = true;
                     self.backup_lost_race = self.connection.start_backup_again();

@@ -20,7 +20,7 @@ pub(super) unsafe fn install(db: *mut sys::sqlite3) {
     unsafe { (api().sqlite3_set_authorizer)(db, authorize, db.cast()) };
 }
 
-unsafe extern "C" fn authorize(
+pub(super) unsafe extern "C" fn authorize(
     db: *mut c_void,
     action: c_int,
     name: *const c_char,

@@ -12,6 +12,7 @@ mod effects;
 mod functions;
 pub mod javascript;
 mod methods;
+mod one_pool;
 mod python;
 mod routines;
 pub mod signals;

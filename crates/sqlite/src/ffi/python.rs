@@ -36,6 +36,9 @@ struct Fields {
 type Hook = unsafe extern "C" fn(*const c_char, *mut c_void, *mut c_void) -> c_int;
 type AddHook = unsafe extern "C" fn(Hook, *mut c_void) -> c_int;
 type Clear = unsafe extern "C" fn();
+type State = unsafe extern "C" fn() -> *mut c_void;
+type Run = unsafe extern "C" fn(*const c_char) -> c_int;
+type Address = unsafe extern "C" fn(*mut c_void) -> *const Fields;
 type GetItem = unsafe extern "C" fn(*mut c_void, isize) -> *mut c_void;
 
 static GET_ITEM: OnceLock<GetItem> = OnceLock::new();
@@ -62,11 +65,27 @@ pub(super) fn watch() {
         {
             GET_ITEM.get_or_init(|| get);
             // Another hook may refuse this one, with an exception.
-            if add(hear, null_mut()) != 0 {
-                clear();
-            }
+            if add(hear, null_mut()) != 0 { clear() } else { find_older() }
         }
     });
+}
+
+/// Has Python show the hook the connections that are open already, such as the one that loads us.
+unsafe fn find_older() {
+    const SCRIPT: &CStr = c"[__import__('sys').audit(\
+        'fencepost.older', id(it) + object.__basicsize__) \
+        for module in [__import__('sys').modules.get('_sqlite3')] if module \
+        for it in __import__('gc').get_objects() if issubclass(type(it), module.Connection)]";
+    let names = [c"PyThreadState_GetUnchecked", c"_PyThreadState_UncheckedGet"];
+    unsafe {
+        let states = names.map(|name| transmute::<*mut c_void, Option<State>>(symbol(name)));
+        // A load from within SQL comes without Python's lock.
+        if states.into_iter().flatten().any(|state| !state().is_null())
+            && let Some(run) = transmute::<*mut c_void, Option<Run>>(symbol(c"PyRun_SimpleString"))
+        {
+            run(SCRIPT.as_ptr());
+        }
+    }
 }
 
 /// SQLite is opening a connection, for any driver.
@@ -92,7 +111,8 @@ pub(super) fn note_lost_transaction(db: *mut sys::sqlite3, is_lost: bool) {
 
 unsafe extern "C" fn hear(event: *const c_char, arguments: *mut c_void, _: *mut c_void) -> c_int {
     unsafe {
-        if CStr::from_ptr(event) == c"sqlite3.connect/handle"
+        let event = CStr::from_ptr(event);
+        if event == c"sqlite3.connect/handle"
             && let db = LAST_OPENED.replace(null_mut())
             && !db.is_null()
             && let Some(get_item) = GET_ITEM.get()
@@ -101,6 +121,14 @@ unsafe extern "C" fn hear(event: *const c_char, arguments: *mut c_void, _: *mut 
             && let Some(fields) = (0..=HEADER_MAX).map(|at| object.add(at)).find(|at| **at == db)
         {
             OBJECTS.lock().unwrap().insert(db.addr(), fields.expose_provenance());
+        } else if event == c"fencepost.older"
+            && let Some(get_item) = GET_ITEM.get()
+            && let Some(address) =
+                transmute::<*mut c_void, Option<Address>>(symbol(c"PyLong_AsVoidPtr"))
+            && let fields = address(get_item(arguments, 0))
+            && !fields.is_null()
+        {
+            OBJECTS.lock().unwrap().insert((*fields).db.addr(), fields.expose_provenance());
         }
     }
     0

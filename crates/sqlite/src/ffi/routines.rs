@@ -28,7 +28,7 @@ type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut *mut c_char, Table) ->
 type Scalar = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 type BusyHandler = unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
 type Name = *const c_char;
-type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Name, Name, Name, Name) -> c_int;
+pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Name, Name, Name, Name) -> c_int;
 type DbName = unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char;
 type Unused = Option<unsafe extern "C" fn()>;
 
@@ -103,6 +103,8 @@ routines! {
     150 sqlite3_extended_result_codes(*mut sqlite3, c_int) -> c_int;
     152 sqlite3_next_stmt(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;
     153 sqlite3_sql(*mut sqlite3_stmt) -> *const c_char;
+    154 sqlite3_status(c_int, *mut c_int, *mut c_int, c_int) -> c_int;
+    161 sqlite3_compileoption_used(*const c_char) -> c_int;
     162 sqlite3_create_function_v2(
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void, Scalar, Unused, Unused, Unused
     ) -> c_int;
@@ -117,6 +119,7 @@ routines! {
     189 sqlite3_uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 sqlite3_auto_extension(EntryPoint) -> c_int;
     197 sqlite3_malloc64(u64) -> *mut c_void;
+    198 sqlite3_msize(*mut c_void) -> u64;
     212 sqlite3_db_cacheflush(*mut sqlite3) -> c_int;
     216 sqlite3_set_last_insert_rowid(*mut sqlite3, i64);
     245 sqlite3_uri_key(*const c_char, c_int) -> *const c_char;
