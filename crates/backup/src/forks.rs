@@ -10,7 +10,8 @@ use fencepost_core::{Error, Result, Shard};
 use fencepost_history::{History, Pin, Tail};
 use futures::future::try_join_all;
 
-use crate::{generation::Entry, shard::Heads};
+use crate::generation::{Entry, Generation};
+use crate::shard::Heads;
 
 pub type Entries = BTreeMap<Shard, Entry>;
 
@@ -52,6 +53,23 @@ pub async fn too_far_ahead(
         ahead.extend(suspects.into_iter().rfind(has_moved).zip(Some(Error::Unavailable(why))));
     }
     Ok(ahead)
+}
+
+/// Fails if a fork's parent is of another history, as release 0.5 could store it.
+pub async fn check_parents(backup: &History, generation: &Generation) -> Result<()> {
+    for entry in generation.shards.values().filter(|_| !generation.is_complete) {
+        for (Pin { parent, child, .. }, fork) in backup.forks(&entry.history).await? {
+            let Entry { history, as_of, .. } = &generation.shards[&parent.shard()];
+            if *as_of != entry.as_of && !backup.has_parent(history, &Tail::default(), &fork).await?
+            {
+                let reason = format!(
+                    "it has the fork {child} with another history of {parent}; give an earlier --time"
+                );
+                return Err(Error::damaged(Generation::key(generation.number), reason));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// An entry that cannot be recovered must not stand in the way of those that can.

@@ -2,9 +2,8 @@
 //!
 //! The prefix first gets a *marker* that names the generation, so that a recovery which was killed
 //! is known from a prefix in use, and goes on from the same backup. The identity comes last, and no node
-//! starts on data without it. If the backup turns out to be damaged, all is deleted again. Changing
-//! the marker decides between those two ends, so of two recoveries at once, one cannot delete what
-//! the other has finished.
+//! starts on data without it. Changing the marker decides which generation is finished. Only then
+//! are the objects of others deleted, since a delete may land late, and generations share objects.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -21,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::copier::{self, Copier, SEAL_BYTES};
-use crate::forks::unless_damaged;
+use crate::forks::{check_parents, unless_damaged};
 use crate::settings::{IDENTITY, REVOKED, Settings};
 use crate::{Progress, choice::choose, generation::Generation, shard::of_backup};
 
@@ -65,6 +64,7 @@ enum Stage {
     Copying,
     /// All under `shards/` is there.
     Finishing,
+    /// The backup was damaged, and any other recovery may take the prefix.
     Abandoned,
 }
 
@@ -101,29 +101,24 @@ impl Source {
     /// Recovers to `store`, which must be empty, or hold what the same recovery has left.
     pub async fn recover(self, store: &Store) -> Result<Recovery> {
         let (mut marker, version) = match store.load::<Marker>(MARKER).await? {
-            Some((marker, _)) if marker.stage == Stage::Abandoned => {
-                empty(store).await?;
-                self.begin(store).await?
-            }
             Some(found) => self.resume(store, found).await?,
             None => self.begin(store).await?,
         };
-        let is_copying = marker.stage == Stage::Copying;
-        let needless = match if is_copying { self.copy(store).await } else { Ok(Vec::new()) } {
-            Err(damage @ Error::Damaged { .. }) => {
-                if marker.enter(store, version, Stage::Abandoned).await? {
-                    empty(store).await?;
+        if marker.stage == Stage::Copying {
+            match self.copy(store).await {
+                Err(damage @ Error::Damaged { .. }) => {
+                    marker.enter(store, version, Stage::Abandoned).await?;
+                    return Err(self.explained(marker.generation, damage).await);
                 }
-                return Err(self.explained(marker.generation, damage).await);
+                copied => copied?,
             }
-            copied => copied?,
-        };
-        if !marker.enter(store, version, Stage::Finishing).await? {
-            let why = "another recovery has taken a newer generation, or found the backup damaged";
-            return Err(Error::Unavailable(why.into()));
+            if !marker.enter(store, version, Stage::Finishing).await? {
+                let why = "another recovery has taken the store over, or found the backup damaged";
+                return Err(Error::Unavailable(why.into()));
+            }
         }
-        store.delete(&needless).await?;
         if store.get(IDENTITY).await?.is_none() {
+            self.tidy(store).await?;
             self.finish(store).await?;
         }
         let identity = store.get(IDENTITY).await?.map(|object| object.bytes);
@@ -144,38 +139,33 @@ impl Source {
     }
 
     /// Takes up a recovery that was cut short. If the backup has gone on since, so does the recovery,
-    /// since an object is the same in all generations of one backup.
+    /// since a key stands for the same object in every generation.
     async fn resume(
         &self,
         store: &Store,
-        (mut marker, version): (Marker, Version),
+        (marker, version): (Marker, Version),
     ) -> Result<(Marker, Version)> {
         let names = |it: &Generation| marker.generation_nonce.0 == Some(it.nonce);
-        if marker.time == self.time && names(&self.chosen) {
+        let is_abandoned = marker.stage == Stage::Abandoned;
+        if !is_abandoned && marker.time == self.time && names(&self.chosen) {
             return Ok((marker, version));
         }
         check_unused(store).await?;
         let listed = Generation::list(&self.backup).await?;
-        let is_ours = match listed.iter().find(|it| it.number == marker.generation) {
-            Some(listing) => unless_damaged(listing.load(&self.backup).await)?.map(|it| names(&it)),
+        let namesake = match listed.iter().find(|it| it.number == marker.generation) {
+            Some(listing) => unless_damaged(listing.load(&self.backup).await)?,
             None => None,
         };
-        let refusal = if (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
-            || is_ours == Some(false)
-        {
+        let is_another = (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
+            || namesake.is_some_and(|it| !names(&it));
+        let refusal = if is_another && !is_abandoned {
             "a recovery from another backup or to another time has begun in the store; run that \
-             one again, or delete all that is there"
+             one again, or recover to a new prefix"
         } else if marker.stage == Stage::Finishing {
             "the store has most of a recovery of another generation, and this backup may have \
-             newer commits; delete all that is there, and run this again"
-        } else if is_ours.is_some() && marker.generation < self.chosen.number {
-            return self.mark(store, Condition::Is(version)).await;
+             newer commits; recover to a new prefix"
         } else {
-            // Nothing shows that what was copied belongs to the chosen generation's past.
-            if marker.enter(store, version, Stage::Abandoned).await? {
-                empty(store).await?;
-            }
-            return self.begin(store).await;
+            return self.mark(store, Condition::Is(version)).await;
         };
         Err(Error::Invalid(refusal.into()))
     }
@@ -221,6 +211,7 @@ impl Source {
             self.chosen.shards.values().map(|it| history.needed_parts(&it.history, |_| false));
         let (parts, listed) =
             futures::try_join!(try_join_all(Vec::from_iter(reads)), self.backup.list("shards/"))?;
+        check_parents(&history, &self.chosen).await?;
         let sized = |key: String| match listed.binary_search_by(|object| object.key.cmp(&key)) {
             Ok(at) => Ok((key, (listed[at].size_bytes as usize).saturating_sub(SEAL_BYTES))),
             Err(_) => Err(Error::damaged(key, "it is missing")),
@@ -231,11 +222,10 @@ impl Source {
         Ok(objects.into_iter())
     }
 
-    /// Gives the objects that an earlier try has copied for another generation.
-    async fn copy(&self, store: &Store) -> Result<Vec<String>> {
+    async fn copy(&self, store: &Store) -> Result<()> {
         check_unused(store).await?;
         let (objects, there) = futures::try_join!(self.objects(), store.list("shards/"))?;
-        let mut there = HashSet::<_>::from_iter(there.into_iter().map(|object| object.key));
+        let there = HashSet::<_>::from_iter(there.into_iter().map(|object| object.key));
         let copy = |(key, size_bytes): (String, usize)| {
             let (backup, store) = (self.backup.clone(), store.clone());
             let copy = async move {
@@ -244,8 +234,20 @@ impl Source {
             };
             (size_bytes, copy)
         };
-        self.copier.run(objects.filter(|(key, _)| !there.remove(key)).map(copy).collect()).await?;
-        Ok(there.into_iter().filter(|key| Part::is_key(key)).collect())
+        self.copier.run(objects.filter(|(key, _)| !there.contains(key)).map(copy).collect()).await
+    }
+
+    /// Deletes what earlier tries have copied for other generations.
+    async fn tidy(&self, store: &Store) -> Result<()> {
+        let (needed, there) =
+            futures::try_join!(self.objects(), store.list("shards/")).map_err(of_backup)?;
+        // No node had written anything before the listing.
+        check_unused(store).await?;
+        let needed = HashSet::<_>::from_iter(needed.map(|(key, _)| key));
+        let keys = there.into_iter().map(|object| object.key);
+        store
+            .delete(&Vec::from_iter(keys.filter(|key| Part::is_key(key) && !needed.contains(key))))
+            .await
     }
 
     /// Nothing here replaces an object, since nodes may run once another recovery has finished.
@@ -282,6 +284,8 @@ impl Source {
 impl Marker {
     /// Says whether the marker is then at that stage, by this call or by another.
     async fn enter(&mut self, store: &Store, version: Version, stage: Stage) -> Result<bool> {
+        // Another recovery may have ended, and MinIO takes `If-Match` on a key that is gone.
+        check_unused(store).await?;
         self.stage = stage;
         Ok(matches!(store.put(MARKER, self.seal(), Condition::Is(version)).await?, Race::Won(_)))
     }
@@ -296,14 +300,6 @@ async fn add(store: &Store, key: String, mut bytes: Bytes) -> Result<()> {
         (bytes, condition) = (merge_revoked(&bytes, found.bytes)?, Condition::Is(found.version));
     }
     Ok(())
-}
-
-/// Deletes what an abandoned recovery has written.
-async fn empty(store: &Store) -> Result<()> {
-    let keys = store.list("shards/").await?.into_iter().map(|object| object.key);
-    check_unused(store).await?;
-    store.delete(&Vec::from_iter(keys.filter(|key| key != MARKER))).await?;
-    store.delete(&[MARKER.into()]).await
 }
 
 /// A node that started at the same moment as the recovery may have missed the marker.

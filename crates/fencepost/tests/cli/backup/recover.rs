@@ -28,6 +28,8 @@ async fn a_damaged_backup_and_a_prefix_in_use_are_refused_with_nothing_changed()
             replace(&bucket, &key, damaged).await;
             spare.0.fails(RECOVER, &cause);
             spare.0.fails(&format!("{RECOVER} --dry-run"), &cause);
+            // What it has copied stays for the next try, and nothing else may be there.
+            spare.0.remove("shards/").await;
             assert_eq!(spare.0.objects().await, Objects::new());
         }
         replace(&bucket, &key, Some(sound)).await;
@@ -141,7 +143,7 @@ async fn a_generation_that_expires_under_a_recovery_is_not_called_damaged() {
         control.heal().await.unwrap();
         assert!(!late.wait(PATIENCE).await.unwrap().success());
         assert!(late.log().contains("generation 1 has expired"), "{}", late.log());
-        assert_eq!(spare.0.objects().await, Objects::new());
+        assert!(spare.0.objects().await.keys().all(|key| key == "shards/recovering"));
     }
     shell.sell(1);
     shell.succeeds(&spare.backup());
@@ -229,4 +231,30 @@ async fn a_time_undoes_settings_that_changed_while_no_shop_sold() {
     let said = spare.0.ok(&format!("{RECOVER} --time {} 2>&1", times[5]));
     assert_eq!(said.matches("is damaged").count(), 1, "{said}");
     assert!(spare.0.ok("fencepost retention --store $STORE").contains("8d"));
+}
+
+#[tokio::test]
+async fn a_recovery_that_meets_damage_sends_no_delete_that_could_hit_the_next() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    shell.sell(1);
+    shell.succeeds(&spare.backup());
+    let (early, time) = (shell.volumes(), jiff::Timestamp::now());
+    shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
+    shell.succeeds(&spare.backup());
+    let key = spare.keys("shards/").await.into_iter().find(|key| key.contains("upload")).unwrap();
+    replace(&spare.bucket(), &key, Some("rubbish".into())).await;
+
+    spare.0.fails(RECOVER, "is damaged");
+    let left = spare.0.objects().await;
+    assert!(left.contains_key("shards/recovering"));
+    spare.0.fails(RECOVER, "is damaged");
+    let later = spare.0.objects().await;
+    assert!(left.keys().all(|key| later.contains_key(key)));
+    // It may or may not have come to the later segment, which would be taken for lost commits.
+    let segment =
+        spare.keys(&key[.."shards/00/".len()]).await.into_iter().find(|it| *it != key).unwrap();
+    let sealed = spare.bucket().get(&segment).await.unwrap().unwrap().bytes;
+    spare.0.overwrite(&Objects::from([(segment, sealed.slice(..sealed.len() - 8))])).await;
+    spare.0.succeeds(&format!("{RECOVER} --time {time}"));
+    assert_eq!(spare.0.volumes(), early);
 }
