@@ -29,7 +29,7 @@ Those segments have just been copied and are in memory, so this costs no request
 **A wrong guess:** that the frames' checksums are enough for an upload. The test that cuts each object after its first frame got a backup with exit code 0.
 An upload has no index, so its length now comes from the segment's shortcuts, or from the commit. In the backup every object has one more checksum, over its key and all its bytes.
 
-Still unnoticed: an upload that is replaced by another sound one before it is first copied, and one cut at a frame in a part with over 32,768 shortcuts. `verify` on the recovered cluster finds both.
+Still unnoticed: an upload that is replaced by another sound one before it is first copied, and one cut at a frame in a part with over 32,768 shortcuts. `verify` on the recovered cluster finds both. Since 0.6 the backup notices [the one](bugs/replaced-object-is-served.md) and [the other](bugs/backup-takes-a-cut-upload.md).
 
 ## Two backups, and deleting
 

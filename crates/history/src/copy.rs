@@ -6,19 +6,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fencepost_core::{Bulk, Commit, Error, Fork, Head, Result, Shard, Tenure};
 use fencepost_core::{VolumeCommit, VolumeName};
-use fencepost_wire::segments::{Index, Segment};
+use fencepost_wire::segments::Segment;
 use futures::future::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fetch::Requester;
-use crate::format::{Extent, Layout, Leaf, ObjectId, Role, Root, Row, RowBlock, frame};
-
+use crate::format::{
+    Extent, Layout, Leaf, LogBlock, ObjectId, Role, Root, Row, RowBlock, Section, frame,
+};
 use crate::write::{build_segment, few_at_once};
 use crate::{History, Pin, ShardHistory};
 
 /// What a part of a segment is taken to hold if its index does not say: a compressed step of a merge.
 const PART_BYTES: usize = 32 << 20;
 const UPLOAD_PART_BYTES: usize = 8 << 20;
+/// A search for uploads reads this many of a part's blocks at a time.
+const WAVE_BLOCKS: usize = 128;
 
 /// One object that a history needs.
 #[derive(Clone, Copy, Debug)]
@@ -160,30 +163,67 @@ impl History {
         let uploads = parts.iter_mut().filter(|part| part.is_upload());
         let mut uploads = BTreeMap::from_iter(uploads.map(|part| (part.object, &mut part.end)));
         for segment in &history.segments {
-            if !self.ledger(segment).await?.uploads.iter().any(|it| uploads.contains_key(it)) {
+            let ledger = self.ledger(segment).await?;
+            if !ledger.uploads.iter().any(|it| uploads.contains_key(it)) {
                 continue;
             }
             let root = self.root(segment, Requester::LIVE).await?;
-            let reads = Vec::from_iter(root.leaves.iter().map(|leaf| self.uploaded_blocks(*leaf)));
-            for block in few_at_once(reads).await?.into_iter().flatten() {
-                if let Some(end) = uploads.get_mut(&block.object) {
-                    **end = Some(block.range().end).max(**end);
+            let reads = root.leaves.iter().map(|leaf| self.uploaded_ends(*leaf, false));
+            let mut ends = few_at_once(reads.collect()).await?;
+            let is_unmeasured =
+                |it| uploads.contains_key(it) && !ends.iter().any(|of| of.contains_key(it));
+            if ledger.uploads.iter().any(is_unmeasured) {
+                for leaf in &root.leaves {
+                    ends.push(self.uploaded_ends(*leaf, true).await?);
+                }
+            }
+            for (object, found) in ends.into_iter().flatten() {
+                if let Some(end) = uploads.get_mut(&object) {
+                    **end = Some(found).max(**end);
                 }
             }
         }
         Ok(())
     }
 
-    /// The uploaded blocks that a part's rows refer to. Its shortcuts name those of whole pages.
-    async fn uploaded_blocks(&self, leaf: Extent) -> Result<BTreeSet<Extent>> {
-        let leaf = self.loader.one::<Leaf>(leaf, Requester::LIVE).await?;
-        let mut blocks = BTreeSet::from_iter(leaf.shortcuts.blocks());
-        let entries = leaf.runs.iter().flat_map(|run| &run.blocks);
-        let patched = entries.filter(|it| it.about.refers_to_patches).map(|it| it.extent);
-        for (at, bytes) in self.loader.source.frames_once(patched.collect()).await? {
-            blocks.extend(frame::open::<RowBlock>(at, &bytes)?.rows.iter().filter_map(Row::upload));
+    /// How far a part refers into each upload. Its shortcuts tell that of whole pages, unless they were
+    /// too many to store. So a search that `is_thorough` reads all its rows and its log.
+    async fn uploaded_ends(
+        &self,
+        leaf: Extent,
+        is_thorough: bool,
+    ) -> Result<BTreeMap<ObjectId, u64>> {
+        let (leaf, mut ends) =
+            (self.loader.one::<Leaf>(leaf, Requester::LIVE).await?, BTreeMap::new());
+        let mut note = |block: Extent| {
+            let end = ends.entry(block.object).or_default();
+            *end = block.range().end.max(*end);
+        };
+        leaf.shortcuts.blocks().for_each(&mut note);
+        let entries = leaf.runs.iter().flat_map(|run| run.blocks.iter().map(move |it| (run, it)));
+        let entries =
+            Vec::from_iter(entries.filter(|(_, it)| is_thorough || it.about.refers_to_patches));
+        for wave in entries.chunks(WAVE_BLOCKS) {
+            let frames =
+                self.loader.source.frames_once(wave.iter().map(|it| it.1.extent).collect()).await?;
+            for (run, entry) in wave {
+                let (at, bytes) = (entry.extent, &frames[&entry.extent]);
+                match run.section {
+                    Section::Pages => {
+                        let rows = frame::open::<RowBlock>(at, bytes)?.rows;
+                        rows.iter().filter_map(Row::upload).for_each(&mut note);
+                    }
+                    Section::Log => {
+                        let LogBlock(log) = frame::open(at, bytes)?;
+                        for bulk in log.iter().filter_map(|it| it.commit.changes.bulk()) {
+                            Layout::of(&run.volume, bulk)?.into_blocks().for_each(&mut note);
+                        }
+                    }
+                    Section::Cuts => {}
+                }
+            }
         }
-        Ok(blocks)
+        Ok(ends)
     }
 
     /// Reads a whole object, and checks it. A young one stays in the cache.
@@ -280,15 +320,10 @@ impl History {
         let (time, runs, tuning) = (history.time(), Vec::from_iter(tail.runs), self.tuning);
         let build = move || {
             let (blocks, mut draft) = build_segment(time, &runs, tuning)?;
-            Result::Ok(blocks.finish(unnamed, &mut draft))
+            let nonce = xxh3_64(&blocks.finish(unnamed, &mut draft.clone()).0);
+            Result::Ok(blocks.finish(ObjectId { nonce, ..unnamed }, &mut draft))
         };
-        let (bytes, mut segment) = self.store().host().compute(build).await?;
-        // A segment of one part does not hold its own name.
-        let (Index::Leaf(top) | Index::Root(top)) = &mut segment.index;
-        let nonce = xxh3_64(&bytes);
-        for extent in [top, &mut segment.heads].into_iter().chain(&mut segment.ledger) {
-            extent.object.nonce = nonce;
-        }
+        let (bytes, segment) = self.store().host().compute(build).await?;
         let part = Part::last_of(&segment);
         history.segments.push(segment);
         Ok((history, Some(SealedTail { part, bytes, uploads })))

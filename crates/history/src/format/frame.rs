@@ -7,7 +7,11 @@
 //! | 4 | size of the whole frame |
 //! | 4 | size of the block before compression |
 //! | rest | the block, as one Zstandard frame |
+//! | 17 | the label, if any |
 //! | 8 | CRC-64/NVME of all before it |
+//!
+//! The *label* says which object a frame was written for, since another object's frames have sound
+//! checksums too. It is a skippable frame to Zstandard, so releases before 0.6 pass over it.
 
 use bytes::{Buf, BufMut, Bytes};
 use fencepost_bucket::envelope::{FORMAT_VERSION, check_version, checksum, written_format};
@@ -18,6 +22,8 @@ use super::{Extent, ObjectId, zstandard};
 
 pub const HEADER_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
+/// The magic number of a skippable frame, and the size of what follows it.
+const LABEL_START: [u8; 8] = [0x50, 0x2A, 0x4D, 0x18, 9, 0, 0, 0];
 
 /// The content of one frame.
 pub trait Block: Sized + Send + Sync + 'static {
@@ -55,6 +61,21 @@ pub fn seal<'a, B: Block>(
     frame.into()
 }
 
+/// Ties a sealed frame to its object. If it `is_followed`, the object must not end with it.
+pub fn labelled(frame: &[u8], object: ObjectId, is_followed: bool) -> Vec<u8> {
+    let covered = &frame[..frame.len() - CHECKSUM_BYTES];
+    let mut frame = [covered, &name(object), &[is_followed.into()]].concat();
+    let len = (frame.len() + CHECKSUM_BYTES) as u32;
+    (&mut frame[3..]).put_u32_le(len);
+    frame.put_u64_le(checksum(&frame));
+    frame
+}
+
+/// A label without its last byte.
+fn name(object: ObjectId) -> Vec<u8> {
+    [LABEL_START, checksum(object.key().as_bytes()).to_le_bytes()].concat()
+}
+
 /// The size that the frame at the start of `bytes` says it has.
 pub fn size(bytes: &[u8]) -> Option<u32> {
     bytes.get(3..7).map(|mut field| field.get_u32_le())
@@ -62,6 +83,11 @@ pub fn size(bytes: &[u8]) -> Option<u32> {
 
 /// Checks the frame at the start of `bytes`, and returns its size.
 pub fn check(object: ObjectId, bytes: &[u8]) -> Result<usize> {
+    inspect(object, bytes).map(|(len, _)| len)
+}
+
+/// The same, and whether another frame must follow.
+fn inspect(object: ObjectId, bytes: &[u8]) -> Result<(usize, bool)> {
     let frame = size(bytes).and_then(|len| bytes.get(..len as usize));
     let frame = frame.filter(|frame| frame.len() >= HEADER_BYTES + CHECKSUM_BYTES);
     let frame = frame.ok_or_else(|| object.damaged("a block is cut short"))?;
@@ -69,16 +95,22 @@ pub fn check(object: ObjectId, bytes: &[u8]) -> Result<usize> {
     if checksum(covered) != sum.get_u64_le() {
         return Err(object.damaged("a block's checksum is wrong"));
     }
-    Ok(frame.len())
+    match zstandard::after_frame(&covered[HEADER_BYTES..]).split_last() {
+        None => Ok((frame.len(), false)),
+        Some((is_followed, found)) if found == name(object) => Ok((frame.len(), *is_followed != 0)),
+        Some(_) => Err(object.damaged("it has the bytes of another object")),
+    }
 }
 
 /// Checks every frame of a whole object.
-pub fn check_all(object: ObjectId, bytes: &[u8]) -> Result<()> {
-    let mut rest = &bytes[check(object, bytes)?..];
-    while !rest.is_empty() {
-        rest = &rest[check(object, rest)?..];
+pub fn check_all(object: ObjectId, mut bytes: &[u8]) -> Result<()> {
+    loop {
+        let (len, is_followed) = inspect(object, bytes)?;
+        bytes = &bytes[len..];
+        if bytes.is_empty() && !is_followed {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 /// Reads the frame that was stored at `at`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use fencepost_core::{Fork, Head, Lsn, VolumeName};
+use fencepost_core::{Fork, Head, Lsn, Timestamp, VolumeName};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Block, Extent, Key, ObjectId, Point, Section, Shortcuts};
@@ -151,6 +151,15 @@ pub struct Ledger {
     pub forks: Forks,
     /// The states before the oldest whose pages are kept for forks, ascending.
     pub pinned: BTreeMap<VolumeName, Vec<Head>>,
+    /// For each volume that a longer period has held back, from its oldest state on, ascending.
+    pub arrivals: BTreeMap<VolumeName, Vec<Arrival>>,
+}
+
+/// The bucket had a volume's commits up to an LSN by a time of its own clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Arrival {
+    pub lsn: Lsn,
+    pub by: Timestamp,
 }
 
 /// Fork commits, by their volumes and LSNs.
@@ -192,8 +201,8 @@ impl Block for Ledger {
 
     fn decode(plain: &Bytes, _: Extent) -> Option<Self> {
         let ((uploads, oldest), rest) = postcard::take_from_bytes(plain).ok()?;
-        let (forks, pinned) = take_if_any(rest)?.0;
-        Some(Self { uploads, oldest, forks, pinned })
+        let ((forks, pinned), rest) = take_if_any(rest)?;
+        Some(Self { uploads, oldest, forks, pinned, arrivals: take_if_any(rest)?.0 })
     }
 
     fn weight_bytes(&self) -> usize {

@@ -14,7 +14,7 @@ pub use chain::{fold, needed};
 pub use cuts::{Cut, Cuts, Stairs};
 pub use fencepost_wire::segments::{Extent, Key, Layout, ObjectId, Piece, Point, Role, Section};
 pub use frame::Block;
-pub use index::{About, Elsewhere, Entry, Forks, Heads, Leaf, Ledger, Root, Run};
+pub use index::{About, Arrival, Elsewhere, Entry, Forks, Heads, Leaf, Ledger, Root, Run};
 pub use log::{LogBlock, Logged};
 pub use quarantine::QuarantineBlock;
 pub use rows::{Content, Row, RowBlock};

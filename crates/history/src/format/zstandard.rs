@@ -3,7 +3,7 @@
 use std::{cell::RefCell, io};
 
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{MAGICNUMBER, get_frame_content_size};
+use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size, get_frame_content_size};
 
 /// The first bytes of all that [`compress`] gives.
 pub const MAGIC: [u8; 4] = MAGICNUMBER.to_le_bytes();
@@ -23,6 +23,11 @@ thread_local! {
 pub fn compress(plain: &[u8]) -> Vec<u8> {
     assert!(plain.len() <= PLAIN_BYTES_MAX, "what is stored must stay readable");
     COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)).expect("any bytes can be compressed")
+}
+
+/// What follows the first Zstandard frame of `packed`.
+pub(super) fn after_frame(packed: &[u8]) -> &[u8] {
+    find_frame_compressed_size(packed).map_or(&[], |size| &packed[size..])
 }
 
 /// Reads what [`compress`] gave.

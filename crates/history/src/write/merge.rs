@@ -124,8 +124,8 @@ impl History {
         let time = history.segments[job.inputs.end - 1].time;
         let mut draft = Draft { level: job.level, time, ..Draft::default() };
         if job.level == Segment::TRIMMED {
-            let (trim, oldest) = self.plan_trim(history, job.inputs.end, horizon).await?;
-            (draft.trim, draft.ledger.oldest) = (Some(trim), oldest);
+            let (trim, ledger) = self.plan_trim(history, job.inputs.end, horizon).await?;
+            (draft.trim, draft.ledger) = (Some(trim), ledger);
             self.plan_forks(history, ledgers, &horizon.pins, &mut draft.ledger).await?;
         } else {
             // Blocks of the log may be copied unread, and with them their uploads and forks.

@@ -1,5 +1,6 @@
 //! Everything that adds objects to a shard's folder or removes them.
 
+mod arrivals;
 mod flush;
 mod merge;
 mod part;

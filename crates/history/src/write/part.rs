@@ -157,6 +157,8 @@ impl PartWriter {
 
     /// The object's bytes, and the segment that ends with it. It adds the part to `draft`.
     pub fn finish(&self, object: ObjectId, draft: &mut Draft) -> (Bytes, Segment) {
+        // Every read starts at these frames. The others have no label, as merges copy them unread.
+        let own = |frame: Bytes| frame::labelled(&frame, object, false);
         let blocks = self.runs.iter().flat_map(|run| &run.blocks);
         let blocks_bytes: usize = blocks.map(|(_, body)| body.bytes().len()).sum();
         let mut bytes = Vec::with_capacity(blocks_bytes + blocks_bytes / 16);
@@ -165,7 +167,7 @@ impl PartWriter {
             bytes.extend_from_slice(frame);
             Extent { object, offset, len: frame.len() as u32 }
         };
-        let leaf = append(&self.leaf(&draft.earlier_logs));
+        let leaf = append(&own(self.leaf(&draft.earlier_logs)));
         for Run { section, volume, blocks } in &self.runs {
             draft.has_cuts |= *section == Section::Cuts;
             for (about, body) in blocks {
@@ -188,10 +190,10 @@ impl PartWriter {
         ledger.forks.extend(self.forks.clone());
         let index = match root.leaves[..] {
             [only] => Index::Leaf(only),
-            _ => Index::Root(append(&frame::seal::<Root>(root, []))),
+            _ => Index::Root(append(&own(frame::seal::<Root>(root, [])))),
         };
-        let heads = append(&frame::seal::<Heads>(heads, []));
-        let ledger = (!ledger.is_empty()).then(|| append(&frame::seal::<Ledger>(ledger, [])));
+        let heads = append(&own(frame::seal::<Heads>(heads, [])));
+        let ledger = (!ledger.is_empty()).then(|| append(&own(frame::seal::<Ledger>(ledger, []))));
         (bytes.into(), Segment { level, time, weight_bytes, index, has_cuts, heads, ledger, trim })
     }
 

@@ -10,7 +10,8 @@ use std::time::Duration;
 use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_wire::segments::{Change, Segment, Trim};
 
-use crate::format::{Heads, Ledger};
+use super::arrivals::thinned;
+use crate::format::Ledger;
 use crate::{Edit, History, Periods, Pin, ShardHistory, Tuning};
 
 /// A pass rewrites every live page, so it waits for this share of that, or of the retention.
@@ -78,8 +79,9 @@ impl Horizon {
             self.cursor(volume).is_some_and(|it| state.lsn > kept.oldest(volume).lsn.max(it))
         };
         let is_early = |(volume, state): (&VolumeName, &Head)| {
-            state.lsn > kept.oldest(volume).lsn
-                && self.kept_from(volume).is_some_and(|time| state.time > time)
+            let arrival = planned.arrivals.get(volume).and_then(|all| all.first());
+            let is_younger = |time| state.time > time || arrival.is_none_or(|it| it.by >= time);
+            state.lsn > kept.oldest(volume).lsn && self.kept_from(volume).is_some_and(is_younger)
         };
         self.before.is_some_and(|before| pass.time < before)
             && !planned.oldest.0.iter().any(passes)
@@ -146,13 +148,13 @@ impl History {
         }
     }
 
-    /// The oldest state to keep of each volume, when the first `count` segments are trimmed.
+    /// A ledger with the oldest state to keep of each volume, when the first `count` segments are trimmed.
     pub(super) async fn plan_trim(
         &self,
         shard: &ShardHistory,
         count: usize,
         horizon: &Horizon,
-    ) -> Result<(Trim, Heads)> {
+    ) -> Result<(Trim, Ledger)> {
         let mut oldest = self.heads(&shard.segments[..count]).await?;
         let kept = self.ledger(&shard.segments[0]).await?;
         let held = oldest.0.iter().filter_map(|(volume, head)| {
@@ -165,20 +167,36 @@ impl History {
         let states: Vec<_> = held.map(state).collect();
         let has_cursors = !states.is_empty();
         oldest.0.extend(super::few_at_once(states).await?);
+        let mut arrivals = BTreeMap::new();
+        if oldest.0.keys().any(|volume| horizon.kept_from(volume).is_some()) {
+            arrivals = self.arrivals(&shard.segments[..count]).await?;
+        }
         let earlier_state = |(volume, head): (&VolumeName, &Head)| {
-            let time = horizon.kept_from(volume).filter(|time| *time < head.time)?;
-            let (first, volume) = (kept.oldest(volume), volume.clone());
+            let (time, first) = (horizon.kept_from(volume)?, kept.oldest(volume));
+            let arrived = arrivals.get(volume).into_iter().flatten().rfind(|it| it.by < time);
+            let latest = arrived.map_or(first.lsn, |it| it.lsn.max(first.lsn)).min(head.lsn);
+            let volume = (time < head.time || latest < head.lsn).then(|| volume.clone())?;
             Some(async move {
-                match self.head_at_time(shard, &volume, time).await {
-                    Err(Error::Expired { .. }) => Ok((volume, first)),
-                    state => Ok((volume, state?)),
-                }
+                let state = match self.head_at_time(shard, &volume, time).await {
+                    Err(Error::Expired { .. }) => first,
+                    Ok(state) if state.lsn > latest => self.head(shard, &volume, latest).await?,
+                    state => state?,
+                };
+                Ok((volume, state))
             })
         };
         let states: Vec<_> = oldest.0.iter().filter_map(earlier_state).collect();
         let held = has_cursors || !states.is_empty() || !horizon.pins.is_empty();
         oldest.0.extend(super::few_at_once(states).await?);
         let trim = Trim { before: horizon.before.unwrap_or_default(), held };
-        Ok((trim, oldest))
+        let mut ledger = Ledger { oldest, ..Ledger::default() };
+        for (volume, all) in arrivals {
+            let Some(time) = horizon.kept_from(&volume) else { continue };
+            let (first, gap_us) =
+                (ledger.oldest(&volume), (horizon.now.0 - time.0) / WORTHWHILE_SHARE);
+            let held = all.into_iter().filter(|it| it.lsn >= first.lsn);
+            ledger.arrivals.insert(volume, thinned(held, gap_us));
+        }
+        Ok((trim, ledger))
     }
 }

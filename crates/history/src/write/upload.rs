@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, channel::oneshot};
 use parking_lot::Mutex;
 
 use crate::History;
-use crate::format::{Layout, ObjectId, Piece, Role, Row, RowBlock};
+use crate::format::{Layout, ObjectId, Piece, Role, Row, RowBlock, frame};
 
 /// The parts sent so far. Unless they are taken out, they are deleted when the upload and all its
 /// puts have ended, also if the upload was dropped halfway.
@@ -145,7 +145,7 @@ impl Upload {
             let history = &unclaimed.history;
             let block_bytes = history.tuning.long_block_bytes();
             let (bytes, pieces) =
-                history.budget().compute(move || seal(&rows, start, block_bytes)).await;
+                history.budget().compute(move || seal(object, &rows, start, block_bytes)).await;
             drop(done.send(history.put(object, bytes, Pace::default()).await.map(|()| pieces)));
             drop(room);
         });
@@ -153,7 +153,12 @@ impl Upload {
 }
 
 /// Frames the rows of one part. No page spans two blocks.
-fn seal(mut rows: &[Row], mut end: PageNo, block_bytes: usize) -> (Bytes, Vec<Piece>) {
+fn seal(
+    object: ObjectId,
+    mut rows: &[Row],
+    mut end: PageNo,
+    block_bytes: usize,
+) -> (Bytes, Vec<Piece>) {
     let mut part = Vec::with_capacity(rows.iter().map(Row::weight_bytes).sum());
     let mut pieces = Vec::new();
     while !rows.is_empty() {
@@ -163,7 +168,7 @@ fn seal(mut rows: &[Row], mut end: PageNo, block_bytes: usize) -> (Bytes, Vec<Pi
             weight_bytes >= block_bytes && pair[0].page != pair[1].page
         });
         let (block, rest) = rows.split_at(last.map_or(rows.len(), |last| last + 1));
-        let (_, frame) = RowBlock::seal(&[], block);
+        let frame = frame::labelled(&RowBlock::seal(&[], block).1, object, !rest.is_empty());
         let pages = block[block.len() - 1].page + 1 - end;
         pieces.push(Piece {
             pages,

@@ -6,6 +6,7 @@ mod damage;
 mod decoders;
 mod leftovers;
 mod model;
+mod periods;
 mod random;
 mod requests;
 mod sizes;

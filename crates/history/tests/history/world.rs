@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fencepost_bucket::{Store, VirtualHost};
 use fencepost_core::{
     Changes, Fork, Lsn, PAGE_BYTES, Page, PageNo, Patch, Proposal, Resize, Result, Shard, Tenure,
-    VolumeName, Write, Writes,
+    Timestamp, VolumeName, Write, Writes,
 };
 use fencepost_history::{Edit, History, Horizon, Parents, Priority, ShardHistory, Tuning};
 use futures::{StreamExt, future::BoxFuture, stream};
@@ -28,6 +28,8 @@ pub struct World {
     pub shard: Shard,
     pub tenure: Tenure,
     pub horizon: Horizon,
+    /// The time of every commit, in place of the host's.
+    pub stopped_clock: Option<Timestamp>,
     pub ever_pinned: Vec<(usize, Lsn)>,
     /// All in the one shard.
     pub names: Vec<VolumeName>,
@@ -49,6 +51,7 @@ impl World {
             state: ShardHistory::default(),
             tenure: Tenure::default(),
             horizon: Horizon::default(),
+            stopped_clock: None,
             ever_pinned: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             bucket,
@@ -153,7 +156,10 @@ impl World {
             attributes,
         };
         model.push(
-            proposal.checked().unwrap().into_commit(&before, self.store.host().now()),
+            proposal.checked().unwrap().into_commit(
+                &before,
+                self.stopped_clock.unwrap_or_else(|| self.store.host().now()),
+            ),
             writes,
         );
     }
