@@ -23,7 +23,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A node counts no memory for an idle connection. Only its limit on open files bounds their number.
 - A commit was lost with its lane, and the next writer then kept its turn open. The first writer's resend got no answer within its timeout, so the outcome stayed unknown.
 - With 14 nodes under faults, on a machine with a load of 110 to 190, one answer in SQL took 10.01 s against the limit of 10, and several took 9.6 s. Runs on a quieter machine met the limit.
-- `fencepost sql` reports a refusal at once, where the other commands wait it out.
 - A refusal of a whole SQL request, such as that of a `DROP` with foreign keys, can rest on a commit that is then lost. It saves nothing.
 
 ## Tests

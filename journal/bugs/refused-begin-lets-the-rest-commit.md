@@ -12,7 +12,7 @@ The SQL is taken from the raw body, so this holds for a request that is never de
 **Why not the baton of an ended transaction,** under which only `ROLLBACK` works. Drivers send none after a `BEGIN` that failed, so their connections would fail for ever. Reads go on for the same reason.
 No baton at all would not do either: Turso's drivers then start a new stream.
 
-**Left.** Of a body that is too large to read, only the part that came with the baton is searched for `BEGIN`.
+**Left.** Of a body that is too large to read, only the part that came with the baton is searched for `BEGIN`. If it is a stream's first, it gets no baton.
 
 **Cost.** A program that ignores a refused `BEGIN`, and then writes outside a transaction, now gets an error. Requests that succeed pay nothing.
 

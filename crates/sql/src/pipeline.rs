@@ -18,7 +18,7 @@ use crate::session::Session;
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::transcript::Step;
-use crate::words::{after_read_only_begin, is_rollback, starts};
+use crate::words::{after_read_only_begin, changes_rows, is_rollback, starts};
 use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -416,7 +416,8 @@ impl Pipeline<'_> {
         {
             return Err(Failure::drop_cascades(table).into());
         }
-        let has_changed = total != total_before;
+        // It also counts what a virtual table writes to its own tables, as when it is made or committed.
+        let has_changed = total != total_before && changes_rows(&statement.sql());
         let affected_row_count = if has_changed { changes } else { 0 };
         // A write tells its count and its row's id. SQLite counts `BEGIN IMMEDIATE` as a write too.
         self.session.has_told |= statement.column_count() > 0 || (was_open && statement.writes());

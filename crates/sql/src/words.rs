@@ -90,6 +90,11 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
     }
 }
 
+/// Whether it is a statement of the kinds whose rows SQLite counts.
+pub fn changes_rows(sql: &str) -> bool {
+    ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"].iter().any(|word| starts(sql, &[word]))
+}
+
 /// Whether the text is a ROLLBACK, and not one to a savepoint.
 pub fn is_rollback(sql: &str) -> bool {
     spells(sql, &["ROLLBACK"]) || spells(sql, &["ROLLBACK", "TRANSACTION"])

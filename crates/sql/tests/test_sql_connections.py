@@ -117,3 +117,9 @@ def test_a_search_reads_a_blob_in_its_volumes_encoding(cluster, volume, stream, 
         rows = file.execute(query).fetchall()
     cluster.run("import", volume, tmp_path / "shop")
     assert stream().run(query) == [rows]
+
+
+def test_the_own_writes_of_a_virtual_table_are_no_statements_rows(till):
+    statements = "CREATE VIRTUAL TABLE f USING fts5(a)", "BEGIN", "INSERT INTO f VALUES (1)", "END"
+    results = till.send(*({"type": "execute", "stmt": {"sql": sql}} for sql in statements))
+    assert [result["affected_row_count"] for result in results] == [0, 0, 1, 0]

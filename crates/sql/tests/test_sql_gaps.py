@@ -72,9 +72,12 @@ def test_nothing_commits_by_itself_after_a_refused_begin(till, first, way_out):
     assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]
 
 
-def test_nor_on_a_new_stream(till, stream):
-    refuse(new := stream(1), *map(execute, ["BEGIN IMMEDIATE", SELL, INFINITE]))
-    refuse(new, execute(RICE), match="STREAM_EXPIRED")
+@pytest.mark.parametrize("last", [execute(INFINITE), {"type": "?"}], ids=["run", "undecoded"])
+def test_nor_on_a_new_stream(till, stream, last):
+    refuse(new := stream(1), execute("BEGIN IMMEDIATE"), execute(SELL), last)
+    for _ in range(2):
+        refuse(new, execute(RICE), match="STREAM_EXPIRED")
+    new.run("ROLLBACK", RICE)
 
 
 def test_a_refused_batch_needs_no_rollback(till):

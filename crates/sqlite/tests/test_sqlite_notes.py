@@ -1,5 +1,8 @@
 """A note ends with its transaction, however that began and ended."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 from volumes import fails, one, sell
 
@@ -46,6 +49,16 @@ def test_nor_does_it_after_a_write_to_a_temporary_table(cluster, volume, shop):
 def test_a_note_does_not_lock_the_temporary_database(shop):
     shop.executescript(f"BEGIN; {NOTE}; PRAGMA temp_store = MEMORY; COMMIT")
     assert (one(shop, "PRAGMA temp_store"), one(shop, "SELECT fencepost_head()")) == (2, 1)
+
+
+def test_a_note_keeps_a_checkpoint_from_running_as_a_write_to_a_file_does(shop, tmp_path):
+    with closing(sqlite3.connect(tmp_path / "file")) as file:
+        for db, write in (file, "CREATE TABLE t(a)"), (shop, NOTE):
+            db.executescript(f"BEGIN; {write}")
+            with fails("SQLITE_LOCKED"):
+                db.execute("PRAGMA wal_checkpoint")
+            db.execute("COMMIT")
+            assert db.execute("PRAGMA wal_checkpoint").fetchall() == [(0, -1, -1)]
 
 
 def test_a_note_fails_where_a_write_would(connect, shop):

@@ -54,7 +54,7 @@ pub enum Command {
     Status(status::Args),
     /// Runs SQL on a volume: a statement, a script, or a shell.
     ///
-    /// It uses the first node that accepts a connection. A transaction that writes has 5 s, at the
+    /// It uses the first node that answers. A transaction that writes has 5 s, at the
     /// prompt too, and one that is left open is rolled back. A script runs to its end even if its
     /// output cannot be printed.
     ///

@@ -9,7 +9,7 @@ use super::refusal::Refused;
 use crate::access::Keys;
 
 /// Starts a *spent* baton, which can only roll its transaction back. That takes nothing from anyone
-/// but the client, so it needs no key. Base64 has no such sign.
+/// but the client, so it needs no key. Base64 has no such sign. Alone, it stands for a new stream's.
 const SPENT: char = '~';
 /// Starts a spent baton whose transaction may have been saved.
 const IN_DOUBT: char = '?';
@@ -37,6 +37,9 @@ pub fn after_refusal(
         Some(Baton::Held { number, is_open: true, .. }) => number.commit_id(),
         Some(Baton::Free(_)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
             return (Some(if begins { format!("{SPENT}{bare}") } else { sent }), failure);
+        }
+        None if bare.is_empty() && (begins || is_spent(&sent)) => {
+            return (Some(SPENT.into()), failure);
         }
         // Its stored SQL is gone, or it is of another store. It would fail its stream for ever.
         _ => return (None, failure),
@@ -79,6 +82,9 @@ pub fn is_spent(text: &str) -> bool {
 
 /// A spent baton gives the one that it was made from, which is fit only to end the transaction.
 pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
+    if text.chars().eq([SPENT]) {
+        return Ok(Default::default());
+    }
     let text = text.trim_start_matches([SPENT, IN_DOUBT]);
     let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let decode = |content| {

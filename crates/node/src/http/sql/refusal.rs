@@ -60,6 +60,9 @@ impl Outline {
         let count = |it: Parts| it.batch.map_or(it.requests, |batch| batch.requests).len();
         let baton = searched.clone().baton().await;
         let begins = if body.is_empty() { searched.has_seen(b"BEGIN") } else { begins(body).await };
+        // With no baton at all, its client's next statement would start a new stream.
+        let stays = || !body.is_empty() && memchr::memmem::find(body, b"\"close\"").is_none();
+        let baton = baton.or_else(|| (begins && stays()).then(String::new));
         // Without a baton the refusal has no parts.
         let parts = baton.as_ref().and_then(|_| serde_json::from_slice(body).ok()).map(count);
         let parts = parts.filter(|count| (1..=MESSAGES_MAX).contains(count));

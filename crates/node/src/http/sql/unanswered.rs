@@ -4,7 +4,7 @@
 //! the rest of the transaction. So the transaction ends if the request's connection breaks, or if its
 //! baton comes again while its body has yet to arrive.
 
-use std::{future::poll_fn, pin::pin, sync::Arc};
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -44,21 +44,23 @@ pub struct Unanswered {
     sql: Arc<Sql>,
     call: Option<Call>,
     body: Searched,
+    mark: Mutex<Option<Mark>>,
 }
 
 impl Unanswered {
     pub fn new(sql: &Arc<Sql>, call: &Call, body: &Searched) -> Self {
-        Self { sql: sql.clone(), call: Some(call.clone()), body: body.clone() }
+        Self { sql: sql.clone(), call: Some(call.clone()), body: body.clone(), mark: None.into() }
     }
 
-    /// The request counts as missing while `read` waits for more of its body.
-    pub async fn during<T>(&self, read: impl Future<Output = T>) -> T {
-        let (mut read, mut mark) = (pin!(read), None);
+    /// The request counts as missing while `read` waits for more of its body, and once that has failed.
+    pub async fn during<T, E>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let mut read = pin!(read);
         poll_fn(|cx| {
-            let polled = read.as_mut().poll(cx);
-            if polled.is_pending() && mark.is_none() {
-                mark = Mark::of(&self.sql, &self.body);
-            }
+            let (polled, mut mark) = (read.as_mut().poll(cx), self.mark.lock());
+            *mark = match polled {
+                Poll::Ready(Ok(_)) => None,
+                _ => mark.take().or_else(|| Mark::of(&self.sql, &self.body)),
+            };
             polled
         })
         .await
@@ -73,7 +75,8 @@ impl Unanswered {
 impl Drop for Unanswered {
     fn drop(&mut self) {
         if let Some(call) = self.call.take()
-            && let Some(mark) = Mark::of(&self.sql, &self.body)
+            && let Some(mark) =
+                self.mark.get_mut().take().or_else(|| Mark::of(&self.sql, &self.body))
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
             let body = self.body.clone();
