@@ -17,6 +17,7 @@ pub(crate) enum Claim {
     Pages { at: Option<Lsn>, lsn: Lsn, pages: Pages },
     Confirmed { lsn: Lsn, seen: Pages },
     Fresh(Lsn),
+    Turn { durable: Head, provisional: Vec<Head> },
     Failed { at: Option<Lsn>, error: Error },
 }
 
@@ -75,6 +76,11 @@ impl Record {
     /// Any other LSN that is promised to be a fresh head, such as where a feed "from now" starts.
     pub fn fresh(&mut self, span: Span, lsn: Lsn) {
         self.push(&Entry::Claim(span, Claim::Fresh(lsn)));
+    }
+
+    /// The start of a turn, with the states that it was shown. It need not have ended in a commit.
+    pub fn turn(&mut self, span: Span, durable: Head, provisional: Vec<Head>) {
+        self.push(&Entry::Claim(span, Claim::Turn { durable, provisional }));
     }
 
     /// A subscriber that has stopped. If `complete`, it must have every acknowledged commit.

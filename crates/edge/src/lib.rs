@@ -24,6 +24,8 @@
 //!   an LSN or a durable conflict (`sending`).
 //!
 //! Peeks and turns only save wasted work. The sequencer's conflict check decides every commit.
+//! A grant may be late, or a deposed sequencer's, so a seat is current only if its view
+//! [reaches](View::reaches) a head that was asked for after its writer came.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -128,6 +128,8 @@ impl Table {
             let commit = Proposal::clone(proposal).into_commit(&self.state, self.state.time);
             (self.state, tip.position) = (commit.head, tip.position + 1);
             Arc::make_mut(&mut self.view.provisional).push(Arc::new(commit));
+            // A client that finds this checksum in the history takes all that it has seen for saved.
+            self.view.base.checksum = None;
         }
         self.view.page_count = self.state.page_count;
         self.view.clone()

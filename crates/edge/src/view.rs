@@ -52,6 +52,12 @@ impl View {
         }
     }
 
+    /// Whether the state has all commits up to this durable one. A deposed sequencer's tip may be
+    /// further on, and yet lack them.
+    pub fn reaches(&self, head: &Head) -> bool {
+        head.lsn <= self.durable.lsn || self.provisional.iter().any(|it| it.head.is_same(head))
+    }
+
     /// Whether `provisional` has every change to these pages.
     pub fn covers(&self, pages: &[PageNo]) -> bool {
         self.excerpt.as_deref().is_none_or(|(_, own)| pages.iter().all(|page| own.contains(*page)))

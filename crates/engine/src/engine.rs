@@ -250,6 +250,14 @@ impl Service for Engine {
         self.transactions.begin(volume, turn, first_pages).await
     }
 
+    async fn begin_unchecked(
+        &self,
+        volume: &VolumeName,
+        turn: Duration,
+    ) -> Result<Box<dyn Transaction>> {
+        self.transactions.begin_unchecked(volume, turn).await
+    }
+
     fn begin_optimistic(
         &self,
         volume: &VolumeName,

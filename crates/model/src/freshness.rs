@@ -2,6 +2,9 @@
 //!
 //! Process 0 is that sequencer, and process 1 is whoever comes after it. Time passes in ticks, as
 //! a step of its own. A slot may carry the batch before its own.
+//!
+//! The asker may be a writer that wants a turn. Its node may have asked for the grant earlier, for
+//! another writer, so the grant is a step of its own.
 
 use fencepost_log::overlap::{Holds, Standing, is_stored, standing};
 
@@ -42,6 +45,10 @@ pub enum Rule {
     GivesLeaseUp,
     /// An answer that arrives after that renews nothing.
     GivesLeaseUpForGood,
+    /// A grant needs no lease, so a turn starts only with a head that its writer has asked for.
+    TurnNeedsAFreshHead,
+    /// Even a grant that was made under the lease may be older than the writer.
+    LeasedGrantProvesNothing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -79,6 +86,8 @@ pub struct Freshness {
     waits_early: bool,
     /// Whether the successor had acknowledged a commit when the question was asked.
     question: Option<bool>,
+    /// Whether a turn that is on its way to the asker's node was granted under the lease.
+    grant: Option<bool>,
     proved: bool,
     answered: bool,
 }
@@ -199,6 +208,21 @@ impl Freshness {
         }
     }
 
+    fn turn(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {
+        let Some(was_leased) = self.grant else {
+            return steps.add(0, "grants a turn", |next| next.grant = Some(self.lease > 0));
+        };
+        let trusts_the_grant = rules.lack(Rule::TurnNeedsAFreshHead)
+            || (was_leased && rules.lack(Rule::LeasedGrantProvesNothing));
+        if self.question.is_some() && (trusts_the_grant || self.may_answer(rules)) {
+            steps.add(0, "has its tip shown to the writer", |next| next.answered = true);
+        }
+    }
+
+    fn may_answer(&self, rules: Rules<Rule>) -> bool {
+        self.proved || self.lease > 0 || rules.lack(Rule::NeedsProof)
+    }
+
     fn tick(&mut self, sequencer_notices: bool) {
         self.wait = self.wait.saturating_sub(1);
         if sequencer_notices {
@@ -219,6 +243,7 @@ impl Protocol for Freshness {
         self.put(rules, steps);
         self.get(rules, steps);
         self.succeed(rules, steps);
+        self.turn(rules, steps);
         steps.add(TIME, "ticks", |next| next.tick(true));
         if rules.lack(Rule::ClockCountsSuspension) {
             steps.add(TIME, "ticks while the sequencer is suspended", |next| next.tick(false));
@@ -233,7 +258,7 @@ impl Protocol for Freshness {
         if self.question.is_none() {
             let is_behind = self.successor == Successor::Committed;
             steps.add(0, "is asked for a head", |next| next.question = Some(is_behind));
-        } else if self.proved || self.lease > 0 || rules.lack(Rule::NeedsProof) {
+        } else if self.may_answer(rules) {
             steps.add(0, "answers", |next| next.answered = true);
         }
     }

@@ -83,6 +83,8 @@ model! {
     needs_waits_before_passing_on: WaitsBeforePassingOn,
     needs_gives_lease_up: GivesLeaseUp,
     needs_gives_lease_up_for_good: GivesLeaseUpForGood,
+    needs_turn_needs_a_fresh_head: TurnNeedsAFreshHead,
+    needs_leased_grant_proves_nothing: LeasedGrantProvesNothing,
 }
 
 model! {

@@ -142,7 +142,7 @@ pub trait Service: Send + Sync {
     ///
     /// Without `turn` it sees this node's latest state, which may be behind. With it, the call
     /// waits for a turn on the whole volume, sees the tip, and keeps other writers waiting for at
-    /// most that long.
+    /// most that long. That tip has every commit that was acknowledged before the call.
     ///
     /// `first_pages` are what a writer will read first. If they are busy, it gets a short turn on
     /// them without asking.
@@ -152,6 +152,16 @@ pub trait Service: Send + Sync {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>>;
+
+    /// Waits for a turn as [`Service::begin`] does, but may save the question that shows it to be
+    /// current. Nobody may be told anything of its state before it has been committed or confirmed.
+    async fn begin_unchecked(
+        &self,
+        volume: &VolumeName,
+        turn: Duration,
+    ) -> Result<Box<dyn Transaction>> {
+        self.begin(volume, Some(turn), &[]).await
+    }
 
     /// Starts a transaction on this node's latest state, for a writer that expects no rival and will
     /// take a turn if it meets one. Its commit waits for nobody's turn: it conflicts at once. With a

@@ -411,15 +411,15 @@ async fn turn(
     is_batch: bool,
 ) -> Result<Source, Failure> {
     let (asked_at, seats, mut has_booked) = (Instant::now(), &volume.seats, false);
-    let queue = || seats::queue(remote.clone());
     let seat = || {
         // An open transaction's results leave before the sequencer has checked its state.
         if !is_batch {
             seats.give_up();
-            return queue();
+            let remote = remote.clone();
+            return async move { remote.begin().await }.boxed();
         }
         let seat;
-        (seat, has_booked) = seats.take(queue);
+        (seat, has_booked) = seats.take(|| seats::queue(remote.clone()));
         seat
     };
     let source = request.terms.turn(remote, seat).await?;
@@ -429,7 +429,7 @@ async fn turn(
     if has_booked {
         seats.note_unsaved(if volume.has_written(&source) { turn.unsaved.len() } else { 0 });
     }
-    Ok(source)
+    Ok(if is_batch { source } else { source.known_current() })
 }
 
 /// Counts an optimistic run as lost, unless it commits or runs again anyway. Only a commit proves that

@@ -177,7 +177,7 @@ impl Session {
         let reads = &self.connection.disk().reads;
         let tells_of_unsaved = (self.has_told && reads.rest_on(&turn.unsaved))
             || (self.has_described && Reads::none_yet().rest_on(&turn.unsaved));
-        self.has_final_results || (tells_of_unsaved && !self.shows_unsaved)
+        !turn.is_current || self.has_final_results || (tells_of_unsaved && !self.shows_unsaved)
     }
 
     /// Starts a request. A `source` is given unless the open transaction has one, and
@@ -456,6 +456,7 @@ impl Session {
             (None, _) => (Ending::Read(head), None),
             (Some(mut turn), None) if is_writing && self.must_wait(&turn) => {
                 turn.unsaved.clear();
+                turn.is_current = true;
                 (Ending::Await(head), Some(turn))
             }
             (Some(turn), None) if is_writing => (Ending::Nothing, Some(turn)),

@@ -40,6 +40,8 @@ pub struct Turn {
     pub durable: Lsn,
     /// Those commits, until a request has waited for them.
     pub unsaved: Vec<Arc<Commit>>,
+    /// Whether its state is known to have every commit acknowledged before its request began.
+    pub is_current: bool,
 }
 
 impl Turn {
@@ -55,7 +57,13 @@ impl Source {
         let (ends_at, durable) = (Instant::now() + RUN_TIME_MAX, since.durable);
         let mut unsaved = since.commits;
         unsaved.retain(|commit| commit.lsn() > durable);
-        Ok(Self { head, turn: Some(Turn { transaction, state: head, ends_at, durable, unsaved }) })
+        let turn = Turn { transaction, state: head, ends_at, durable, unsaved, is_current: false };
+        Ok(Self { head, turn: Some(turn) })
+    }
+
+    /// Notes that its turn came from [`Remote::begin`].
+    pub fn known_current(self) -> Self {
+        Self { turn: self.turn.map(|turn| Turn { is_current: true, ..turn }), ..self }
     }
 }
 
@@ -73,10 +81,10 @@ impl Remote {
     }
 
     pub async fn turn(&self) -> Result<Source> {
-        Source::in_turn(self.begin().await?).await
+        Ok(Source::in_turn(self.begin().await?).await?.known_current())
     }
 
-    /// Waits for a turn on the whole volume.
+    /// Waits for a turn on the whole volume, with every commit that was acknowledged before the call.
     pub async fn begin(&self) -> Result<Box<dyn Transaction>> {
         self.service.begin(&self.volume, Some(RUN_TIME_MAX), &[]).await
     }

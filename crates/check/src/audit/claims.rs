@@ -22,7 +22,7 @@ impl Claim {
                 let durable = (*lsn, Probe::Pages(Rule::Serializable, seen.clone()));
                 std::iter::once(durable).chain(current).collect()
             }
-            Self::Head { .. } | Self::Fresh(_) | Self::Failed { .. } => Vec::new(),
+            Self::Head { .. } | Self::Fresh(_) | Self::Turn { .. } | Self::Failed { .. } => Vec::new(),
         }
     }
 }
@@ -54,6 +54,13 @@ impl Audit {
             Claim::Fresh(lsn) => {
                 self.check_fresh(span, *lsn);
             }
+            Claim::Turn { durable, provisional } => {
+                self.check_claim(span, &Claim::Head { at: Some(durable.lsn), head: *durable });
+                let is_saved =
+                    |shown: &&Head| self.state(shown.lsn).is_some_and(|it| it.head.is_same(shown));
+                let reached = provisional.iter().rfind(is_saved).unwrap_or(durable).lsn;
+                self.check_floor(span, reached);
+            }
             Claim::Failed { at, error } => self.check_failure(span, *at, error),
         }
     }
@@ -68,12 +75,16 @@ impl Audit {
     }
 
     fn check_fresh(&mut self, span: &Span, lsn: Lsn) -> Option<Head> {
+        self.check_floor(span, lsn);
+        self.check_shown(span, lsn)
+    }
+
+    fn check_floor(&mut self, span: &Span, lsn: Lsn) {
         let floor = self.timeline.floor(span.start);
         if lsn < floor {
             let what = format!("a call in {span:?} got head {lsn} after {floor} was acknowledged");
             self.verdict.report(Rule::Fresh, what);
         }
-        self.check_shown(span, lsn)
     }
 
     fn check_snapshot(&mut self, span: &Span, at: Option<Lsn>, lsn: Lsn) -> Option<Head> {

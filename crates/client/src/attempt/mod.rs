@@ -27,8 +27,9 @@ const WAITER_BEHIND_MIN: u64 = 256;
 
 /// A view of a volume to build one commit on. Dropping it gives up its turn.
 ///
-/// It starts once all that it sees is in the bucket. After [`Client::with_unsaved_commits`] it starts
-/// at once, and what it reads is provisional until it is [`Outcome::Done`].
+/// It sees every commit that was acknowledged before its transaction began, and starts once all that it
+/// sees is in the bucket. After [`Client::with_unsaved_commits`] it starts at once, and what it reads is
+/// provisional until it is [`Outcome::Done`].
 ///
 /// After [`ErrorKind::Unavailable`] or [`ErrorKind::Overloaded`] nothing is saved: begin again.
 pub struct Attempt {

@@ -11,7 +11,7 @@ use fencepost_core::{
 use fencepost_edge::{Call, Reply, Start, View};
 use fencepost_history::Priority;
 use fencepost_service::{CommitsSince, Outcome, Transaction};
-use futures::FutureExt;
+use futures::{FutureExt, future::try_join};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
@@ -63,18 +63,51 @@ impl Transactions {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
-        let (replica, head) = match self.admitted(volume) {
-            Some(ready) => ready,
-            None => Box::pin(in_time(self.await_start(volume))).await?,
-        };
+        let (replica, head) = self.await_start(volume).await?;
         let start = match turn {
-            Some(hold) => Start::Turn(hold),
+            Some(hold) => {
+                let turn = self.enter(replica, head, Start::Turn(hold), deadline);
+                return Box::pin(self.current_turn(volume, hold, deadline, turn)).await;
+            }
             None if replica.foresight.lock().expects_conflict(first_pages) => {
                 Start::Busy(first_pages.iter().copied().collect())
             }
             None => Start::Durable,
         };
         Ok(self.enter(replica, head, start, deadline).await?)
+    }
+
+    pub async fn begin_unchecked(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        hold: Duration,
+    ) -> Result<Box<dyn Transaction>> {
+        let deadline = Instant::now() + REQUEST_TIME_MAX;
+        let (replica, head) = self.await_start(volume).await?;
+        Ok(self.enter(replica, head, Start::Turn(hold), deadline).await?)
+    }
+
+    /// Waits for `turn`, and for further ones until one has every commit acknowledged so far.
+    ///
+    /// A grant may have lapsed on its way, or come from a sequencer that has been replaced. The head
+    /// is asked for first, so that it is usually here before the turn.
+    async fn current_turn(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        hold: Duration,
+        deadline: Instant,
+        turn: impl Future<Output = Result<Box<Attempt>>>,
+    ) -> Result<Box<dyn Transaction>> {
+        let head = timeout_at(deadline, self.reads.fresh_head(volume));
+        let head = head.map(|head| head.map_err(|_| out_of_time())?);
+        let (head, mut attempt) = try_join(head, turn).await?;
+        while !attempt.view.reaches(&head) {
+            tracing::debug!(%volume, "a turn was behind the head");
+            let replica = attempt.replica.clone();
+            drop(attempt);
+            attempt = self.enter(replica, head, Start::Turn(hold), deadline).await?;
+        }
+        Ok(attempt)
     }
 
     /// The volume's replica, if a transaction may start on it at once.
@@ -85,8 +118,14 @@ impl Transactions {
     }
 
     async fn await_start(&self, volume: &VolumeName) -> Result<(Arc<Replica>, Head)> {
-        self.routes.admit(volume, &*self.env.host).await?;
-        self.reads.replica(volume).await
+        if let Some(ready) = self.admitted(volume) {
+            return Ok(ready);
+        }
+        Box::pin(in_time(async {
+            self.routes.admit(volume, &*self.env.host).await?;
+            self.reads.replica(volume).await
+        }))
+        .await
     }
 
     async fn enter(
@@ -164,7 +203,7 @@ impl Attempt {
     }
 
     /// The transaction's next attempt.
-    fn again(mut self: Box<Self>, view: View) -> Box<dyn Transaction> {
+    fn again(mut self: Box<Self>, view: View) -> Box<Self> {
         (self.view, self.whole, self.began) = (view, OnceCell::new(), Instant::now());
         self
     }
@@ -226,8 +265,13 @@ impl Transaction for Attempt {
         hold: Duration,
         waiter: NonZeroU64,
     ) -> Result<Box<dyn Transaction>> {
-        let reply = self.entry.call(Call::AwaitTurn { hold, waiter }, self.deadline).await?;
-        Ok(self.again(view_of(reply)))
+        let (node, volume, deadline) =
+            (self.node.clone(), self.replica.volume.clone(), self.deadline);
+        let turn = async move {
+            let reply = self.entry.call(Call::AwaitTurn { hold, waiter }, deadline).await?;
+            Ok(self.again(view_of(reply)))
+        };
+        node.current_turn(&volume, hold, deadline, turn).await
     }
 
     async fn commit(

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, hash::Hash, sync::Arc, time::Duration};
 
-use fencepost_core::Result;
+use fencepost_core::{Error, Result};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -27,28 +27,49 @@ impl<K, T> Default for Jobs<K, T> {
     }
 }
 
-impl<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static> Jobs<K, T> {
+impl<K: Clone + Eq + Hash + Send + Sync + 'static, T: Clone + Send + Sync + 'static> Jobs<K, T> {
     /// The result of the job with this key. If there is none, `work` becomes it.
+    ///
+    /// A job that is under way may have read its volume's head before this request came. So if it
+    /// fails with that head, the next job answers.
     pub async fn join<F>(&self, key: K, work: impl FnOnce(Clients) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let start = || {
-            let (key, clients) = (key.clone(), Clients::default());
-            let job = work(clients.clone()).boxed().shared();
-            let (driven, jobs, began) = (job.clone(), self.0.clone(), Instant::now());
-            tokio::spawn(async move {
-                if driven.await.is_ok() && began.elapsed() > DEADLINE / 2 {
-                    sleep(KEEP).await;
-                }
-                jobs.lock().remove(&key);
-            });
-            (job, clients)
+        let mut work = Some(work);
+        let mut next = || {
+            let start = || self.start(key.clone(), work.take().expect("its own job is its last"));
+            let (job, clients) = self.0.lock().entry(key.clone()).or_insert_with(start).clone();
+            let (is_own, waiting) = (work.is_none(), clients.0.subscribe());
+            job.map(move |result| (result, is_own, waiting))
         };
-        let (job, clients) = self.0.lock().entry(key.clone()).or_insert_with(start).clone();
-        let _waiting = clients.0.subscribe();
-        job.await
+        match next().await {
+            (Err(error), false, _) if names_a_head(&error) => next().await.0,
+            (result, ..) => result,
+        }
     }
+
+    /// A job that fails leaves the table before anybody has its result.
+    fn start<F>(&self, key: K, work: impl FnOnce(Clients) -> F) -> Job<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (clients, jobs, began) = (Clients::default(), self.0.clone(), Instant::now());
+        let job = work(clients.clone()).inspect(move |result| {
+            let remove = move || drop(jobs.lock().remove(&key));
+            match result.is_ok() && began.elapsed() > DEADLINE / 2 {
+                true => drop(tokio::spawn(sleep(KEEP).map(|()| remove()))),
+                false => remove(),
+            }
+        });
+        let job = job.boxed().shared();
+        tokio::spawn(job.clone());
+        (job, clients)
+    }
+}
+
+fn names_a_head(error: &Error) -> bool {
+    error.is_conflict() || matches!(error, Error::NoSuchLsn { .. } | Error::NoSuchVolume { .. })
 }
 
 /// The requests that wait for a job's result. Each holds a receiver.
@@ -81,5 +102,25 @@ where
             answer => return answer,
         }
         sleep(RETRY_GAP).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_core::Lsn;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_later_request_shares_a_result_but_no_head_from_before_it_came() {
+        let conflict = |head| Err(Error::Conflict { head: Lsn(head) });
+        let jobs = Jobs::default();
+        let ask = async |after_ms, result: Result<u8>| {
+            sleep(Duration::from_millis(after_ms)).await;
+            jobs.join((), |_| sleep(Duration::from_secs(1)).map(|()| result)).await
+        };
+        assert_eq!(tokio::join!(ask(0, Ok(1)), ask(10, Ok(2))), (Ok(1), Ok(1)));
+        let heads = tokio::join!(ask(0, conflict(3)), ask(10, conflict(4)), ask(20, conflict(4)));
+        assert_eq!(heads, (conflict(3), conflict(4), conflict(4)));
     }
 }

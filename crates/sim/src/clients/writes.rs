@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fencepost_check::{Answer, Attempt, Pages};
 use fencepost_core::{
-    Base, Changes, CommitId, Error, Lsn, PAGE_BYTES, PageNo, Patch, Proposal, Resize, Result,
+    Base, Changes, CommitId, Error, Have, Lsn, PAGE_BYTES, PageNo, Patch, Proposal, Resize, Result,
     VolumeName, Write, Writes,
 };
 use fencepost_service::{At, Outcome, Service, Transaction};
@@ -254,6 +254,26 @@ impl Clients {
         self.transact(node, volume, (&reads, &writes), (turn, retry), thinking).await
     }
 
+    /// Starts a transaction. The audit judges what a turn shows, even if it is then abandoned.
+    pub async fn begin(
+        &self,
+        node: &Node,
+        volume: &VolumeName,
+        turn: Option<Duration>,
+        reads: &[PageNo],
+    ) -> Option<Box<dyn Transaction>> {
+        let (began, request) = (self.tick(), node.engine.begin(volume, turn, reads));
+        let attempt = self.ask(node, ("begin", &(volume, turn)), request).await?.ok()?;
+        if turn.is_some() {
+            let shown = node.wait(attempt.commits_since(Have::default())).await?.ok()?;
+            let mut states = Vec::from_iter(shown.commits.iter().map(|commit| commit.head));
+            let provisional = states.split_off(shown.durable.since(shown.from.lsn) as usize);
+            let durable = states.pop().unwrap_or(shown.from);
+            self.with(volume, |it| it.record.turn(began..self.tick(), durable, provisional));
+        }
+        Some(attempt)
+    }
+
     /// Reads some pages and changes some, as often as it is told to run again.
     pub async fn transact(
         &self,
@@ -265,8 +285,8 @@ impl Clients {
     ) -> Option<Lsn> {
         let mut held = self.cache.held(volume, reads);
         self.preview(node, volume, &held);
-        let (began, request) = (self.tick(), node.engine.begin(volume, turn, reads));
-        let mut attempt = self.ask(node, ("begin", &(volume, turn)), request).await?.ok()?;
+        let began = self.tick();
+        let mut attempt = self.begin(node, volume, turn, reads).await?;
         for run in 0..20 {
             let mut cached = None;
             if dice::chance(self.caching.get()) {

@@ -31,6 +31,7 @@ mod roots;
 mod seeds;
 mod sick_nodes;
 mod stage;
+mod stale_turns;
 mod takeovers;
 mod throttling;
 mod uploads;
