@@ -6,4 +6,5 @@
 - **Tried: no lease.** Every answer then waits for a request to the bucket that was sent after the question. That is the only cure, and the test passed with it.
   But a read of the head took 142 ms in the simulator, and `a_fresh_read_does_not_wait_for_a_frozen_relay` failed. A probe on demand would bring that down to the bucket's 20-80 ms.
   Each transaction that only reads would pay it, in SQL too, on hosts whose clocks are sound. So it was not kept, and a running uptime stays [an assumption](../../docs/guarantees.md#what-clocks-must-do).
-- **Test:** `a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head_after_its_lease` holds the bound.
+- **Fix, in 0.6:** The lease counts only if [a second clock](../second-clock.md) agrees. That entry has the cost.
+- **Test:** `a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head`, as it first stood, and `freshness` in `sequencer`.

@@ -293,6 +293,13 @@ impl Store {
         Ok(found.map(|object| object.modified))
     }
 
+    /// An object's version, without its bytes.
+    pub async fn version(&self, key: &str) -> Result<Option<Version>> {
+        let call = self.call(RequestKind::Get, Urgency::Log, 0);
+        let found = self.insist(call, || self.bucket.get(key, Some(0..0))).await?;
+        Ok(found.map(|object| object.version))
+    }
+
     /// Reads and opens a whole object.
     pub async fn load<T: Stored>(&self, key: &str) -> Result<Option<(T, Version)>> {
         let Some(object) = self.get(key).await? else { return Ok(None) };

@@ -14,6 +14,9 @@ use crate::disk::Disk;
 pub struct Config {
     /// Where other nodes reach this one.
     pub address: String,
+    /// Tells its machine from others. A clock of the same machine does not confirm a sequencer's lease.
+    /// With `None`, every other node's does.
+    pub machine: Option<u32>,
     /// Memory for cached pages and segment blocks.
     pub cache_bytes: usize,
     /// Memory for recent commits.
@@ -39,6 +42,7 @@ impl Config {
     pub fn new(address: String) -> Self {
         Self {
             address,
+            machine: None,
             cache_bytes: 1 << 30,
             window_bytes: 256 << 20,
             sequences: true,

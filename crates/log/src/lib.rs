@@ -24,7 +24,7 @@ pub use collect::collect_epoch;
 pub use fencepost_history::MIXED_TIMES;
 pub use fencepost_wire::{Batch, Epoch, Position, overlap};
 pub use giving::give_notice;
-pub use manifest::{Claim, Manifest, Save};
+pub use manifest::{Claim, Manifest, Revision, Save};
 pub use passing::check_passers_by;
 pub use slot::{Content, Fence, FenceKind, Slot};
 pub use survey::{Depth, ShardState, read_histories, read_shards};

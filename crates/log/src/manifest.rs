@@ -48,6 +48,27 @@ pub struct Claim {
     pub history: Option<Arc<ShardHistory>>,
 }
 
+/// Tells one write of a lane's manifest from all others.
+#[derive(Clone, Debug, Default)]
+pub struct Revision {
+    /// See [`Manifest::epoch`].
+    pub epoch: Epoch,
+    /// See [`Manifest::counter`].
+    pub counter: u64,
+    version: Option<Version>,
+}
+
+impl Revision {
+    /// That of the manifest which is stored now, if there is one. It is fetched only if it is another.
+    pub async fn renewed(self, store: &Store, lane: Lane) -> Result<Option<Self>> {
+        match store.version(&Manifest::key(lane)).await? {
+            None => Ok(None),
+            same if same == self.version => Ok(Some(self)),
+            Some(_) => Ok(Manifest::read(store, lane).await?.as_ref().map(Manifest::revision)),
+        }
+    }
+}
+
 /// What a write of a manifest came to.
 #[must_use]
 pub enum Save {
@@ -113,6 +134,11 @@ impl Manifest {
                 ..Self::open(&key, &other.bytes)?
             })),
         })
+    }
+
+    /// As it was read or written.
+    pub fn revision(&self) -> Revision {
+        Revision { epoch: self.epoch, counter: self.counter, version: self.version.clone() }
     }
 
     /// The shards that the lane carries, each with its moves and its segments.

@@ -31,7 +31,7 @@ pub enum Rule {
     SlotProvesInOrder,
     /// A lease dates from the first send, not from the answer.
     LeaseDatesFromFirstSend,
-    /// A lease runs on a clock that counts suspension.
+    /// A lease runs on a clock that counts suspension, as one of two machines' clocks does.
     ClockCountsSuspension,
     /// A successor waits the lease out before it acknowledges.
     SuccessorWaits,

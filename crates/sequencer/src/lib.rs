@@ -7,6 +7,7 @@
 
 mod excerpts;
 pub mod flow;
+mod freshness;
 mod group_commit;
 mod homes;
 mod judge;
@@ -22,10 +23,11 @@ mod volume;
 mod volumes;
 
 pub use fencepost_wire::{Demand, Load, requests::*};
+pub use freshness::{CLOCK_RATIO_MAX, LEASE, Serial};
 pub use group_commit::LANE_PUTS_DEFAULT;
 pub use homes::HOME_LAPSE;
 pub use loans::Borrowed;
-pub use pipeline::{LEASE, Probe, Put};
+pub use pipeline::{Probe, Put};
 pub use plan::{Aims, Hub, LaneLoad, Plan, Planner};
 pub use relays::FanOut;
 pub use scan::Wanted;

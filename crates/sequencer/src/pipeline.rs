@@ -12,11 +12,8 @@ use fencepost_core::VolumeCommit;
 use fencepost_wire::Batch;
 use fencepost_wire::overlap::{REACH, is_stored};
 
-use crate::{group_commit::GroupCommit, plan::median};
+use crate::{Serial, group_commit::GroupCommit, plan::median};
 
-/// For this long after it sent a request that showed it unfenced, a sequencer may call its heads
-/// fresh. A successor waits it out, with a margin for clocks that run at different rates.
-pub const LEASE: Duration = Duration::from_millis(300);
 /// An idle sequencer renews its lease this often.
 const PROBE_GAP: Duration = Duration::from_millis(110);
 /// A slot this full is sent without waiting for the gap.
@@ -62,11 +59,13 @@ pub struct Probe {
     /// The slot to read.
     pub slot: u64,
     sent_at: Duration,
+    sent_after: Serial,
 }
 
 /// A batch that is not durable yet, and its own slot.
 struct Flying {
     sent_at: Duration,
+    sent_after: Serial,
     batch: Arc<Batch>,
     weight_bytes: usize,
     /// The first batch that the slot holds.
@@ -98,6 +97,8 @@ pub(crate) struct Pipeline {
     probing_since: Option<Duration>,
     /// When the latest request that showed us unfenced was first sent.
     proven_at: Option<Duration>,
+    /// The last question that had come by then.
+    pub proven_after: Serial,
 }
 
 impl Pipeline {
@@ -128,11 +129,6 @@ impl Pipeline {
 
     pub fn proven_at(&self) -> Option<Duration> {
         self.proven_at
-    }
-
-    /// Whether no other sequencer can have acknowledged anything by `asked_at`.
-    pub fn is_fresh(&self, asked_at: Duration) -> bool {
-        self.proven_at.is_some_and(|proven_at| asked_at < proven_at + LEASE)
     }
 
     /// When there will be a put or a probe to start, if nothing else happens.
@@ -174,7 +170,7 @@ impl Pipeline {
         Some(oldest.sent_at + self.late_after? + crawl)
     }
 
-    pub fn poll_put(&mut self, now: Duration) -> Option<Put> {
+    pub fn poll_put(&mut self, now: Duration, sent_after: Serial) -> Option<Put> {
         if now < self.put_due_at()? {
             return None;
         }
@@ -183,7 +179,8 @@ impl Pipeline {
         let slot = self.next_slot();
         let batch = Arc::new(Batch::new(mem::take(&mut self.open)));
         let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
-        self.flying.push_back(Flying { sent_at: now, batch, weight_bytes, first, stored: false });
+        let flying = Flying { sent_at: now, sent_after, batch, weight_bytes, first, stored: false };
+        self.flying.push_back(flying);
         self.flying_bytes += weight_bytes;
         self.unanswered = self.unanswered << 1 | 1;
         let least_gap = if self.is_congested { GAP_CONGESTED } else { Duration::ZERO };
@@ -222,18 +219,19 @@ impl Pipeline {
 
     /// A probe proves something only while every started batch is durable: otherwise the epoch
     /// could have ended at one of those.
-    pub fn poll_probe(&mut self, now: Duration) -> Option<Probe> {
+    pub fn poll_probe(&mut self, now: Duration, sent_after: Serial) -> Option<Probe> {
         if !self.flying.is_empty() || now < self.next_probe_at {
             return None;
         }
         self.next_probe_at = now + PROBE_GAP;
         self.probing_since.get_or_insert(now);
-        Some(Probe { slot: self.durable, sent_at: now })
+        Some(Probe { slot: self.durable, sent_at: now, sent_after })
     }
 
     pub fn probe_found_nothing(&mut self, probe: Probe) {
         self.probing_since = None;
         self.proven_at = self.proven_at.max(Some(probe.sent_at));
+        self.proven_after = self.proven_after.max(probe.sent_after);
     }
 
     pub fn slot_stored(&mut self, slot: u64) {
@@ -257,6 +255,7 @@ impl Pipeline {
         self.flying_bytes -= popped.weight_bytes;
         // No successor had shut this batch out when it was first sent.
         self.proven_at = self.proven_at.max(Some(popped.sent_at));
+        self.proven_after = self.proven_after.max(popped.sent_after);
         Some(popped.batch)
     }
 }

@@ -22,5 +22,5 @@ pub use cluster::{Cluster, Setup, address};
 pub use meters::{Meters, Span, seconds};
 pub use node::Node;
 pub use plan::compact_briskly;
-pub use run::{FIRST_SEED_WITH_FORKS, STARTED_AFRESH, run_seed, script, trial};
+pub use run::{FIRST_SEED_WITH_FORKS, STARTED_AFRESH, outcomes, run_seed, script, trial};
 pub use sweep::{Sweep, sweep};

@@ -45,7 +45,15 @@ pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
 /// # Panics
 /// On any violation or failed assertion, after printing the trace.
 pub fn script(setup: impl Fn() -> Setup, story: impl AsyncFn(Rc<Clients>) + Copy + 'static) {
-    (0..8).for_each(|seed| audited(seed, true, setup(), story));
+    outcomes(setup, story);
+}
+
+/// A [`script`] that gives what its story came to for each seed.
+pub fn outcomes<T: 'static>(
+    setup: impl Fn() -> Setup,
+    story: impl AsyncFn(Rc<Clients>) -> T + Copy + 'static,
+) -> Vec<T> {
+    (0..8).map(|seed| audited(seed, true, setup(), story)).collect()
 }
 
 /// A [`script`] under load: it runs for one seed, and keeps no trace of single events.

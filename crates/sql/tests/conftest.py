@@ -22,7 +22,7 @@ def unsaved_rice(start_cluster, stream):
     cluster = start_cluster(nodes=2)
     stream(on=cluster).script(SHOP)
     home = cluster.nodes.index(sequencer(cluster))
-    cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+    cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/00/0"})
     with ThreadPoolExecutor(1) as pool:
         pool.submit(stream(home, cluster).run, RICE)
         # Closing the stream would wait for the rice, but a failed request drops its turn at once.

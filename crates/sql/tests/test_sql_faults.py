@@ -157,7 +157,7 @@ def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, strea
     with ThreadPoolExecutor(2) as pool:
         for _ in range(30):
             saved = till.one(TEA)
-            cluster.set_store_faults({"kind": "hang", "path": "/lanes/"})
+            cluster.set_store_faults({"kind": "hang", "path": "/lanes/00/0"})
             sale = pool.submit(till.run, SELL)
             while newest() == saved:
                 assert not sale.done()

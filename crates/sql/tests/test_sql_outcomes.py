@@ -39,7 +39,7 @@ def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stre
         *(stream(first - n, own_cluster, unsaved=True) for n in (1, 2)),
     )
     assert late.one(TEA) == again.one(TEA) == 10
-    own_cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+    own_cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/00/0"})
     with ThreadPoolExecutor(2) as pool:
         pool.submit(stream(first, own_cluster).run, SELL)
         # A failed request drops its turn at once, where ROLLBACK would wait for the lost sale.

@@ -43,7 +43,7 @@ def shop(start_cluster, stream):
 
     def leave_unsaved(sql):
         before = state()
-        cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/"})
+        cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/00/0"})
         sale = pool.submit(stream(on=cluster).run, sql)
         while state() == before:
             assert not sale.done()

@@ -2,7 +2,7 @@
 
 #![allow(missing_docs, reason = "a bare variant or field is what its name and type say")]
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
@@ -54,9 +54,21 @@ pub enum ToLane {
     /// Asks for [`FromLane::Members`].
     Members,
     Order(Order),
+    Time(Time),
     /// The made-up message of the upgrade test.
     #[cfg(feature = "next-release")]
     Novelty,
+}
+
+/// A node's clock, which it has read after sending all before this on the link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Time {
+    /// Since the link opened.
+    pub elapsed: Duration,
+    /// Nodes that name the same machine are paused together.
+    pub machine: Option<u32>,
+    /// The [`FromLane::TellTime`] that this answers.
+    pub round: Option<u64>,
 }
 
 /// What a node says of itself.
@@ -102,6 +114,8 @@ pub enum FromLane {
     Opened(Vec<(Lane, String)>),
     /// The lane does not run here, or no longer. The node named, if any, should take it.
     Goodbye(Option<String>),
+    /// Asks for a [`Time`] with this round, at once. Only a node that has sent one is asked.
+    TellTime(u64),
     /// The made-up message of the upgrade test.
     #[cfg(feature = "next-release")]
     Novelty,

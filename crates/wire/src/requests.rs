@@ -131,6 +131,19 @@ pub enum Question {
 }
 
 impl Question {
+    /// Whether its usual answer says that no other sequencer has acknowledged anything.
+    pub fn needs_lease(&self) -> bool {
+        matches!(
+            self,
+            Self::Confirm(_)
+                | Self::Head(_)
+                | Self::HeadPast(..)
+                | Self::Heads(..)
+                | Self::List { .. }
+                | Self::Locate(Locate { fresh: true, .. })
+        )
+    }
+
     /// The shard that it is about.
     pub fn shard(&self) -> Shard {
         match self {

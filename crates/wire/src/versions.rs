@@ -19,7 +19,9 @@ pub struct Versions {
 impl Versions {
     /// This release's. A release that raises `newest` goes on speaking the version before, so that
     /// nodes can be upgraded one at a time.
-    pub const SPOKEN: Self = Self { oldest: 5, newest: 5 + cfg!(feature = "next-release") as u32 };
+    pub const SPOKEN: Self = Self { oldest: 5, newest: 6 + cfg!(feature = "next-release") as u32 };
+    /// The first in which nodes tell a sequencer their time.
+    pub const SECOND_CLOCKS: u32 = 6;
 
     /// Reads the text.
     pub fn parse(text: &str) -> Option<Self> {

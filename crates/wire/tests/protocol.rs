@@ -151,6 +151,7 @@ fn to_lane() -> Vec<ToLane> {
         ToLane::Presence(presence),
         ToLane::Members,
         ToLane::Order(Order::HandOver("a".into())),
+        ToLane::Time(Time { elapsed: TIME, machine: Some(3), round: Some(4) }),
     ]
 }
 
@@ -163,6 +164,7 @@ fn from_lane() -> Vec<FromLane> {
         FromLane::Made(Some(vec![shop()])),
         FromLane::Opened(vec![(Lane(1), "a".into())]),
         FromLane::Goodbye(Some("a".into())),
+        FromLane::TellTime(4),
     ]
 }
 

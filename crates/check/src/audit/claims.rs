@@ -22,7 +22,9 @@ impl Claim {
                 let durable = (*lsn, Probe::Pages(Rule::Serializable, seen.clone()));
                 std::iter::once(durable).chain(current).collect()
             }
-            Self::Head { .. } | Self::Fresh(_) | Self::Turn { .. } | Self::Failed { .. } => Vec::new(),
+            Self::Head { .. } | Self::Fresh(_) | Self::Turn { .. } | Self::Failed { .. } => {
+                Vec::new()
+            }
         }
     }
 }

@@ -277,7 +277,7 @@ impl Compactor {
         self.write_manifest().await?;
         (self.unsaved, self.saved_at) = (false, Instant::now());
         self.lane.with(|core| {
-            (core.claims, core.counter) = (self.manifest.placements(), self.manifest.counter);
+            (core.claims, core.revision) = (self.manifest.placements(), self.manifest.revision());
             for (shard, claim) in &self.manifest.shards {
                 if let Some(history) = claim.history.clone() {
                     let upto = reached.get(shard).map_or(&[][..], Vec::as_slice);

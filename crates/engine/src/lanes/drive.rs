@@ -1,11 +1,11 @@
-//! Carries out what a lane's sequencer decides: replies, puts and probes.
+//! Carries out what a lane's sequencer decides: replies, puts, and what shows it to be in charge.
 
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::RequestKind;
 use fencepost_core::{Error, VolumeName};
 use fencepost_log::{Content, PackedBatch, Slot};
-use fencepost_sequencer::{Probe, Put, Reply};
+use fencepost_sequencer::{Probe, Put, Reply, Serial};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Running, running::Core, start::condemn};
@@ -60,6 +60,12 @@ impl Running {
         if let Some(probe) = core.sequencer.poll_probe() {
             self.spawn(self.clone().probe(probe));
         }
+        if let Some(Serial(round)) = core.sequencer.poll_clock_round() {
+            core.roster.ask_for_time(round);
+        }
+        if let Some(read) = core.sequencer.poll_manifest_read() {
+            self.spawn(self.clone().read_manifest(read));
+        }
         while let Some(step) = core.sequencer.poll_scan() {
             self.spawn(self.clone().scan(step));
         }
@@ -102,6 +108,16 @@ impl Running {
             Err(error) if is_wanted() => self.end(error.into()),
             Err(_) => {}
         }
+    }
+
+    /// A successor speaks only once the manifest names its epoch.
+    async fn read_manifest(self: Arc<Self>, read: Serial) {
+        let known = self.core.lock().revision.clone();
+        let found = known.renewed(&self.env.store, self.lane).await;
+        let is_ours = found.is_ok_and(|found| found.is_some_and(|it| it.epoch == self.epoch));
+        self.clone().spawn_on_loop(async move {
+            self.with(|core| core.sequencer.manifest_read(read, is_ours));
+        });
     }
 
     async fn probe(self: Arc<Self>, probe: Probe) {

@@ -15,6 +15,8 @@ const LIVELY: Duration = Duration::from_millis(1500);
 /// With the standby, a lane has five heirs. A lost third of the hubs has them all one time in 243.
 const DEPUTIES: usize = 4;
 const WITNESSES: usize = 3;
+/// The nodes that are asked for their time. One may be slow.
+const TIMEKEEPERS: usize = 2;
 /// A watcher is dialled once the rush after a takeover is over, and again while it does not answer.
 const DIAL_DELAY: Duration = Duration::from_secs(1);
 const REDIAL_GAP: Duration = Duration::from_secs(10);
@@ -31,6 +33,8 @@ struct Linked {
     /// Whether the last dial to its address failed, and when the next is due. None follows a success.
     is_unreachable: bool,
     dial_at: Option<Duration>,
+    /// Whether it has told its time, by the clock of another machine.
+    has_second_clock: bool,
 }
 
 impl Linked {
@@ -46,6 +50,7 @@ pub struct Roster {
     links: BTreeMap<LinkId, Linked>,
     next_link: u64,
     standby: Option<String>,
+    timekeepers: Vec<LinkId>,
 }
 
 impl Roster {
@@ -65,6 +70,7 @@ impl Roster {
             lot,
             is_unreachable: false,
             dial_at: Some(now + DIAL_DELAY),
+            has_second_clock: false,
         };
         self.next_link += 1;
         self.links.insert(LinkId(self.next_link), linked);
@@ -114,6 +120,30 @@ impl Roster {
     pub fn heard(&mut self, link: LinkId, presence: Presence, now: Duration) {
         if let Some(linked) = self.links.get_mut(&link) {
             (linked.presence, linked.heard_at) = (presence, now);
+        }
+    }
+
+    pub fn note_second_clock(&mut self, link: LinkId, now: Duration) {
+        if let Some(linked) = self.links.get_mut(&link).filter(|it| !it.has_second_clock) {
+            linked.has_second_clock = true;
+            if self.timekeepers.len() < TIMEKEEPERS {
+                self.choose_timekeepers(now);
+            }
+        }
+    }
+
+    /// Idle nodes answer soonest.
+    pub fn choose_timekeepers(&mut self, now: Duration) {
+        let mut fit = Vec::from_iter(self.links.iter().filter(|(_, it)| {
+            it.has_second_clock && it.hello.path != Path::Inbox && now < it.heard_at + LIVELY
+        }));
+        fit.sort_unstable_by_key(|(_, linked)| (linked.presence.lanes, linked.lot));
+        self.timekeepers = fit.into_iter().take(TIMEKEEPERS).map(|(link, _)| *link).collect();
+    }
+
+    pub fn ask_for_time(&mut self, round: u64) {
+        for link in &self.timekeepers {
+            self.links.get_mut(link).into_iter().for_each(|it| it.send(FromLane::TellTime(round)));
         }
     }
 

@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fencepost_core::Lane;
-use fencepost_log::{Epoch, Manifest};
-use fencepost_sequencer::{Hub, LinkId, Load, Request, Sequencer};
+use fencepost_log::{Epoch, Manifest, Revision};
+use fencepost_sequencer::{Hub, LinkId, Load, Request, Sequencer, Serial};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Departure, roster::Roster};
 use crate::env::Env;
 use crate::transport::{
-    FromLane, Hello, Inbox, Order, Path, Pipe, Placement, Report, ToLane, Versions,
+    FromLane, Hello, Inbox, Order, Path, Pipe, Placement, Report, Time, ToLane, Versions,
 };
 use crate::waiting::wait_for;
 
@@ -25,7 +25,7 @@ pub struct Core {
     pub roster: Roster,
     pub claims: Vec<Placement>,
     /// That of the stored manifest.
-    pub counter: u64,
+    pub revision: Revision,
     /// Set once the lease is given up, to the node that the lane is going to.
     pub leaving_for: Option<String>,
     /// The next inbox entry to read.
@@ -67,7 +67,7 @@ impl Running {
             core: Mutex::new(Core {
                 sequencer,
                 claims: manifest.placements(),
-                counter: manifest.counter,
+                revision: manifest.revision(),
                 ..Core::default()
             }),
             orders,
@@ -198,6 +198,12 @@ impl Running {
             }
             ToLane::Members => core.roster.send(link, FromLane::Members(core.roster.members())),
             ToLane::Order(order) => self.order(order),
+            ToLane::Time(Time { machine: same @ Some(_), .. })
+                if same == self.env.config.machine => {}
+            ToLane::Time(Time { elapsed, round, .. }) => {
+                core.roster.note_second_clock(link, core.now);
+                core.sequencer.read_clock(link, elapsed, round.map(Serial));
+            }
             #[cfg(feature = "next-release")]
             ToLane::Novelty => core.roster.send(link, FromLane::Novelty),
         }
@@ -208,7 +214,7 @@ impl Running {
         Arc::new(Report {
             versions: Versions::SPOKEN,
             epoch: self.epoch,
-            counter: core.counter,
+            counter: core.revision.counter,
             sequencer: self.env.config.address.clone(),
             standby: core.roster.standby().cloned(),
             deputies,

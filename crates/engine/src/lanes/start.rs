@@ -5,14 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use fencepost_core::{Error, Head, Result, Shard, Tenure, VolumeCommit, VolumeName};
 use fencepost_history::{History, Reach, ShardHistory};
 use fencepost_log::Taken;
-use fencepost_sequencer::{LEASE, Sequencer};
+use fencepost_sequencer::{CLOCK_RATIO_MAX, LEASE, Sequencer};
 use futures::future::{join_all, try_join};
 
 use super::{Retention, Running, compactor::Compactor, doubts::close_if_in_doubt};
 use crate::env::Env;
-
-/// A successor waits this much longer than a lease, for clocks that run at different rates.
-const LEASE_MARGIN: f64 = 1.1;
 
 /// The lane's damaged shards, each with those of its commits that only slots hold.
 pub type DamagedShards = BTreeMap<Shard, Vec<VolumeCommit>>;
@@ -148,7 +145,7 @@ pub async fn start(
     let inherited = Vec::from_iter(inherited);
     close_if_in_doubt(&mut sequencer, &inherited, &manifest);
     let speaks_at =
-        leases_began_before.map_or(Duration::ZERO, |at| at + LEASE.mul_f64(LEASE_MARGIN));
+        leases_began_before.map_or(Duration::ZERO, |at| at + LEASE.mul_f64(CLOCK_RATIO_MAX));
     let handed_over = leases_began_before.is_none();
     tracing::info!(%lane, epoch = epoch.number, recovered, handed_over, "took the lane");
     let (running, orders) = Running::start(env, &manifest, sequencer, speaks_at);

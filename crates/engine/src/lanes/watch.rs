@@ -67,6 +67,7 @@ impl Running {
                 core.sequencer.tick();
                 core.roster.silent(core.now).into_iter().for_each(|link| core.close_link(link));
                 let is_rationing = core.sequencer.is_rationing();
+                core.roster.choose_timekeepers(core.now);
                 let has_new_standby = core.roster.choose_standby(core.now);
                 let has_new_load = core.now >= measured_at + self.env.config.tuning.plan_gap;
                 if has_new_load {

@@ -84,7 +84,11 @@ impl Linker {
             opened = search.in_bucket() => opened,
         };
         if let Some(opened) = &found {
-            let silence = began.elapsed() + PATIENCE_MIN * hints.silent.is_some().into();
+            let silence = match hints.epoch() {
+                // It was this node that was silent, for as long as the others would bear.
+                Some(own) if self.env.twins.was_fenced(lane, own) => Duration::MAX,
+                _ => began.elapsed() + PATIENCE_MIN * hints.silent.is_some().into(),
+            };
             self.env.detector.note_epoch(lane, opened.report.epoch, silence);
         }
         let isolated = search.is_isolated(&search.inquiry.lock());

@@ -44,7 +44,8 @@ impl Linker {
         };
         health.heard();
         let serial = self.links_made.fetch_add(1, Relaxed);
-        let state = State::new(path, outbox, report.clone(), Pings::new(health));
+        let state =
+            State::new(path, outbox, report.clone(), Pings::new(health), self.env.config.machine);
         let link = Arc::new(Link::new(serial, lane, path, state));
         tracing::debug!(%lane, ?path, sequencer, "linked");
         self.env.check_for_twin(path, &sequencer);
@@ -182,6 +183,7 @@ impl Linker {
                 FromLane::Members(members) => *self.routes.members.lock() = members,
                 FromLane::Opened(lanes) => self.link_ahead(lanes),
                 FromLane::Made(names) => self.routes.new_volumes.lock().add(names),
+                FromLane::TellTime(round) => link.state.lock().tell_time(Some(round), link.age()),
                 FromLane::Goodbye(successor) => return Some(Ending::Goodbye(successor)),
             }
         }

@@ -9,7 +9,7 @@ use fencepost_sequencer::{Borrowed, Question, Reply, Request, flow::Inflow};
 use rustc_hash::FxHashMap;
 
 use super::{admission::Heard, pings::Pings};
-use crate::transport::{FromLane, Outbox, Path, Report, ToLane};
+use crate::transport::{FromLane, Outbox, Path, Report, Time, ToLane, Versions};
 
 /// Starts are not counted while this many volumes' counts wait to be sent.
 const OFFERED_VOLUMES_MAX: usize = 4096;
@@ -26,6 +26,9 @@ pub struct State<A> {
     askers: FxHashMap<u64, A>,
     borrowed: Borrowed,
     takes_stamps: bool,
+    /// Whether the sequencer takes this node's clock for a second one.
+    tells_time: bool,
+    machine: Option<u32>,
     inflow: Inflow,
     /// Starts that the sequencer has not been told of.
     offered: FxHashMap<VolumeName, u32>,
@@ -39,7 +42,13 @@ pub struct State<A> {
 }
 
 impl<A> State<A> {
-    pub fn new(path: Path, outbox: Outbox<ToLane>, report: Arc<Report>, pings: Pings) -> Self {
+    pub fn new(
+        path: Path,
+        outbox: Outbox<ToLane>,
+        report: Arc<Report>,
+        pings: Pings,
+        machine: Option<u32>,
+    ) -> Self {
         Self {
             outbox: Some(outbox),
             riders: Vec::new(),
@@ -48,6 +57,8 @@ impl<A> State<A> {
             askers: FxHashMap::default(),
             borrowed: Borrowed::default(),
             takes_stamps: path != Path::Local,
+            tells_time: path != Path::Local && report.versions.allow(Versions::SECOND_CLOCKS),
+            machine,
             inflow: Inflow::default(),
             offered: FxHashMap::default(),
             proofs_asked: VecDeque::new(),
@@ -91,8 +102,25 @@ impl<A> State<A> {
         if self.takes_stamps {
             self.borrowed.asked(self.next_number, &question);
         }
+        let needs_lease = question.needs_lease();
         self.send(ToLane::Request(Request::Ask(self.next_number, question)), now);
+        if needs_lease {
+            self.tell_time(None, now);
+        }
         Some(self.next_number)
+    }
+
+    pub fn tell_time(&mut self, round: Option<u64>, now: Duration) {
+        self.time(round, now).into_iter().for_each(|time| self.send(time, now));
+    }
+
+    /// The sequencer needs a recent reading from before its proof, to date that by this node's clock.
+    pub fn tell_time_later(&mut self, now: Duration) {
+        self.riders.extend(self.time(None, now));
+    }
+
+    fn time(&self, round: Option<u64>, elapsed: Duration) -> Option<ToLane> {
+        self.tells_time.then_some(ToLane::Time(Time { elapsed, machine: self.machine, round }))
     }
 
     pub fn take_asker(&mut self, number: u64) -> Option<A> {

@@ -65,6 +65,9 @@ impl Upkeep {
             (self.prove_at, self.flush_at) = (now + PROVE_GAP, Some(now + RIDE_WAIT));
             state.ask_for_proof(age);
         }
+        if presence.is_some() {
+            state.tell_time_later(age);
+        }
         if is_ping_due {
             state.pings.sent();
             state.send(ToLane::Ping, age);

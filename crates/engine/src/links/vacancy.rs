@@ -33,7 +33,7 @@ const CLAIMED_LEAD: Duration = Duration::from_secs(4);
 const IDLE_NODES_LEAD: Duration = Duration::from_millis(700);
 /// The pause between races for a crowded inbox. Nodes that could not take the lane pause longer.
 const CROWDED_PAUSE: Duration = Duration::from_millis(200);
-const THIN_PAUSES: u32 = 10;
+const THIN_PAUSES: u32 = 7;
 /// A sequencer that has given no sign of life through the bucket in this time is gone.
 const INBOX_PATIENCE: Duration = Duration::from_millis(1000);
 /// The same in multiples of the time that ringing took, for a slow store.

@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, VolumeName};
 use fencepost_service::At;
+use futures::try_join;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Semaphore;
@@ -91,16 +92,18 @@ impl Pages {
         at: At,
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)> {
-        let (replica, known) = self.reads.replica(volume).await?;
-        let (head, contents) = match at {
+        let (head, contents) = if let At::Lsn(lsn) = at
+            && let (replica, known) = self.reads.replica(volume).await?
+            && Lsn::EMPTY < lsn
+            && lsn <= known.lsn
+        {
             // Both may need segments, and need not wait for each other.
-            At::Lsn(lsn) if Lsn::EMPTY < lsn && lsn <= known.lsn => {
-                futures::try_join!(self.reads.head(volume, at), self.pages(&replica, lsn, pages))?
-            }
-            _ => {
-                let head = self.reads.head(volume, at).await?;
-                (head, self.pages(&replica, head.lsn, pages).await?)
-            }
+            try_join!(self.reads.head(volume, at), self.pages(&replica, lsn, pages))?
+        } else {
+            // Both may need a proof from the bucket.
+            let ((replica, _), head) =
+                try_join!(self.reads.replica(volume), self.reads.head(volume, at))?;
+            (head, self.pages(&replica, head.lsn, pages).await?)
         };
         match pages.iter().find(|page| **page >= head.page_count) {
             Some(&page) => Err(Error::NoSuchPage { page, page_count: head.page_count }),

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use fencepost::{Commit, Error, ErrorKind, Outcome, PageSet, Retry};
-use fencepost_cluster::{Disk, Fault, FaultKind};
+use fencepost_cluster::{Disk, Fault, FaultKind, Link};
 use tokio::{sync::Notify, time::sleep};
 
 use super::*;
@@ -100,6 +100,23 @@ async fn no_value_or_error_of_a_closure_rests_on_it() {
             Ok(committed) => assert_eq!((fails, committed.value), (false, 1)),
             Err(error) => assert_eq!(error.kind(), &ErrorKind::Invalid("1".into())),
         }
+    }
+}
+
+#[tokio::test]
+async fn an_attempt_on_a_node_that_is_behind_sees_all_acknowledged_commits() {
+    let options = Options::new(env!("CARGO_BIN_EXE_fencepost"), 2);
+    let cluster = Cluster::start(Options { proxies: true, ..options }).await.unwrap();
+    let clients = [0, 1].map(|node| Client::new(&cluster.node(node).url()).unwrap());
+    for client in &clients {
+        bump(client, "v", 1).await;
+    }
+    cluster.links().all(Link::Delay(Duration::from_millis(100)));
+    // Either node may be the sequencer.
+    for (writer, reader) in [(0, 1), (1, 0)] {
+        let saved = bump(&clients[writer], "v", 1).await;
+        let attempt = clients[reader].begin("v", &[0], None).await.unwrap();
+        assert_eq!(attempt.head().lsn, saved);
     }
 }
 

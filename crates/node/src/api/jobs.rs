@@ -58,7 +58,7 @@ impl<K: Clone + Eq + Hash + Send + Sync + 'static, T: Clone + Send + Sync + 'sta
         let job = work(clients.clone()).inspect(move |result| {
             let remove = move || drop(jobs.lock().remove(&key));
             match result.is_ok() && began.elapsed() > DEADLINE / 2 {
-                true => drop(tokio::spawn(sleep(KEEP).map(|()| remove()))),
+                true => drop(tokio::spawn(sleep(KEEP).map(move |()| remove()))),
                 false => remove(),
             }
         });

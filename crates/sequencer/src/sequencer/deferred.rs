@@ -1,9 +1,11 @@
 //! Answers that wait for slots to be durable, and then for proof that we are still the sequencer.
 
+use std::{mem, time::Duration};
+
 use fencepost_core::{Error, Lsn, Result, VolumeName};
 
 use super::{Asker, Sequencer};
-use crate::{Answer, LEASE, Locate, Reply};
+use crate::{Answer, LEASE, LinkId, Locate, Reply, Serial, freshness::Needs};
 
 pub(super) enum Deferred {
     /// The only answer that needs no proof: a durable slot is true whoever sequences now.
@@ -19,37 +21,80 @@ pub(super) enum Deferred {
     Diverged(VolumeName),
 }
 
+/// An answer that waits.
+pub(super) struct Held {
+    asker: Asker,
+    deferred: Deferred,
+    needs: Needs,
+}
+
 impl Sequencer {
-    /// Sends an answer once `slots_needed` slots are durable and, unless it acknowledges a commit,
-    /// once no successor can have acknowledged anything before the question arrived.
-    pub(super) fn defer(&mut self, asker: Asker, slots_needed: u64, deferred: Deferred) {
-        if slots_needed > self.pipeline.durable() {
-            self.awaiting_slots.entry(slots_needed).or_default().push((asker, deferred));
-        } else if matches!(deferred, Deferred::Saved(_)) || self.pipeline.is_fresh(asker.asked_at) {
-            self.resolve(asker, deferred);
-        } else {
-            self.awaiting_proof.push_back((asker, deferred));
+    /// Takes the time by the clock of another machine, which it read after all that its link has
+    /// brought so far. It may answer a `round`.
+    pub fn read_clock(&mut self, link: LinkId, time: Duration, round: Option<Serial>) {
+        if self.freshness.read_clock((link, time, round), self.proven_at(), self.now) {
+            self.release_deferred();
         }
     }
 
-    /// Sends an answer once a request to the store, sent from now on, has shown that there is no
-    /// successor. This is for answers that a successor could prove wrong, and not merely stale: a
-    /// clock that stood still during a pause makes a lease look valid when it is long out.
+    /// The next round in which to ask a few other machines for their time.
+    pub fn poll_clock_round(&mut self) -> Option<Serial> {
+        self.freshness.poll_clock_round(self.now)
+    }
+
+    /// The next read of the lane's manifest. Each must end in [`Sequencer::manifest_read`].
+    pub fn poll_manifest_read(&mut self) -> Option<Serial> {
+        self.freshness.poll_read(self.now)
+    }
+
+    /// `is_ours` if the read has succeeded, and found this sequencer's epoch.
+    pub fn manifest_read(&mut self, read: Serial, is_ours: bool) {
+        self.freshness.end_read(read, is_ours);
+        self.release_deferred();
+    }
+
+    /// Sends an answer once `slots_needed` slots are durable and, unless it acknowledges a commit,
+    /// once no successor can have acknowledged anything before the question was asked.
+    pub(super) fn defer(&mut self, asker: Asker, slots_needed: u64, deferred: Deferred) {
+        let is_routine = matches!(deferred, Deferred::Proof);
+        let needs = if is_routine { Needs::LeaseInTime } else { Needs::Lease };
+        let held = Held { asker, deferred, needs };
+        if slots_needed > self.pipeline.durable() {
+            self.awaiting_slots.entry(slots_needed).or_default().push(held);
+        } else {
+            self.release_if_fresh(held, self.now);
+        }
+    }
+
+    /// Sends an answer once a request to the store, sent after the question, has shown that there is
+    /// no successor. So no commit's outcome rests on any clock.
     pub(super) fn defer_without_lease(&mut self, asker: Asker, deferred: Deferred) {
-        // No lease that is held now reaches this far.
-        self.defer(Asker { asked_at: self.now + LEASE, ..asker }, 0, deferred);
+        self.release_if_fresh(Held { asker, deferred, needs: Needs::Store }, self.now);
     }
 
     pub(super) fn release_deferred(&mut self) {
-        let mut due: Vec<_> = self.awaiting_proof.drain(..).collect();
+        self.freshness.forget_waiting();
+        for (held, since) in mem::take(&mut self.awaiting_proof) {
+            self.release_if_fresh(held, since);
+        }
         while let Some(first) = self.awaiting_slots.first_entry()
             && *first.key() <= self.pipeline.durable()
         {
-            due.extend(first.remove());
+            first.remove().into_iter().for_each(|held| self.release_if_fresh(held, self.now));
         }
-        for (asker, deferred) in due {
-            self.defer(asker, 0, deferred);
+    }
+
+    fn release_if_fresh(&mut self, held: Held, since: Duration) {
+        let Held { asker, needs, .. } = &held;
+        if matches!(held.deferred, Deferred::Saved(_))
+            || asker.serial <= self.pipeline.proven_after
+            || self.freshness.covers(asker.link, asker.serial, *needs)
+        {
+            return self.resolve(held.asker, held.deferred);
         }
+        let is_leased = self.proven_at().is_some_and(|at| self.now < at + LEASE);
+        self.freshness.note_waiting(asker.serial, *needs, since, is_leased);
+        self.awaiting_proof.push((held, since));
     }
 
     fn resolve(&mut self, asker: Asker, deferred: Deferred) {

@@ -13,7 +13,7 @@ mod reads;
 mod scans;
 mod shards;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
@@ -21,11 +21,12 @@ use fencepost_wire::segments::ShardHistory;
 
 use crate::FanOut;
 use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
+use crate::freshness::{Freshness, Serial};
 use crate::load::{LaneCounts, ShardCounts};
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::volumes::Volumes;
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
-use deferred::Deferred;
+use deferred::{Deferred, Held};
 use fan_out::Relaying;
 use locates::Locates;
 pub use scans::ScanStep;
@@ -38,6 +39,7 @@ pub(crate) struct Asker {
     pub link: LinkId,
     pub number: u64,
     pub asked_at: Duration,
+    pub serial: Serial,
 }
 
 /// A proposal on its way to a verdict.
@@ -81,6 +83,7 @@ pub struct Sequencer {
     /// Until then an earlier sequencer may hold a lease, and nothing is answered.
     speaks_at: Duration,
     pipeline: Pipeline,
+    freshness: Freshness,
     shards: BTreeMap<Shard, Carried>,
     addresses: BTreeMap<LinkId, String>,
     /// The links that get their own commits back as [`Reply::Stamped`].
@@ -92,8 +95,9 @@ pub struct Sequencer {
     /// No turn lapses before this.
     lapse_at: Option<Duration>,
     /// Answers by the number of slots that must be durable first.
-    awaiting_slots: BTreeMap<u64, Vec<(Asker, Deferred)>>,
-    awaiting_proof: VecDeque<(Asker, Deferred)>,
+    awaiting_slots: BTreeMap<u64, Vec<Held>>,
+    /// Each with when it began to wait for that.
+    awaiting_proof: Vec<(Held, Duration)>,
     uncompacted_bytes: usize,
     counts: LaneCounts,
     volumes_made: Vec<VolumeName>,
@@ -121,7 +125,9 @@ impl Sequencer {
     /// Sets the clocks. Call it after a request has arrived and before handling it: the freshness
     /// of an answer is judged by this time.
     pub fn set_time(&mut self, now: Duration, time_of_day: Timestamp) {
-        (self.now, self.time_of_day) = (now, time_of_day);
+        // An earlier sequencer may still answer for the times before its lease is out.
+        let silence_us = self.speaks_at.saturating_sub(now).as_micros() as u64;
+        (self.now, self.time_of_day) = (now, Timestamp(time_of_day.0 + silence_us));
         if self.lapse_at.is_some_and(|lapse_at| lapse_at <= now) {
             self.lapse_turns();
         }
@@ -134,8 +140,8 @@ impl Sequencer {
     }
 
     fn dispatch(&mut self, link: LinkId, request: Request) {
-        let now = self.now;
-        let asker = |number| Asker { link, number, asked_at: now };
+        let (now, serial) = (self.now, self.freshness.arrive());
+        let asker = |number| Asker { link, number, asked_at: now, serial };
         match request {
             Request::Ask(number, question) => {
                 if let Some(question) = self.unless_parked(asker(number), question) {
@@ -187,6 +193,7 @@ impl Sequencer {
         self.outflows.remove(&link);
         self.untold.remove(&link);
         self.scans.forget_link(link);
+        self.freshness.forget_link(link);
         for volume in self.shards.values_mut().flat_map(|shard| shard.volumes.awake.values_mut()) {
             volume.unfollow(link);
             volume.turns.forget_link(link);
@@ -196,7 +203,7 @@ impl Sequencer {
 
     /// The next slot to create.
     pub fn poll_put(&mut self) -> Option<Put> {
-        let put = self.pipeline.poll_put(self.now)?;
+        let put = self.pipeline.poll_put(self.now, self.freshness.arrived)?;
         self.counts.slots += 1;
         self.counts.batches += put.batches.len();
         Some(put)
@@ -204,12 +211,15 @@ impl Sequencer {
 
     /// The next read that renews the lease.
     pub fn poll_probe(&mut self) -> Option<Probe> {
-        self.pipeline.poll_probe(self.now)
+        self.pipeline.poll_probe(self.now, self.freshness.arrived)
     }
 
-    /// When there will be a put or a probe to start, or replies to send, if nothing else happens.
+    /// When there will be something to poll for, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
-        [self.pipeline.due_at(), self.replies_due_at(), self.lapse_at].into_iter().flatten().min()
+        [self.pipeline.due_at(), self.freshness.due_at(), self.replies_due_at(), self.lapse_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The slot is in the bucket with our bytes.

@@ -2,6 +2,7 @@
 
 mod commits;
 mod flow;
+mod freshness;
 mod homes;
 mod loans;
 mod locates;

@@ -16,6 +16,8 @@ pub const LAPSE: Duration = Duration::from_millis(500);
 pub struct Rig {
     pub sequencer: Sequencer,
     pub now: Duration,
+    /// Whether the node's clock follows each request, and is the same as the sequencer's.
+    pub tells_time: bool,
     asked: u64,
     answers: BTreeMap<u64, Result<Answer>>,
 }
@@ -55,7 +57,13 @@ impl Rig {
         let mut sequencer = Sequencer::default();
         sequencer.carry(shop().shard(), TENURE, Arc::default(), Ok(vec![(shop(), head)]));
         sequencer.link_opened(LinkId(1), Some("n1".into()));
-        Self { sequencer, now: Duration::ZERO, asked: 0, answers: BTreeMap::new() }
+        Self {
+            sequencer,
+            now: Duration::ZERO,
+            tells_time: true,
+            asked: 0,
+            answers: BTreeMap::new(),
+        }
     }
 
     pub fn wait(&mut self, time: Duration) {
@@ -97,6 +105,9 @@ impl Rig {
 
     pub fn request(&mut self, request: Request) {
         self.sequencer.handle(LinkId(1), request);
+        if self.tells_time {
+            self.sequencer.read_clock(LinkId(1), self.now, None);
+        }
     }
 
     /// Gives the number by which to look up the answer.

@@ -6,7 +6,7 @@ use fencepost_consumers::set_retention;
 use fencepost_core::Lsn;
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{Kind, ms};
-use fencepost_sim::{Clients, Setup, compact_briskly, sale, script};
+use fencepost_sim::{Clients, Setup, compact_briskly, outcomes, sale, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -89,21 +89,37 @@ fn a_longer_retention_stops_a_pass_that_is_writing_or_concluding() {
     }
 }
 
-/// No time has passed for the sequencer, so it trusts its lease for up to 300 ms more.
+/// No time has passed for the sequencer, so it still trusts its lease.
 #[test]
-fn a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head_after_its_lease() {
-    script(three_nodes, async |clients| {
+fn a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head() {
+    let are_old = outcomes(three_nodes, async |clients| {
         let (cluster, (old, others)) = (&clients.cluster, open_shop(&clients).await);
         cluster.process(old).pause_with_its_clock();
-        sell(&clients, others[0]).await;
+        let sold = sell(&clients, others[0]).await;
         // Its peers would otherwise tell it of its successor.
         others.iter().for_each(|peer| cluster.wires.cut(old, *peer));
         cluster.process(old).resume();
         let node = cluster.node(old);
-        _ = node.wait(node.engine.head(&shop(), At::Head)).await.unwrap();
+        let head = node.wait(node.engine.head(&shop(), At::Head)).await.unwrap();
+        let is_old = head.is_ok_and(|head| head.lsn < sold);
         others.iter().for_each(|peer| cluster.wires.mend(old, *peer));
-        // The audit judges this one.
+        // The audit judges this one: the known miss lasts 300 ms at most.
         sleep(ms(400)).await;
         clients.head(&node, &shop(), At::Head).await.unwrap().unwrap();
+        is_old
+    });
+    assert!(!are_old.contains(&true), "an old head passes for the current one");
+}
+
+#[test]
+fn with_peers_a_fresh_head_waits_for_no_request_to_the_bucket() {
+    script(three_nodes, async |clients| {
+        open_shop(&clients).await;
+        for turn in 0..30 {
+            let node = clients.cluster.node(turn % 3);
+            let (_, took) = timed(clients.head(&node, &shop(), At::Head)).await;
+            assert!(took < ms(20), "{took:?}");
+            sleep(ms(370)).await;
+        }
     });
 }

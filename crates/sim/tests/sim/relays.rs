@@ -2,8 +2,10 @@
 
 use std::{cell::Cell, rc::Rc};
 
+use fencepost_core::Lane;
 use fencepost_core::{Lsn, PageNo};
 use fencepost_engine::{Config, FanOut};
+use fencepost_log::Manifest;
 use fencepost_service::{At, FeedItem, Follow, Service};
 use fencepost_sim::world::{Process, ms, spawn, trace};
 use fencepost_sim::{Clients, Follower, STARTED_AFRESH, Setup, script};
@@ -270,7 +272,8 @@ fn without_a_window_on_node_0() -> Setup {
 
 /// The sequencer's own edge follows through a relay, and is paused. It wakes to its successor's
 /// commit, loses the relay, and asks itself for what follows. A feed is about to fetch that commit.
-async fn overtake_a_paused_sequencer(clients: &Rc<Clients>, pause: fn(&Process)) {
+/// One that `is_misled` finds its own manifest in the bucket, until its replica has started afresh.
+async fn overtake_a_paused_sequencer(clients: &Rc<Clients>, pause: fn(&Process), is_misled: bool) {
     let cluster = &clients.cluster;
     cluster.start(0).await.unwrap();
     sell(clients, 0).await;
@@ -281,10 +284,18 @@ async fn overtake_a_paused_sequencer(clients: &Rc<Clients>, pause: fn(&Process))
     let mut feed = feed.unwrap().unwrap();
 
     pause(&node.process);
+    let key = Manifest::key(Lane::FIRST);
+    let its_own = cluster.store.read(&key);
     let sold = sell(clients, relay).await;
     sleep(ms(50)).await;
     // It must not learn of its successor yet.
-    let trap = Trap::hold(cluster, move |request| request.node == old);
+    let trap = Trap::hold(cluster, move |request| {
+        (request.node == old) != (is_misled && request.key.ends_with("manifest"))
+    });
+    let right = cluster.store.read(&key);
+    if is_misled {
+        cluster.store.tamper(&key, its_own);
+    }
     [relay, follower].into_iter().for_each(|peer| cluster.wires.cut(old, peer));
     node.process.resume();
     sleep(ms(5)).await;
@@ -295,6 +306,10 @@ async fn overtake_a_paused_sequencer(clients: &Rc<Clients>, pause: fn(&Process))
     cluster.wires.reset(old);
     sleep(ms(20)).await;
     assert!(trace::counted("left a relay") > left);
+    if is_misled {
+        sleep(ms(250)).await;
+        cluster.store.tamper(&key, right);
+    }
 
     let next_commit = async {
         loop {
@@ -310,17 +325,19 @@ async fn overtake_a_paused_sequencer(clients: &Rc<Clients>, pause: fn(&Process))
 
 #[test]
 fn a_replica_that_is_ahead_of_a_deposed_sequencer_is_kept() {
-    script(without_a_window_on_node_0, async |clients| {
-        overtake_a_paused_sequencer(&clients, Process::pause).await;
-        assert_eq!(trace::counted(STARTED_AFRESH), 0);
-    });
+    for pause in [Process::pause, Process::pause_with_its_clock] {
+        script(without_a_window_on_node_0, async move |clients| {
+            overtake_a_paused_sequencer(&clients, pause, false).await;
+            assert_eq!(trace::counted(STARTED_AFRESH), 0);
+        });
+    }
 }
 
 #[test]
 fn a_feed_that_is_behind_outlives_a_replica_that_starts_afresh() {
     script(without_a_window_on_node_0, async |clients| {
-        // The sequencer still trusts its lease, and so takes the later commit for a lost one.
-        overtake_a_paused_sequencer(&clients, Process::pause_with_its_clock).await;
+        // The sequencer takes the later commit for a lost one.
+        overtake_a_paused_sequencer(&clients, Process::pause_with_its_clock, true).await;
         assert_eq!(trace::counted(STARTED_AFRESH), 1);
     });
 }

@@ -65,7 +65,8 @@ impl<T: Send + 'static> Seats<T> {
 
 /// Joins the queue for the volume's turn at once. Its state may be old by the time that it is used.
 pub fn queue(remote: Remote) -> Seat {
-    let mut seat = async move { remote.service.begin_unchecked(&remote.volume, RUN_TIME_MAX).await }.boxed();
+    let mut seat =
+        async move { remote.service.begin_unchecked(&remote.volume, RUN_TIME_MAX).await }.boxed();
     match (&mut seat).now_or_never() {
         Some(outcome) => ready(outcome).boxed(),
         None => seat,

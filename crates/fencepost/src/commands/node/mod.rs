@@ -123,6 +123,7 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
     let defaults = Config::new(address.into());
     Config {
         tuning,
+        machine: machine(args),
         cache_bytes: memory.usable_cache_bytes() as usize,
         window_bytes: memory.window_bytes as usize,
         sequences: !args.no_lanes,
@@ -133,6 +134,16 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
         store_id: identity.id,
         ..defaults
     }
+}
+
+/// The start of the kernel's boot id, which containers on one machine share. A cluster on loopback has
+/// no other machine to replace its sequencers during a pause.
+fn machine(args: &Args) -> Option<u32> {
+    if args.listen.ip().to_canonical().is_loopback() {
+        return None;
+    }
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u32::from_str_radix(id.get(..8)?, 16).ok()
 }
 
 /// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or
