@@ -26,3 +26,4 @@ Nodes on one kernel are paused together, so they do not count for each other. Th
 - Peer protocol 6. Each question for a head brings about 15 more bytes.
 - Links through the bucket answer later. Forty edges that ring at once then took up to 10.7 s in the simulator, so their pause between races fell from 2 s to 1.4 s. Over 12 seeds the last is served after 7.1-8.6 s, and was after 7.9-10.7 s.
 - The test of repeated takeovers showed that a deposed sequencer did not count its own takeover, and so was a less patient heir than the others. It now does.
+- The last of 400 nodes heard of a successor after 1.6 s, against a limit of 1.5 s. Each question drew its own delay, so some gaps were doubled. A search now keeps one phase for each peer, at the same rate.

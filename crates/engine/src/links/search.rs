@@ -79,7 +79,7 @@ impl Linker {
         let found = tokio::select! {
             biased;
             opened = search.with_each(Inquiry::likely_homes, |at| search.dial(at)) => Some(opened),
-            opened = search.with_each(informed, |at| search.question(at)) => Some(opened),
+            opened = search.with_each(informed, |at| search.question(at, lot)) => Some(opened),
             opened = search.through_a_watcher() => Some(opened),
             opened = search.in_bucket() => opened,
         };
@@ -208,11 +208,13 @@ impl Search<'_> {
 
     /// Asks a watcher or a bystander what it knows. A node that is no watcher asks each watcher as
     /// seldom as makes one question to them in a gap.
-    async fn question(&self, watcher: String) -> Option<Opened> {
+    async fn question(&self, watcher: String, lot: u64) -> Option<Opened> {
         let jury = Vec::from_iter(self.inquiry.lock().jury().cloned());
         let share = if !self.is_watcher && jury.contains(&watcher) { jury.len() } else { 1 };
         let gap = QUESTION_GAP * share as u32;
-        let before = self.env.host.jitter(gap.mul_f64(self.crowd).saturating_sub(QUESTION_GAP));
+        // A new draw for each question would make some gaps twice as long.
+        let phase = xxh3_64_with_seed(watcher.as_bytes(), !lot) as f64 / u64::MAX as f64;
+        let before = gap.mul_f64(self.crowd).saturating_sub(QUESTION_GAP).mul_f64(phase);
         sleep(before).await;
         let slack = self.env.detector.health(&watcher).slack();
         let ask = timeout(
