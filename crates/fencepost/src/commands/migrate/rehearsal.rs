@@ -6,11 +6,13 @@ use anyhow::{Context, Result, bail};
 use fencepost::{Client, ErrorKind, VolumeName};
 use fencepost_core::limits::NAME_CHARS_MAX;
 use fencepost_history::Periods;
+use tokio::time::{Duration, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// No feed of the volumes' own prefix gets these.
 pub const PREFIX: &str = Periods::DRY_RUN_PREFIX;
 pub const INTERRUPTED: &str = "the dry run was interrupted";
+const LISTING_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Runs `migrate` on a fork of the volume, and deletes that, also once the command is to `stop`.
 pub async fn on_fork<T>(
@@ -37,9 +39,9 @@ pub async fn on_fork<T>(
 
 /// Deletes the forks that a dry run of these volumes, or of their `prefix`, has left by being killed.
 pub async fn tidy(client: &Client, prefix: Option<&str>, volumes: &[VolumeName]) -> Result<()> {
-    let left = match client.list_partly(PREFIX).await {
-        Err(error) if matches!(error.kind(), ErrorKind::Forbidden(_)) => return Ok(()),
-        listed => listed?.0,
+    // A run on named volumes needs neither the right to list, nor a proxy that lets a listing pass.
+    let Ok(Ok((left, _))) = timeout(LISTING_TIME_MAX, client.list_partly(PREFIX)).await else {
+        return Ok(());
     };
     let names = HashSet::<_>::from_iter(volumes.iter().map(name_for));
     for name in left.iter().map(|(name, _)| name.as_str()) {

@@ -252,7 +252,10 @@ impl Sql {
         unanswered.answer(match responded {
             Ok(response) => response,
             Err(refused) => {
-                let outline = outline.unwrap_or_else(|| Outline::of_body(endpoint, &body));
+                let outline = match outline {
+                    Some(outline) => outline,
+                    None => Outline::of_body(endpoint, searched, &body).await,
+                };
                 let begins = refusal::begins(&body).await;
                 let lsn = Box::pin(self.lsn_for_next_id(&volume, &refused)).await;
                 let header = lsn.map(|lsn| [(LSN_HEADER, lsn.0)]);

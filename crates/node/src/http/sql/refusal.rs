@@ -70,10 +70,10 @@ impl Outline {
     }
 
     /// Of a request that starts a stream, and was passed on undecoded.
-    pub fn of_body(endpoint: Endpoint, body: &[u8]) -> Self {
+    pub async fn of_body(endpoint: Endpoint, searched: Searched, body: &Bytes) -> Self {
         match requests::decode(endpoint, body) {
             Ok(body) => Self::of(endpoint, &body.requests, body.baton),
-            Err(_) => Self { endpoint, baton: None, parts: None, goes_on: false, begins: false },
+            Err(_) => Self::guess(endpoint, searched, body).await,
         }
     }
 
