@@ -43,6 +43,11 @@ def test_history_expires_up_to_a_named_cursor_and_no_further(start_cluster):
         next(client.follow({"free": 5}))
     assert int(client.snapshot("free").read(0)[:8]) == heads["free"]
 
+    with pytest.raises(fencepost.Expired, match="free"):
+        client.save_cursors("audit", {"held": 10, "free": 5})
+    assert client.consumers()["audit"].keys() == {"held"}
+    assert client.consumers()["audit"]["held"].after < 10
+
 
 def test_an_expired_and_a_malformed_volume_wait_while_another_delivers(start_cluster):
     cluster = start_cluster(nodes=1, latency="0")

@@ -6,7 +6,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use fencepost_proto::{self as proto, ConsumersRequest, SaveCursorsRequest};
 use tonic::{Response, Status};
 
-use crate::{Client, Cursor, Error, Gap, Lsn, Result, Timestamp, VolumeName, node::Rpc};
+use crate::{Client, Cursor, Error, ErrorKind, Gap, Lsn, Result, Timestamp, VolumeName, node::Rpc};
 
 /// A named consumer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,9 +43,31 @@ impl Client {
         consumer: &str,
         cursors: impl IntoIterator<Item = (VolumeName, impl Into<Cursor>)>,
     ) -> Result<()> {
+        self.save(consumer, cursors, true).await
+    }
+
+    /// The same for a feed that goes on beside a volume which has expired, and reports that itself.
+    /// Such a volume's cursor does not keep the others from being saved.
+    pub async fn save_cursors_of_feed(
+        &self,
+        consumer: &str,
+        cursors: impl IntoIterator<Item = (VolumeName, impl Into<Cursor>)>,
+    ) -> Result<()> {
+        match self.save(consumer, cursors, false).await {
+            Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => Ok(()),
+            saved => saved,
+        }
+    }
+
+    async fn save(
+        &self,
+        consumer: &str,
+        cursors: impl IntoIterator<Item = (VolumeName, impl Into<Cursor>)>,
+        all_or_none: bool,
+    ) -> Result<()> {
         let cursors = cursors.into_iter().map(|(volume, cursor)| (volume, Some(cursor.into())));
         let cursors = cursors.map(|(volume, at)| proto::Cursor::new(volume.as_str(), at)).collect();
-        let request = &SaveCursorsRequest { consumer: consumer.into(), cursors };
+        let request = &SaveCursorsRequest { consumer: consumer.into(), cursors, all_or_none };
         let saved = self.nodes.ask(|this| {
             this.node.call(this.by, async |mut rpc| rpc.save_cursors(request.clone()).await)
         });
@@ -113,7 +135,7 @@ impl Client {
     }
 
     /// Lets a named consumer go on from its saved cursors after the bucket has been copied or put
-    /// back. Until then it gets [`ErrorKind::Unconfirmed`](crate::ErrorKind::Unconfirmed).
+    /// back. Until then it gets [`ErrorKind::Unconfirmed`].
     pub async fn confirm_consumer(&self, name: &str) -> Result<()> {
         self.confirm(&only(name)?).await
     }

@@ -257,12 +257,9 @@ impl Feed {
             if consumer.is_empty() {
                 return Err(ErrorKind::Invalid("the feed has no consumer name".into()).into());
             }
-            match client.save_cursors(&consumer, cursors).await {
-                // They are saved all the same. That volume gets a snapshot, or is reported.
-                Err(error) if has_rows && matches!(error.kind(), ErrorKind::Expired { .. }) => {
-                    Ok(())
-                }
-                saved => saved,
+            match has_rows {
+                true => client.save_cursors_of_feed(&consumer, cursors).await,
+                false => client.save_cursors(&consumer, cursors).await,
             }
         }
     }

@@ -23,7 +23,7 @@ const LISTED_AT_ONCE: usize = 20_000;
 /// Fresh heads, and the times of some commits before them.
 pub struct Backlog {
     heads: BTreeMap<VolumeName, Head>,
-    /// The volumes under the consumers' prefixes.
+    /// The volumes under the consumers' prefixes. A feed brings the commits of deleted ones too.
     listed: BTreeSet<VolumeName>,
     /// By cursor, the time of the next commit.
     times: BTreeMap<VolumeName, BTreeMap<Lsn, Timestamp>>,
@@ -58,11 +58,10 @@ impl Backlog {
         let shared = first.chars().zip(last.chars()).take_while(|(a, b)| a == b);
         let (shared, mut after) = (String::from_iter(shared.map(|(a, _)| a)), String::new());
         loop {
-            let (page, _) = service.list_partly(&shared, &after, LISTED_AT_ONCE).await?;
+            let (page, _) = service.list_partly(&shared, &after, LISTED_AT_ONCE, true).await?;
             let next = page.get(LISTED_AT_ONCE - 1).map(|(volume, _)| volume.to_string());
             for (volume, head) in page {
-                let name = volume.as_str();
-                if (0..=name.len()).any(|end| prefixes.contains(&name[..end])) {
+                if volume.prefixes().any(|prefix| prefixes.contains(prefix)) {
                     self.listed.insert(volume.clone());
                     self.heads.insert(volume, head);
                 }

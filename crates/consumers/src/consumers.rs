@@ -103,6 +103,27 @@ impl Consumers {
         self.write(name, cursors.collect(), Occasion::Progress).await.map(drop)
     }
 
+    /// The same, but that with `Expired` none is stored.
+    pub async fn save_all_or_none(&self, name: &str, cursors: CheckedCursors) -> Result<()> {
+        let mut new =
+            Cursors::from_iter(cursors.iter().map(|(volume, at)| (volume.clone(), at.lsn)));
+        if let Some(known) = self.defended.lock().get(&key(name)?) {
+            new.retain(|volume, _| !known.volumes.contains(volume));
+        }
+        let mut lost = self.defence.defend(&self.store, &new).await?;
+        if !lost.is_empty() {
+            let saved = self.load(name).await?.unwrap_or_default();
+            lost.retain(|volume, oldest| saved.get(volume).is_none_or(|at| at.lsn < *oldest));
+            check_kept(&cursors, &lost)?;
+        }
+        self.save(name, cursors).await.map_err(|error| match error {
+            Error::Expired { .. } | Error::ExpiredIn { .. } => {
+                Error::Unavailable("retention passed a cursor while it was saved; try again".into())
+            }
+            other => other,
+        })
+    }
+
     /// Makes a consumer that starts after `heads`, unless it exists. Of several at once, one counts.
     pub async fn begin(&self, name: &str, heads: CheckedCursors) -> Result<()> {
         self.write(name, heads, Occasion::Beginning).await.map(drop)
@@ -341,11 +362,8 @@ impl Consumers {
         let verdict = |(merged, save): (Result<Share>, &Save)| {
             // A worker's feed tells of that volume, and the worker needs its share for the others.
             let is_told = !matches!(save.occasion, Occasion::Heartbeat(_) | Occasion::Snapshots(_));
-            let passed = save.cursors.keys().find_map(|volume| lost.get_key_value(volume));
-            merged.and_then(|share| match passed.filter(|_| is_told) {
-                None => Ok(share),
-                Some((_, &oldest)) if save.cursors.len() == 1 => Err(Error::Expired { oldest }),
-                Some((volume, &oldest)) => Err(Error::ExpiredIn { volume: volume.clone(), oldest }),
+            merged.and_then(|it| {
+                if is_told { check_kept(&save.cursors, &lost).map(|()| it) } else { Ok(it) }
             })
         };
         Ok(merged.into_iter().zip(&*batch).map(verdict).collect())
@@ -390,6 +408,14 @@ impl Consumers {
 
     fn take_waiting(&self, key: &str) -> Vec<Save> {
         self.waiting.lock().get_mut(key).map(std::mem::take).unwrap_or_default()
+    }
+}
+
+fn check_kept(cursors: &CheckedCursors, lost: &Oldest) -> Result<()> {
+    match cursors.keys().find_map(|volume| lost.get_key_value(volume)) {
+        None => Ok(()),
+        Some((_, &oldest)) if cursors.len() == 1 => Err(Error::Expired { oldest }),
+        Some((volume, &oldest)) => Err(Error::ExpiredIn { volume: volume.clone(), oldest }),
     }
 }
 

@@ -171,8 +171,9 @@ impl Service for Engine {
         prefix: &str,
         after: &str,
         limit: usize,
+        with_deleted: bool,
     ) -> Result<(Vec<(VolumeName, Head)>, Option<fencepost_core::Error>)> {
-        in_time(self.reads.list_partly(Share::ALL, prefix, after, limit, false)).await
+        in_time(self.reads.list_partly(Share::ALL, prefix, after, limit, with_deleted)).await
     }
 
     async fn heads(&self, volumes: BTreeSet<VolumeName>) -> Result<BTreeMap<VolumeName, Head>> {

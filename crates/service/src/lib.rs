@@ -69,11 +69,13 @@ pub trait Service: Send + Sync {
     ) -> Result<Vec<(VolumeName, Head)>>;
 
     /// The same without the volumes of damaged shards. If there are any, it gives one's damage too.
+    /// Deleted volumes can be asked for as well.
     async fn list_partly(
         &self,
         prefix: &str,
         after: &str,
         limit: usize,
+        _with_deleted: bool,
     ) -> Result<(Vec<(VolumeName, Head)>, Option<fencepost_core::Error>)> {
         Ok((self.list(prefix, after, limit).await?, None))
     }

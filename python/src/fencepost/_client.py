@@ -333,7 +333,7 @@ class Client:
 
     def save_cursors(self, consumer: str, cursors: Mapping[str, int]) -> None:
         """Moves a named consumer's cursors forward, never back. Returns once durable."""
-        _saver.save_cursors(self._nodes, consumer, cursors)
+        _saver.save_cursors(self._nodes, consumer, cursors, all_or_none=True)
 
     def consumers(self) -> dict[str, dict[str, Position]]:
         """Each named consumer's saved cursors and lag, by volume."""

@@ -17,9 +17,12 @@ _SAVE_EVERY_S = 1.0
 _LOOK_EVERY_S = 5.0
 
 
-def save_cursors(nodes: Nodes, consumer: str, cursors: Mapping[str, int]) -> None:
+def save_cursors(
+    nodes: Nodes, consumer: str, cursors: Mapping[str, int], *, all_or_none: bool = False
+) -> None:
     listed = cursor_messages(cursors)
-    nodes.call("SaveCursors", pb.SaveCursorsRequest(consumer=consumer, cursors=listed), pb.Empty)
+    request = pb.SaveCursorsRequest(consumer=consumer, cursors=listed, all_or_none=all_or_none)
+    nodes.call("SaveCursors", request, pb.Empty)
 
 
 class Saver:

@@ -169,6 +169,19 @@ async fn a_damaged_consumer_can_be_removed() {
 }
 
 #[tokio::test]
+async fn a_consumers_lag_counts_a_shop_that_came_and_went() {
+    let shell = Shell::new().await;
+    shell.ok("fencepost sql shop-1 'CREATE TABLE t(x)'");
+    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 1 --exec cat");
+    shell.ok("fencepost sql shop-2 'CREATE TABLE t(x)'; fencepost delete shop-2");
+    let lag =
+        || shell.json("fencepost consumers")[0]["consumers"][0]["positions"][1]["lag"].clone();
+    assert_eq!(lag(), 2);
+    shell.ok("fencepost follow --prefix shop- --consumer audit --limit 2 --exec cat");
+    assert_eq!(lag(), 0);
+}
+
+#[tokio::test]
 async fn a_consumers_lag_counts_the_shops_that_open_while_it_is_stopped() {
     let shell = Shell::new().await;
     shell.ok("fencepost sql shop-1 'CREATE TABLE t(x)'");

@@ -152,7 +152,14 @@ async fn grpc_codes(mut rpc: FencepostClient<Channel>, token: &str) -> Vec<Optio
         code!(commit, CommitRequest { volume: "v", base: 1u64 }),
         code!(commit_stream, stream::iter([part])),
         code!(restore, RestoreRequest { volume: "v", base: 3u64 }),
-        code!(save_cursors, proto::SaveCursorsRequest { consumer: "c".into(), cursors: cursors() }),
+        code!(
+            save_cursors,
+            proto::SaveCursorsRequest {
+                consumer: "c".into(),
+                cursors: cursors(),
+                all_or_none: true
+            }
+        ),
         code!(skip, {
             let gap = proto::Gap { volume: "v".into(), first: 2, last: 2, ..Default::default() };
             proto::SkipRequest { consumer: "c".into(), gap: Some(gap) }

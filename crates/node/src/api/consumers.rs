@@ -39,7 +39,7 @@ pub struct Position {
     pub after: Lsn,
     pub head: Lsn,
     pub lag_seconds: u64,
-    /// Whether it has no cursor here, and so holds no retention back. It follows a prefix.
+    /// Whether it has no cursor here yet. It follows a prefix.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unsaved: bool,
     pub volume: VolumeName,
@@ -83,11 +83,19 @@ impl Node {
 }
 
 impl Caller {
-    pub async fn save_cursors(&self, name: &str, cursors: CheckedCursors) -> Result<()> {
+    pub async fn save_cursors(
+        &self,
+        name: &str,
+        cursors: CheckedCursors,
+        all_or_none: bool,
+    ) -> Result<()> {
         let bytes = cursors.len() * CURSOR_BYTES;
         let save = async {
             let cursors = self.check_save(name, cursors).await?;
-            self.node().consumers.save(name, cursors).await
+            match all_or_none {
+                true => self.node().consumers.save_all_or_none(name, cursors).await,
+                false => self.node().consumers.save(name, cursors).await,
+            }
         };
         self.answer(bytes, save).await
     }

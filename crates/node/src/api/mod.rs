@@ -201,7 +201,10 @@ impl Caller {
         check_prefix(prefix).and(check_name_part("after", after))?;
         let (prefix, limit) = (self.grant().narrow(prefix)?, entries(limit));
         let (mut volumes, damage) = self
-            .answer(limit * ENTRY_BYTES, self.service().list_partly(prefix, after, limit + 1))
+            .answer(
+                limit * ENTRY_BYTES,
+                self.service().list_partly(prefix, after, limit + 1, false),
+            )
             .await?;
         if let Some(damage) = damage.clone().filter(|_| !partial) {
             return Err(damage);

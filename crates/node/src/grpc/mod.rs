@@ -254,7 +254,8 @@ impl Fencepost for Face {
     ) -> Reply<proto::Empty> {
         serve(request, async |caller, request| {
             let cursors = cursors_to_save(&request.cursors)?;
-            caller.save_cursors(&request.consumer, cursors).await.map(|()| proto::Empty {})
+            caller.save_cursors(&request.consumer, cursors, request.all_or_none).await?;
+            Ok(proto::Empty {})
         })
         .await
     }

@@ -86,7 +86,7 @@ pub async fn save(
     let name = name(params)?;
     caller.grant().may_steer(&name)?;
     let (SaveBody { cursors }, _hold) = request::json(&caller, body, VALUES_MAX).await?;
-    caller.save_cursors(&name, parse(cursors)?).await?;
+    caller.save_cursors(&name, parse(cursors)?, true).await?;
     Ok(Json(json!({"saved": true})))
 }
 

@@ -661,12 +661,14 @@ class ForkRequest(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., parent: _Optional[str] = ..., lsn: _Optional[int] = ..., time_us: _Optional[int] = ..., checksum: _Optional[bytes] = ..., id: _Optional[str] = ..., base: _Optional[int] = ...) -> None: ...
 
 class SaveCursorsRequest(_message.Message):
-    __slots__ = ("consumer", "cursors")
+    __slots__ = ("consumer", "cursors", "all_or_none")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
     CURSORS_FIELD_NUMBER: _ClassVar[int]
+    ALL_OR_NONE_FIELD_NUMBER: _ClassVar[int]
     consumer: str
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
-    def __init__(self, consumer: _Optional[str] = ..., cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ...) -> None: ...
+    all_or_none: bool
+    def __init__(self, consumer: _Optional[str] = ..., cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., all_or_none: bool = ...) -> None: ...
 
 class HeartbeatRequest(_message.Message):
     __slots__ = ("consumer", "worker", "cursors", "holds", "leaves")

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
-use fencepost::{Client, Cursor, ErrorKind, Event, Feed, VolumeName, Worker};
+use fencepost::{Client, Cursor, Event, Feed, VolumeName, Worker};
 use futures::FutureExt;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -112,9 +112,5 @@ async fn save(client: &Client, consumer: &str, cursors: Cursors) -> fencepost::R
     if cursors.is_empty() {
         return Ok(());
     }
-    match client.save_cursors(consumer, cursors).await {
-        // They are saved all the same, and the feed reports that volume.
-        Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => Ok(()),
-        saved => saved,
-    }
+    client.save_cursors_of_feed(consumer, cursors).await
 }

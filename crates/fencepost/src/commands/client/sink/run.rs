@@ -306,10 +306,8 @@ impl Sink<'_> {
     async fn save(&self, feed: &Feed) -> Result<()> {
         let (Some(name), None) = (&self.args.consumer, self.lease) else { return Ok(()) };
         let cursors = feed.checked_cursors().map(|(volume, at)| (volume.clone(), at));
-        match self.client.save_cursors(name.as_str(), cursors).await {
+        match self.client.save_cursors_of_feed(name.as_str(), cursors).await {
             Err(error) if error.kind().is_transient() => warn(&error),
-            // They are saved all the same, and the feed reports that volume.
-            Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => {}
             saved => saved?,
         }
         Ok(())
