@@ -6,6 +6,8 @@
 - **Fix:** Each `with` statement gets an `__exit__` object of its own, which the interpreter drops when the statement ends in any way. A weak reference then rolls the block back, and each later call looks too. An inner block that is cut short fails the outer one. Settings are put back in `finally`, and rows are set aside in one call of C.
 - **Test:** `python/tests/test_connect_signals.py` raises at each step in turn at which Python can run a handler. Its three tests of that failed without the fix.
 - **Attempts and wrong guesses:** The connection cannot tell by itself: an open transaction looks the same under a block that was left and under one that goes on. Nor can any `try` in `__exit__`.
+  An independent test of the fix, by a model, found that `ExitStack.pop_all()` drops that object on purpose. The block was rolled back in silence, and its second half was saved.
+  Such a block now goes on. A block inside it is refused, since a stack that was cut short looks the same. A block that never began also made the guard forget earlier reads.
 - **Cost:** None that showed: a block with a read and a write took 1.1-1.2 ms of CPU before and after, in two runs on a busy machine. It relies on CPython's counting of references.
 - **Still open:** A wrapper such as `contextlib.contextmanager` has its own `__enter__` and `__exit__` in Python. If the handler raises there, the block inside stays open for as long as the traceback keeps the wrapper.
   Blocks in that time are inner ones, and are rolled back with it. The connection gets no call, and the wrapper looks just as it does during its body. `test_a_wrapper_that_is_cut_short_loses_no_later_sale` is expected to fail.

@@ -3,7 +3,7 @@
 import sqlite3
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 
 import pytest
 from interrupts import Late, interrupts
@@ -95,6 +95,39 @@ def test_a_block_may_be_entered_through_a_stack(connect):
         sell(db)
         assert books(connect()) == 0
     assert books(connect()) == 1
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_stack_that_is_dropped_loses_nothing_in_silence(connect, is_nested):
+    """It was either cut short, or has handed the block on. A later block cannot tell which."""
+    db = connect()
+    with ExitStack() as stack:
+        stack.enter_context(db)
+        db.execute("UPDATE ledger SET debit = debit + 1")
+        stack.pop_all()
+    if is_nested:
+        with pytest.raises(sqlite3.OperationalError, match="was dropped"):
+            sell(db)
+    db.execute("UPDATE ledger SET credit = credit + 1")
+    with pytest.raises(sqlite3.OperationalError) if is_nested else nullcontext():
+        db.__exit__(None, None, None)
+    sell(db)
+    assert books(connect()) == (1 if is_nested else 2)
+
+
+def test_a_block_that_never_began_makes_the_guard_forget_no_read(connect):
+    def begin():
+        with db:
+            sys.setprofile(None)
+            sys.settrace(None)
+
+    db, other = connect(), connect()
+    for interrupt in interrupts():
+        db.execute("SELECT * FROM ledger").fetchall()
+        if interrupt(begin):
+            sell(other)
+            with pytest.raises(sqlite3.OperationalError, match="changed since"):
+                sell(db)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its generator is still in the block")

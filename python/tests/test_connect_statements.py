@@ -202,3 +202,37 @@ def test_a_commit_that_failed_does_not_succeed_when_it_is_tried_again(connect, e
         assert stock(db) == 11
     db.rollback()
     db.commit()
+
+
+@pytest.mark.parametrize("how", ["execute", "executescript"])
+@pytest.mark.parametrize("write", ["DELETE FROM gone", "CREATE TABLE odd AS SELECT json('{')"])
+@pytest.mark.parametrize("then", ["UPDATE stock SET n = 9", "DROP TABLE stock"])
+def test_a_write_that_fails_vouches_for_no_later_one(connect, elsewhere, how, write, then):
+    db = connect()
+    stock(db)
+    with pytest.raises(sqlite3.OperationalError, match=r"no such table|malformed"):
+        getattr(db, how)(write)
+    elsewhere()
+    with refused():
+        db.execute(then)
+
+
+@pytest.mark.parametrize("setting", ["optimize = 0x10002", "max_page_count = 500000"])
+def test_a_setting_is_no_read(connect, elsewhere, setting):
+    db = connect()
+    db.execute(f"PRAGMA {setting}").fetchall()
+    elsewhere()
+    with db:
+        db.execute("UPDATE stock SET n = n - 2")
+    assert stock(db) == 9
+
+
+def test_a_script_is_not_parsed_again_at_each_semicolon_in_its_texts(connect, monkeypatch):
+    db, parsed, is_complete = connect(), [], sqlite3.complete_statement
+    stock(db)
+    monkeypatch.setattr(sqlite3, "complete_statement", lambda s: parsed.append(s) or is_complete(s))
+    db.executescript(
+        """INSERT INTO stock SELECT 'a;'';' AS "b;" /* ; ' */ -- ; '\n; SELECT 1 [;];"""
+    )
+    assert len(parsed) == 2
+    assert db.execute("SELECT n FROM stock").fetchall() == [(10,), ("a;';",)]

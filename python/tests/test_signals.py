@@ -1,9 +1,11 @@
 """An exception at any step of a feed or of `transact` loses nothing, and the program goes on."""
 
+import gc
 import signal
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import islice
 
 import pytest
@@ -94,21 +96,26 @@ def count_up(tx):
 
 
 def test_a_transaction_is_whole_or_absent_and_the_next_is_saved(client, volume):
-    count = client.transact(volume, count_up).value
+    count, threads = client.transact(volume, count_up).value, set(threading.enumerate())
     for interrupt in interrupts():
         has_failed = interrupt(lambda: client.transact(volume, count_up, prefetch=[0]))
         before, count = count, client.transact(volume, count_up).value
         assert count - before in ((1, 2) if has_failed else (2,))
+    gc.collect()
+    for thread in set(threading.enumerate()) - threads:
+        with suppress(RuntimeError):  # It has yet to start.
+            thread.join(20)
+            assert not thread.is_alive()
 
 
 def test_no_stream_runs_grpcs_locks_in_the_thread_that_gets_signals(client, volume):
     """One that an exception left locked would stop every stream of the client."""
 
     def note(frame, event, _):
-        if event == "call" and frame.f_globals["__name__"] == "threading":
-            callers.add(frame.f_back.f_globals["__name__"])
+        if event == "call" and frame.f_code.co_name in ("__enter__", "wait"):
+            modules.add(frame.f_globals["__name__"])
 
-    callers = set()
+    modules = set()
     sys.setprofile(note)
     try:
         client.transact(volume, count_up)
@@ -116,7 +123,7 @@ def test_no_stream_runs_grpcs_locks_in_the_thread_that_gets_signals(client, volu
             next(feed)
     finally:
         sys.setprofile(None)
-    assert callers and "grpc._channel" not in callers
+    assert "fencepost._stream" in modules and "threading" not in modules
 
 
 def test_a_signal_while_a_feed_waits_spares_its_stream(client, volume):

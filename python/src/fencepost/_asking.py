@@ -11,7 +11,7 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeVar
 
-from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, quoted, verb
+from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, assigns, quoted, verb
 
 _EFFECTS = "fencepost_effects"
 _TEMP = 1
@@ -59,7 +59,9 @@ class Statement:
 
     @property
     def asks(self) -> bool:
-        return self.verb in ASKS or (self.verb == "PRAGMA" and not self.effects.writes)
+        if self.verb == "PRAGMA":
+            return not assigns(self.sql) and not self.effects.writes
+        return self.verb in ASKS
 
 
 class Asking(sqlite3.Connection):

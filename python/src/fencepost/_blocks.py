@@ -4,6 +4,9 @@ A signal's handler may raise before the first line of `__exit__`, so that method
 to end its block. But a `with` statement looks `__exit__` up before it calls `__enter__`, and drops
 what it found as it ends, however that is. So each gets an object of its own, and a block lasts no
 longer than that object.
+
+An `ExitStack` looks `__exit__` up on the class. It may also drop that on purpose, for other code to
+end the block. So its block goes on, but no other may begin inside it and pass for saved.
 """
 
 import asyncio
@@ -32,9 +35,10 @@ def _caller() -> tuple[threading.Thread, object]:
 class Block:
     """One `with` block, or one call of `__enter__`."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_stacked: bool = False) -> None:
         self.caller = _caller()
-        self.is_cut_short = False
+        self._is_stacked = is_stacked
+        self.has_begun = self.is_cut_short = False
         self.statement: weakref.ref[object] | None = None
         self.running = threading.Lock()
         self.running.acquire()
@@ -55,9 +59,12 @@ class Block:
         block.statement = weakref.ref(found(), tell)
         return block
 
-    def is_left(self) -> bool:
+    def is_dropped(self) -> bool:
         statement = self.statement
-        return self.is_cut_short or (statement is not None and statement() is None)
+        return statement is not None and statement() is None
+
+    def is_left(self) -> bool:
+        return self.is_cut_short or (self.is_dropped() and not self._is_stacked)
 
 
 class Exit:
@@ -67,7 +74,8 @@ class Exit:
         self._method = method
 
     def __get__(self, db: object, _: object = None) -> Callable[..., Literal[False]]:
-        bound = functools.partial(self._method, *([] if db is None else [db]), own=Block())
+        own = Block(is_stacked=db is None)
+        bound = functools.partial(self._method, *([] if db is None else [db]), own=own)
         _found.exit = weakref.ref(bound)
         return bound
 
@@ -104,6 +112,9 @@ class Blocks:
 
     def left(self) -> list[Block]:
         return [block for block in self._line[:] if block.is_left()]
+
+    def dropped(self) -> list[Block]:
+        return [block for block in self._line[:] if block.is_dropped()]
 
     def open_beside(self, block: Block) -> int | None:
         """How many others are open, if this one is."""

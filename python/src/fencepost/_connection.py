@@ -77,9 +77,11 @@ class Connection(Guard):
     def __enter__(self) -> "Connection":
         block = Block.entering(self._end_left_blocks)
         self._end_left_blocks()
+        self._refuse_in_dropped_block()
         try:
             self._owner.enter(block)
             self._begin_block()
+            block.has_begun = True
         except sqlite3.Error:
             self._owner.leave(block)
             raise
@@ -94,6 +96,7 @@ class Connection(Guard):
         self._end_left_blocks()
         block = self._owner.ending(own)
         if block is None:
+            self._end("rollback")
             raise _undone()
         try:
             with self._lock:
@@ -238,10 +241,20 @@ class Connection(Guard):
             with self._lock:
                 if (others := self._owner.open_beside(block)) is not None:
                     self._end("rollback")
-                    self._end_reads(goes_on=others > 0)
+                    self._end_reads(goes_on=others > 0 or not block.has_begun)
                     del self._blocks[others:]
                     self._is_held, self._is_undone = False, others > 0
                 self._owner.leave(block)
+
+    def _refuse_in_dropped_block(self) -> None:
+        if (dropped := self._owner.dropped()) and self._owner.is_caller():
+            for block in dropped:
+                block.is_cut_short = True
+            self._end_left_blocks()
+            raise _aborted(
+                "the ExitStack of an open `with connection:` block was dropped, so that block is "
+                "rolled back; keep what `pop_all()` returns until the block has ended"
+            )
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction

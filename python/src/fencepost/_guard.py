@@ -100,12 +100,18 @@ class Guard(Asking):
         if statement.verb == "CREATE" and statement.effects.writes_temp:
             self._read(statement)
             return run()
-        if statement.defines or in_script:
-            return self._write_alone(statement, run) if self._pending() else run()
-        if self._commits_by_itself():
-            self._check_write(statement)
-            return run()
-        return self._write_first(statement, run)
+        before = set(self._unchecked), set(self._defined_on)
+        try:
+            if statement.defines or in_script:
+                return self._write_alone(statement, run) if self._pending() else run()
+            if self._commits_by_itself():
+                self._check_write(statement)
+                return run()
+            return self._write_first(statement, run)
+        except BaseException:
+            # The program may write something else from the same reads, in another turn.
+            self._unchecked, self._defined_on = self._unchecked | before[0], before[1]
+            raise
 
     def _check_write(self, statement: Statement, *, in_script: bool = False) -> None:
         facts = self._pending()

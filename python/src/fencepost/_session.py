@@ -4,9 +4,10 @@ import itertools
 import queue
 import threading
 import time
+import weakref
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ._commit import MESSAGE_BYTES_MAX, plain
 from ._errors import INTERRUPTS, Conflict, Error, OutcomeUnknown, Unreachable, from_failure
@@ -26,8 +27,10 @@ class _Session:
     """One stream for one transaction, with one call at a time. Closing it gives up any turn."""
 
     def __init__(self, node: Node) -> None:
-        self._calls: queue.SimpleQueue[pb.Calls | None] = queue.SimpleQueue()
-        self._answers = node.stream("Session", iter(self._calls.get, None), pb.Answers)
+        self._calls: queue.SimpleQueue[Any] = queue.SimpleQueue()
+        # It ends gRPC's sending thread, also if an exception keeps the session from being closed.
+        self._end = weakref.ref(self, self._calls.put)
+        self._answers = node.stream("Session", iter(self._calls.get, self._end), pb.Answers)
         self._numbers = itertools.count(1)
         # The function may read from several threads.
         self._asking = threading.Lock()
@@ -63,7 +66,7 @@ class _Session:
         return Transaction(answer.attempt, sent, fetch)
 
     def close(self) -> None:
-        self._calls.put(None)
+        self._calls.put(self._end)
         self._answers.close()
 
 

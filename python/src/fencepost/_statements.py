@@ -4,11 +4,10 @@ import re
 import sqlite3
 from collections.abc import Iterator
 
-_TOKEN = re.compile(
-    r"""[\s;\ufeff]+ | --[^\n]* | /\*.*?(?:\*/|\Z)
-    | ( '[^']*' | "[^"]*" | `[^`]*` | \[[^]]*] | \w+ | . )""",
-    re.DOTALL | re.VERBOSE,
-)
+_COMMENT = r"--[^\n]*|/\*.*?(?:\*/|\Z)"
+_QUOTED = r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]"""
+_TOKEN = re.compile(rf"[\s;\ufeff]+|{_COMMENT}|({_QUOTED}|\w+|.)", re.DOTALL)
+_SEMICOLON = re.compile(rf"{_COMMENT}|{_QUOTED}|(;)", re.DOTALL)
 
 CHANGES_ROWS = ("INSERT", "UPDATE", "DELETE", "REPLACE")
 CHANGES_SCHEMA = ("CREATE", "DROP", "ALTER")
@@ -28,14 +27,20 @@ def verb(sql: str) -> str:
     return ""
 
 
+def assigns(sql: str) -> bool:
+    return "=" in _TOKEN.findall(sql)
+
+
 def quoted(text: str, mark: str = '"') -> str:
     return mark + text.replace(mark, mark * 2) + mark
 
 
 def split(script: str) -> Iterator[str]:
     start = 0
-    for semicolon in re.finditer(";", script):
-        if sqlite3.complete_statement(statement := script[start : semicolon.end()]):
+    for semicolon in _SEMICOLON.finditer(script):
+        if semicolon[1] and sqlite3.complete_statement(
+            statement := script[start : semicolon.end()]
+        ):
             start = semicolon.end()
             yield statement
     yield script[start:]

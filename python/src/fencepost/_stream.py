@@ -4,6 +4,7 @@ gRPC's streams take locks in Python code. An exception from a signal's handler c
 and that stops the whole channel. So the caller's thread only touches queues that are written in C.
 """
 
+import _thread
 import time
 import weakref
 from collections import deque
@@ -40,7 +41,9 @@ class Stream(Generic[M]):
         self.node = node
         self._call = call = _Call[M](node, limit_s)
         call.owner = weakref.ref(self, call.closing.put)
-        Thread(target=call.run, args=[start, requests], name="fencepost-call", daemon=True).start()
+        thread = Thread(target=call.run, args=[start, requests], name="fencepost-call", daemon=True)
+        # `start` takes such a lock too.
+        _thread.start_new_thread(thread.start, ())
 
     def __iter__(self) -> "Stream[M]":
         return self
