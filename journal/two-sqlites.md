@@ -35,6 +35,8 @@ The test has a till build an index on each listed expression over about 1,300 aw
 
 ## Values that no schema shows
 
+Since 0.6, [one rule](one-rule-for-conversions.md) decides which values are looked at.
+
 A second probe had a node work out the JSON and text functions on 32,000 numbers and some 30 odd values, and ten other builds compare. All are conda-forge's but Debian's 3.40.
 
 | value | who differs from 3.55 |

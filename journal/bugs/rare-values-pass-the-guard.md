@@ -22,6 +22,6 @@ Refusing every write to a page that has a rare row would have been simpler for t
 - An older SQLite's scan differs from the index. A VFS does not see which expression a query has, so it could only refuse every read of the row's page, or of the index until the whole table is checked. The check before a search was [tried in 0.4](../two-sqlites.md#options).
   A file does just the same, so the manual has it among SQLite's own doings. `test_a_till_searches_for_a_rare_value_as_in_a_file_of_a_newer_sqlite` has 3.40 search a volume, and a file that only 3.54 has written: the answers are equal, and both find the row only by the index.
   So did a file from `apsw` with 3.55, for an empty blob in `substr`, on which 3.54 still agrees with 3.40.
-- By reading: a till may index a `STORED` column in which another build has misread a number, and a JSON5 comment before the colon still hides a number.
+- By reading: a till may index a `STORED` column in which another build has misread a number, and a JSON5 comment before the colon still hides a number. Both are [fixed since](conversions-pass-the-guard.md).
 
 **Tests.** `test_rare_values.py`, `test_other_imports.py` and `test_verify.py` in `tests/sqlites`.

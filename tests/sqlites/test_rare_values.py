@@ -191,6 +191,15 @@ def test_a_node_indexes_no_stored_value_that_a_till_made_of_a_rare_one(commands,
     assert commands.values("PRAGMA integrity_check") == ["ok"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file does the same")
+def test_a_till_finds_a_rare_value_with_and_without_the_index(commands, till):
+    commands.values(rf"""{TABLE} CREATE INDEX i ON t(doc ->> 'a');
+        INSERT INTO t(doc) VALUES ('{{"\u0061": 1}}')""")
+    query = "SELECT id FROM t {} WHERE doc ->> 'a' = 1"
+    for plan in "INDEXED BY i", "NOT INDEXED":
+        assert till.execute(query.format(plan)).fetchall() == [(1,)], plan
+
+
 @pytest.mark.parametrize(("term", "value"), RARE[:-1])
 def test_a_till_searches_for_a_rare_value_as_in_a_file_of_a_newer_sqlite(
     commands, till, tmp_path, term, value

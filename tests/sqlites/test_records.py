@@ -5,6 +5,8 @@ from contextlib import closing
 
 import pytest
 
+import fencepost
+
 ROWS = """CREATE TABLE t(x INTEGER PRIMARY KEY, w, y){}; INSERT INTO t VALUES (9000, 1, 3);"""
 CUT = """PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, ', y)', ')');
     PRAGMA writable_schema = RESET;"""
@@ -27,6 +29,16 @@ def test_nor_one_that_it_has_added_in_the_same_transaction(till, refusal):
     till.executescript(f"CREATE TABLE t(x INTEGER PRIMARY KEY, w); {NEWER}")
     fill = "ALTER TABLE t ADD y; UPDATE t SET y = 3 WHERE x = 3000;"
     assert "DROP COLUMN" in refusal(f"BEGIN; {fill} {CUT} COMMIT")
+
+
+def test_nor_on_an_attached_volume(commands, cluster, till):
+    till.executescript(f"CREATE TABLE t(x INTEGER PRIMARY KEY, w); {NEWER}")
+    fill = "ALTER TABLE v.t ADD y; UPDATE t SET y = 3 WHERE x = 3000;"
+    with closing(sqlite3.connect("file::memory:", uri=True, isolation_level=None)) as db:
+        db.execute("ATTACH ? AS v", [fencepost.sqlite_uri(commands.volume, cluster.urls)])
+        with pytest.raises(sqlite3.Error):
+            db.executescript(f"BEGIN; {fill} {CUT.replace('sqlite_', 'v.sqlite_')} COMMIT")
+        assert "DROP COLUMN" in db.execute("PRAGMA v.fencepost_error").fetchone()[0]
 
 
 def test_sound_changes_of_a_statement_pass(till):

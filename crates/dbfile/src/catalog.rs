@@ -5,23 +5,36 @@
 //! index is shared only if it is made of [listed expressions](crate::expression). Any other has an
 //! [`Owner`], and no other SQLite may search it or write to its table.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use fencepost_core::PageNo;
 
 use crate::Schema;
-use crate::rare::{Risk, is_risky};
+use crate::column::Column;
+use crate::fulltext::FullText;
+use crate::rare::Risk;
 use crate::records::{self, Outline};
+use crate::schema::Entry;
 use crate::stored::{Rewrite, Stored};
-use crate::table::{Column, Decimals, Declaration, Owner};
+use crate::table::{Declaration, Owner};
+use crate::uses::Use;
 use crate::words::{is, lexemes};
+
+/// How an SQLite reads the decimals in a JSON document. That depends on its build, not only on its version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Decimals {
+    /// As the nodes do.
+    Exact,
+    /// Some, such as 8766.206142, are off in their last bit.
+    Inexact,
+}
 
 /// The default is that of an empty volume.
 #[derive(Default)]
 pub struct Catalog {
     /// The indexes that are not shared. If one `UNIQUE` constraint of a table is not, none counts as such.
     pub owned: Vec<Index>,
-    /// The shared ones that have [rare values](crate::rare).
+    /// The shared ones that have [rare values](crate::rare), unless it is the nodes' own catalog.
     pub watched: Vec<Watched>,
     pub(crate) tables: Vec<Table>,
 }
@@ -31,9 +44,12 @@ pub struct Catalog {
 pub struct Watched {
     pub name: String,
     pub table: String,
+    pub sql: String,
     pub root: PageNo,
     pub table_root: PageNo,
     pub risk: Risk,
+    /// Then `root` is that of the table with its words, and each table that feeds it has one of these.
+    pub is_full_text: bool,
 }
 
 impl Watched {
@@ -70,35 +86,77 @@ pub(crate) struct Table {
 }
 
 impl Catalog {
-    /// What cannot be read is left out, as SQLite opens no such database.
+    /// For the nodes. What cannot be read is left out, as SQLite opens no such database.
     pub fn of(schema: &Schema) -> Self {
-        Self::for_sqlite(schema, Decimals::Exact)
+        Self::of_entries(&schema.entries(), None)
     }
 
-    /// The same for an SQLite that may share fewer indexes than the list has.
+    /// For another SQLite, which may share fewer indexes than the list has.
     pub fn for_sqlite(schema: &Schema, decimals: Decimals) -> Self {
-        let (entries, mut this) = (schema.entries(), Self::default());
+        let entries = schema.entries();
+        let mut this = Self::of_entries(&entries, Some(decimals));
+        this.watch_full_text(&entries);
+        this.watched.iter_mut().for_each(|index| index.risk.encoding = schema.encoding);
+        this
+    }
+
+    /// For a database that any build may have written. Each index in which one may have met a rare value
+    /// counts as the nodes', and only such full-text indexes stay watched.
+    pub fn of_file<E>(
+        schema: &Schema,
+        mut outline: impl FnMut(PageNo) -> Result<Option<Outline>, E>,
+    ) -> Result<Self, E> {
+        let (mut this, mut tables) = (Self::for_sqlite(schema, Decimals::Exact), HashMap::new());
+        let mut seen = HashSet::new();
+        for index in std::mem::take(&mut this.watched) {
+            let doubts = match tables.get(&index.table_root) {
+                Some(doubts) => *doubts,
+                None => records::doubts(index.table_root, &mut seen, &mut outline)?,
+            };
+            tables.insert(index.table_root, doubts);
+            match doubts.touch(&index.risk) {
+                true if index.is_full_text => this.watched.push(index),
+                true => {
+                    let Watched { name, table, sql, root, table_root, .. } = index;
+                    let owner = Owner::Nodes("rare values".into());
+                    this.owned.push(Index { name, table, sql, root, table_root, owner });
+                }
+                false => {}
+            }
+        }
+        Ok(this)
+    }
+
+    fn of_entries(entries: &[Entry], decimals: Option<Decimals>) -> Self {
+        let mut this = Self::default();
         let mut indexes = HashMap::<_, Vec<_>>::new();
         for index in entries.iter().filter(|entry| entry.kind == "index") {
             indexes.entry(index.table.to_ascii_lowercase()).or_default().push(index);
         }
         for table in entries.iter().filter(|entry| entry.kind == "table") {
             let Some(table_root) = table.root else { continue };
-            let words = lexemes(&table.sql);
-            let declaration = Declaration::new(&words, decimals);
+            let declaration = Declaration::new(&lexemes(&table.sql));
             let indexes = indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default();
             for index in &indexes {
-                let (Some(root), own) = (index.root, lexemes(&index.sql)) else { continue };
+                let Some(root) = index.root else { continue };
                 let [name, table, sql] = [&index.name, &table.name, &index.sql].map(String::clone);
-                if let Some(owner) = declaration.owner_of(&own) {
-                    this.owned.push(Index { name, table, sql, root, table_root, owner });
-                } else if let Some(risk) = declaration.risk_of(&words, &own) {
-                    this.watched.push(Watched { name, table, root, table_root, risk });
-                }
+                let owner = match declaration.judge_index(&lexemes(&sql)) {
+                    Err(owner) => owner,
+                    Ok(risk) if decimals == Some(Decimals::Inexact) && risk.has(Use::Extract) => {
+                        Owner::Nodes("the decimals in JSON, which some builds misread".into())
+                    }
+                    Ok(risk) if decimals.is_none() || risk.columns.is_empty() => continue,
+                    Ok(risk) => {
+                        let is_full_text = false;
+                        let index =
+                            Watched { name, table, sql, root, table_root, risk, is_full_text };
+                        this.watched.push(index);
+                        continue;
+                    }
+                };
+                this.owned.push(Index { name, table, sql, root, table_root, owner });
             }
             let Declaration { fields, disputed, stored, .. } = declaration;
-            let stored =
-                if words.iter().any(|it| is_risky(it)) { stored_of(&words) } else { stored };
             this.tables.push(Table {
                 name: table.name.clone(),
                 stored,
@@ -109,6 +167,26 @@ impl Catalog {
             });
         }
         this
+    }
+
+    fn watch_full_text(&mut self, entries: &[Entry]) {
+        let named = entries.iter().filter(|entry| matches!(&*entry.kind, "table" | "view"));
+        let named = HashMap::from_iter(named.map(|entry| (entry.name.to_ascii_lowercase(), entry)));
+        let stored = |name: &str| named.get(name).and_then(|it: &&Entry| Some((*it, it.root?)));
+        let mut declarations = HashMap::new();
+        for entry in entries.iter().filter(|entry| entry.kind == "table" && entry.root.is_none()) {
+            let Some(index) = FullText::of(entry, &named, entries) else { continue };
+            let Some((_, root)) = stored(&index.words) else { continue };
+            for (source, uses) in index.sources {
+                let Some((source, table_root)) = stored(&source) else { continue };
+                let declare = || Declaration::new(&lexemes(&source.sql));
+                let risk = declarations.entry(table_root).or_insert_with(declare).held(uses);
+                let (name, table, sql) = (entry.name.clone(), source.name.clone(), String::new());
+                let index =
+                    Watched { name, table, sql, root, table_root, risk, is_full_text: true };
+                self.watched.extend((!index.risk.columns.is_empty()).then_some(index));
+            }
+        }
     }
 
     /// Those that only the nodes' SQLite may use.
@@ -163,7 +241,7 @@ impl std::fmt::Display for Index {
 
 /// That of the index which a `CREATE INDEX` makes on a `CREATE TABLE`, unless it is shared.
 pub fn owner_of(table: &str, index: &str) -> Option<Owner> {
-    Declaration::new(&lexemes(table), Decimals::Exact).owner_of(&lexemes(index))
+    Declaration::new(&lexemes(table)).judge_index(&lexemes(index)).err()
 }
 
 /// A query for the `CREATE TABLE` of that name.
@@ -174,12 +252,7 @@ pub fn query_of_table(name: &str) -> String {
 
 /// What the rows of a `CREATE TABLE` need before a `CREATE INDEX` on it, if anything.
 pub fn rewrite_for(name: &str, table: &str, index: &str) -> Option<Rewrite> {
-    stored_of(&lexemes(table))?.rewrite_for(name, index)
-}
-
-/// Until a column has an index, any till may store in it what it makes of a rare value.
-fn stored_of(table: &[&str]) -> Option<Stored> {
-    Declaration::new(table, Decimals::Unknown).stored
+    Declaration::new(&lexemes(table)).stored?.rewrite_for(name, index)
 }
 
 /// What to tell the writer of an `ALTER TABLE` that adds a column whose default versions read differently.

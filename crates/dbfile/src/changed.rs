@@ -37,14 +37,23 @@ fn children(node: &Node) -> impl Iterator<Item = PageNo> {
     (0..=node.cells).filter(|_| !node.is_leaf).filter_map(|at| node.child(at))
 }
 
-/// The type and the bytes of each field, by <https://sqlite.org/fileformat.html#record_format>.
-pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+/// The type of each field, by <https://sqlite.org/fileformat.html#record_format>.
+pub(crate) fn kinds(record: &[u8]) -> impl Iterator<Item = usize> {
+    let mut types = split(record).0;
+    std::iter::from_fn(move || usize::try_from(varint(&mut types)?).ok())
+}
+
+/// The types and the values.
+fn split(record: &[u8]) -> (&[u8], &[u8]) {
     let mut rest = record;
     let length = varint(&mut rest).and_then(|it| usize::try_from(it).ok()).unwrap_or_default();
-    let mut types = record.get(record.len() - rest.len()..length).unwrap_or_default();
-    let mut values = record.get(length..).unwrap_or_default();
-    std::iter::from_fn(move || {
-        let kind = usize::try_from(varint(&mut types)?).ok()?;
+    rest.split_at(length.saturating_sub(record.len() - rest.len()).min(rest.len()))
+}
+
+/// The type and the bytes of each field.
+pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    let mut values = split(record).1;
+    kinds(record).map_while(move |kind| {
         let size = [0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0].get(kind).copied();
         Some((kind, values.split_off(..size.unwrap_or_else(|| (kind - 12) / 2))?))
     })
@@ -56,6 +65,8 @@ pub struct Entries {
     rowids: HashSet<i64>,
     /// Without rowids a row's first field is somewhere in its entry.
     values: HashSet<(usize, Vec<u8>)>,
+    /// All rows of these count too.
+    pub pages: HashSet<PageNo>,
 }
 
 impl Entries {
@@ -96,7 +107,7 @@ pub fn find<T, E>(
     touched: Option<&HashSet<PageNo>>,
     entries: &Entries,
     mut read: impl FnMut(Side, PageNo) -> Result<Option<Page>, E>,
-    mut test: impl FnMut(&[u8]) -> Option<T>,
+    mut test: impl FnMut(Side, &[u8]) -> Option<T>,
 ) -> Result<Option<T>, E> {
     let is_touched = |page| touched.is_none_or(|pages| pages.contains(&page));
     let (mut kept, mut sides) = (HashSet::new(), [Vec::new(), Vec::new()]);
@@ -112,11 +123,14 @@ pub fn find<T, E>(
                     continue;
                 };
                 if touched.is_some() {
-                    sides[side as usize].push(node);
-                    continue;
+                    sides[side as usize].push(node.clone());
+                    if !entries.pages.contains(&page) {
+                        continue;
+                    }
                 }
                 for cell in cells(&node) {
-                    if let Some(found) = test(&record(cell, usable, |page| read(side, page))?) {
+                    if let Some(found) = test(side, &record(cell, usable, |page| read(side, page))?)
+                    {
                         return Ok(Some(found));
                     }
                 }
@@ -133,7 +147,7 @@ pub fn find<T, E>(
         };
         let changed = |node| cells(node).filter(move |cell| differs(node, cell));
         for cell in sides[side as usize].iter().flat_map(changed) {
-            if let Some(found) = test(&record(cell, usable, |page| read(side, page))?) {
+            if let Some(found) = test(side, &record(cell, usable, |page| read(side, page))?) {
                 return Ok(Some(found));
             }
         }

@@ -2,10 +2,14 @@
 //!
 //! Versions differ wherever a real becomes text or text becomes a real, in rounding and in dates, and
 //! builds differ in `LIKE` and in mathematics. So an expression passes only if each of its parts is
-//! listed here, and gets values of a [`Kind`] that it need not convert in those ways.
+//! listed here, and gets values of a [`Kind`] that it mostly need not convert in those ways. Where it
+//! still may, as with a text in a numeric column, that is one of its [uses](crate::uses).
 //! `tests/sqlites/test_listed_expressions.py` runs the list on each SQLite at hand.
 
+use crate::conversion::{leading_number, misprinted};
+use crate::json::{self, Scalar};
 use crate::literal::{is_number, is_short_number, is_short_text};
+use crate::uses::{Source, Use, Uses};
 use crate::words::{is, unquoted};
 
 /// What is known of a value. Any may be NULL.
@@ -84,36 +88,51 @@ const DEPTH_MAX: usize = 50;
 pub type Unlisted = String;
 type Result<T = Value<'static>> = std::result::Result<T, Unlisted>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Value<'a> {
     kind: Kind,
     literal: Option<&'a str>,
+    /// Each that it may be. A number that is computed has none.
+    sources: Vec<Source>,
 }
 
 impl From<Kind> for Value<'_> {
     fn from(kind: Kind) -> Self {
-        Self { kind, literal: None }
+        Self { kind, literal: None, sources: Vec::new() }
     }
 }
 
-/// `column` gives `None` for a name that is no column's. `member` is what a JSON member counts as.
-/// `joins` tells whether a word makes a text of pieces.
-pub fn judge(
-    words: &[&str],
-    member: Kind,
-    column: &dyn Fn(&str) -> Option<Result<Kind>>,
-    joins: &dyn Fn(&str) -> bool,
-) -> Result<Kind> {
-    let mut parser = Parser { rest: words, member, column, joins, depth: 0 };
-    let value = parser.expression(0)?;
-    parser.rest.first().map_or(Ok(value.kind), |word| Err(word.to_ascii_uppercase()))
+/// A listed expression.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Listed {
+    pub kind: Kind,
+    /// Each that its value may be.
+    pub sources: Vec<Source>,
+    pub uses: Uses,
+}
+
+impl Listed {
+    /// With one more use of its value.
+    pub fn then(mut self, how: Use) -> Self {
+        self.uses.extend(self.sources.iter().map(|source| (how, source.clone())));
+        self
+    }
+}
+
+/// `column` gives `None` for a name that is no column's.
+pub fn judge(words: &[&str], column: &dyn Fn(&str) -> Option<Result<Kind>>) -> Result<Listed> {
+    let mut parser = Parser { rest: words, column, uses: Uses::new(), depth: 0 };
+    let Value { kind, mut sources, .. } = parser.expression(0)?;
+    sources.sort();
+    sources.dedup();
+    let listed = Listed { kind, sources, uses: parser.uses };
+    parser.rest.first().map_or(Ok(listed), |word| Err(word.to_ascii_uppercase()))
 }
 
 struct Parser<'a, 'b> {
     rest: &'b [&'a str],
-    member: Kind,
     column: &'b dyn Fn(&str) -> Option<Result<Kind>>,
-    joins: &'b dyn Fn(&str) -> bool,
+    uses: Uses,
     depth: usize,
 }
 
@@ -131,12 +150,70 @@ impl<'a> Parser<'a, '_> {
         if is(next, word) { Ok(()) } else { Err(next.to_ascii_uppercase()) }
     }
 
-    /// No row would show a rare value in a document that the words since `start` put together.
-    fn check_document(&self, start: &[&str]) -> Result<()> {
-        match start[..start.len() - self.rest.len()].iter().any(|word| (self.joins)(word)) {
-            true => Err("JSON that is made with || or replace()".into()),
-            false => Ok(()),
+    fn note(&mut self, how: Use, value: &Value<'_>) {
+        self.uses.extend(value.sources.iter().map(|source| (how, source.clone())));
+    }
+
+    fn convert(&mut self, what: &str, values: &[Value<'_>], takes: &[Kind]) -> Result<()> {
+        for (value, wanted) in
+            values.iter().zip(takes.iter().chain(takes.last().into_iter().cycle()))
+        {
+            match (value.kind.fits(*wanted), wanted) {
+                (true, Text) if value.kind == Member => self.note(Use::Print, value),
+                (true, Number) => self.note(Use::Read, value),
+                (true, _) => {}
+                (_, Text) => return Err(format!("{what} of a value that is not declared as TEXT")),
+                (_, Number) => {
+                    return Err(format!("{what} of a value that is not declared as a number"));
+                }
+                _ => return Err(format!("{what} with those arguments")),
+            }
         }
+        Ok(())
+    }
+
+    /// A member that is chosen among texts serves as a text from then on.
+    fn any_of(&mut self, values: &[Value<'_>]) -> Value<'static> {
+        let kind = values.iter().fold(Null, |kind, value| kind.or(value.kind));
+        let members = values.iter().filter(|value| (kind, value.kind) == (Text, Member));
+        members.for_each(|member| self.note(Use::Print, member));
+        Value { sources: values.iter().flat_map(|it| it.sources.clone()).collect(), ..kind.into() }
+    }
+
+    /// A column's affinity converts what it is compared with.
+    fn compare(&mut self, left: &Value<'_>, others: &[Value<'_>]) -> Result {
+        // Beside a number, and beside a text.
+        let is_harmless = |value: &Value<'_>| {
+            let real = value.literal.filter(|it| it.contains('.')).and_then(|it| it.parse().ok());
+            let is_short = value.literal.is_some_and(is_short_text);
+            [is_short, is_short && real.is_none_or(|it| misprinted(None, it).is_none())]
+        };
+        let conversion = |value: &Value<'_>, other: &Value<'_>| match other.kind {
+            _ if value.literal.or(other.literal).is_some() => None,
+            Text => Some(Use::Print).filter(|_| value.kind == Member),
+            Integer | Number => Some(Use::Coerce),
+            _ => None,
+        };
+        let left_is_harmless = is_harmless(left);
+        let mut met = Vec::new();
+        for right in others {
+            let kinds = [left.kind, right.kind];
+            if !(left_is_harmless[usize::from(right.kind == Text)]
+                || is_harmless(right)[usize::from(left.kind == Text)]
+                || left.kind == right.kind
+                || kinds.iter().all(|kind| kind.fits(Number))
+                || kinds.iter().all(|kind| matches!(kind, Text | Member)))
+            {
+                return Err("a comparison that may convert between text and numbers".into());
+            }
+            conversion(right, left).inspect(|how| self.note(*how, right));
+            // A list may be long, and so may what it is compared with.
+            if !met.contains(&(right.kind, right.literal.is_some())) {
+                met.push((right.kind, right.literal.is_some()));
+                conversion(left, right).inspect(|how| self.note(*how, left));
+            }
+        }
+        Ok(Count.into())
     }
 
     /// Takes operators of this `level` and of those that bind more.
@@ -145,7 +222,6 @@ impl<'a> Parser<'a, '_> {
         if self.depth > DEPTH_MAX {
             return Err("an expression that is nested so deeply".into());
         }
-        let start = self.rest;
         let mut left = self.operand()?;
         while let Some(word) = self.rest.first() {
             if self.eat("COLLATE") {
@@ -154,61 +230,90 @@ impl<'a> Parser<'a, '_> {
             }
             let own = OPERATORS.iter().position(|among| among.iter().any(|it| is(it, word)));
             let Some(own) = own.filter(|own| *own >= level) else { break };
-            if word.starts_with("->") {
-                self.check_document(start)?;
-            }
-            left = self.operation(left, own)?.into();
+            left = self.operation(left, own)?;
         }
         self.depth -= 1;
         Ok(left)
     }
 
-    fn operation(&mut self, left: Value<'a>, level: usize) -> Result<Kind> {
+    fn operation(&mut self, left: Value<'a>, level: usize) -> Result {
         let is_negated = self.eat("NOT");
         let operator = self.next()?.to_ascii_uppercase();
         match &*operator {
-            "ISNULL" | "NOTNULL" | "NULL" => return Ok(Count),
-            "IN" => return self.expect("(").and_then(|()| compare(left, &self.list()?)),
+            "ISNULL" | "NOTNULL" | "NULL" => return Ok(Count.into()),
+            "IN" => {
+                let values = self.expect("(").and_then(|()| self.list())?;
+                return self.compare(&left, &values);
+            }
             "BETWEEN" => {
                 let least = self.expression(level + 1)?;
-                self.expect("AND")?;
-                return compare(left, &[least, self.expression(level + 1)?]);
+                let most = self.expect("AND").and_then(|()| self.expression(level + 1))?;
+                return self.compare(&left, &[least, most]);
             }
             "IS" => _ = self.eat("NOT"),
             _ if is_negated => return Err(operator),
             _ => {}
         }
-        let right = self.expression(level + 1)?;
-        let both = |kind| convert(&operator, &[left, right], &[kind]);
+        let values = [left, self.expression(level + 1)?];
+        let [left, right] = &values;
+        let mut both = |takes, gives| self.convert(&operator, &values, &[takes]).map(|()| gives);
         match &*operator {
-            "AND" | "OR" => Ok(Count),
-            "||" => both(Text).map(|()| Text),
-            "->" => check_path(&[right]).map(|()| Text),
-            "->>" => check_path(&[right]).map(|()| self.member),
-            "+" | "-" if both(Count).is_ok() => Ok(Count),
-            "+" | "-" | "*" | "/" | "%" => both(Number).map(|()| Number),
-            "&" | "|" | "<<" | ">>" => both(Number).map(|()| Integer),
-            _ => compare(left, &[right]),
+            "AND" | "OR" => {
+                values.iter().for_each(|value| self.note(Use::Test, value));
+                Ok(Count.into())
+            }
+            "||" => both(Text, Value { sources: vec![Source::Made], ..Text.into() }),
+            "->" => self.member(&values, Text),
+            "->>" => self.member(&values, Member),
+            "+" | "-" if values.iter().all(|value| value.kind.fits(Count)) => Ok(Count.into()),
+            "+" | "-" | "*" | "/" | "%" => both(Number, Number.into()),
+            "&" | "|" | "<<" | ">>" => both(Number, Integer.into()),
+            _ => {
+                let is_truth = |word| is(word, "TRUE") || is(word, "FALSE");
+                if operator == "IS" && right.literal.is_some_and(is_truth) {
+                    self.note(Use::Test, left);
+                }
+                self.compare(left, &values[1..])
+            }
         }
+    }
+
+    /// What a function of JSON gives for a document and a path.
+    fn member(&mut self, values: &[Value<'_>], kind: Kind) -> Result {
+        let (document, member) = match values {
+            [document, Value { literal: Some(path), kind: Text, .. }]
+                if is_plain_path(&unquoted(path)) =>
+            {
+                (document, Source::member(&unquoted(path)))
+            }
+            _ => return Err("a JSON path other than one such as '$.lines[0].item'".into()),
+        };
+        self.note(Use::Parse, document);
+        self.uses.extend((kind == Member).then(|| (Use::Extract, member.clone())));
+        Ok(Value { sources: Vec::from_iter((kind != Count).then_some(member)), ..kind.into() })
     }
 
     fn operand(&mut self) -> Result<Value<'a>> {
         let mut word = self.next()?;
-        let literal = |kind| Ok(Value { kind, literal: Some(word) });
+        let literal = move |kind| Ok(literal(word, kind));
         match &*word.to_ascii_uppercase() {
             "(" => return self.expression(0).and_then(|value| self.expect(")").map(|()| value)),
-            "NOT" => return self.expression(EQUALITY).map(|_| Count.into()),
+            "NOT" => {
+                let value = self.expression(EQUALITY)?;
+                self.note(Use::Test, &value);
+                return Ok(Count.into());
+            }
             "+" | "-" | "~" => {
                 let value = self.expression(OPERATORS.len())?;
-                convert(word, &[value], &[Number])?;
+                self.convert(word, std::slice::from_ref(&value), &[Number])?;
                 return Ok(Value {
                     kind: if value.kind == Count { Count } else { Number },
                     ..value
                 });
             }
             "NULL" => return literal(Null),
-            "CASE" => return self.case().map(Into::into),
-            "CAST" if self.eat("(") => return self.cast().map(Into::into),
+            "CASE" => return self.case(),
+            "CAST" if self.eat("(") => return self.cast(),
             _ if word.starts_with('\'') => return literal(Text),
             _ if word.ends_with('\'') => return literal(Any),
             _ if is_number(word) && !is_short_number(word) => {
@@ -222,8 +327,13 @@ impl<'a> Parser<'a, '_> {
         while self.eat(".") {
             word = self.next()?;
         }
-        let kind = match (self.column)(&unquoted(word).to_ascii_lowercase()) {
-            Some(kind) => return kind.map(Into::into),
+        let name = unquoted(word).to_ascii_lowercase();
+        let kind = match (self.column)(&name) {
+            Some(kind) => {
+                let value = Value { sources: vec![Source::Column(name.into())], ..kind?.into() };
+                self.note(Use::Take, &value);
+                return Ok(value);
+            }
             None if is(word, "TRUE") || is(word, "FALSE") => Count,
             None if word.starts_with('"') => Text,
             None if ["rowid", "oid", "_rowid_"].iter().any(|it| is(it, word)) => {
@@ -231,7 +341,7 @@ impl<'a> Parser<'a, '_> {
             }
             None => return Err(word.into()),
         };
-        Ok(Value { kind, literal: Some(word) })
+        Ok(self::literal(word, kind))
     }
 
     /// Takes the closing parenthesis too.
@@ -245,38 +355,50 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn call(&mut self, name: &str) -> Result {
-        let start = self.rest;
         let (values, shown) = (self.list()?, format!("{name}()"));
-        let kind = if let Some((_, takes, gives)) = FUNCTIONS.iter().find(|it| it.0 == name) {
-            convert(&shown, &values, takes).map(|()| *gives)?
+        if let Some((_, takes, gives)) = FUNCTIONS.iter().find(|it| it.0 == name) {
+            self.convert(&shown, &values, takes)?;
+            let sources = match (name, &values[..]) {
+                // These leave each number in a text as it is.
+                ("lower" | "upper" | "ltrim" | "rtrim" | "trim", [text]) => text.sources.clone(),
+                ("substr" | "substring", [text, ..]) => {
+                    self.note(Use::Cut, text);
+                    vec![Source::Made]
+                }
+                _ => Vec::from_iter((*gives == Text).then_some(Source::Made)),
+            };
+            Ok(Value { sources, ..(*gives).into() })
         } else if let Some((_, gives)) = OF_JSON.iter().find(|it| it.0 == name) {
-            self.check_document(start)?;
-            check_path(values.get(1..).unwrap_or_default())?;
-            if *gives == Member { self.member } else { *gives }
+            self.member(&values, *gives)
         } else if CHOICES.contains(&name) {
-            values.iter().fold(Null, |kind, value| kind.or(value.kind))
+            let pairs = values.as_chunks().0.iter().filter(|_| name == "iif");
+            pairs.for_each(|[condition, _]| self.note(Use::Test, condition));
+            Ok(self.any_of(&values))
         } else {
-            return Err(shown);
-        };
-        Ok(kind.into())
+            Err(shown)
+        }
     }
 
-    fn case(&mut self) -> Result<Kind> {
+    fn case(&mut self) -> Result {
         let has_base = !self.rest.first().is_some_and(|word| is(word, "WHEN"));
-        let (base, mut kind) = (has_base.then(|| self.expression(0)).transpose()?, Null);
+        let base = has_base.then(|| self.expression(0)).transpose()?;
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
         while self.eat("WHEN") {
-            let condition = self.expression(0)?;
-            base.map(|base| compare(base, &[condition])).transpose()?;
+            conditions.push(self.expression(0)?);
             self.expect("THEN")?;
-            kind = kind.or(self.expression(0)?.kind);
+            results.push(self.expression(0)?);
         }
         if self.eat("ELSE") {
-            kind = kind.or(self.expression(0)?.kind);
+            results.push(self.expression(0)?);
         }
-        self.expect("END").map(|()| kind)
+        match base {
+            Some(base) => _ = self.compare(&base, &conditions)?,
+            None => conditions.iter().for_each(|condition| self.note(Use::Test, condition)),
+        }
+        self.expect("END").map(|()| self.any_of(&results))
     }
 
-    fn cast(&mut self) -> Result<Kind> {
+    fn cast(&mut self) -> Result {
         let value = self.expression(0)?;
         self.expect("AS")?;
         let is_short = value.literal.is_some_and(|it| is_short_number(&unquoted(it)));
@@ -294,40 +416,21 @@ impl<'a> Parser<'a, '_> {
             self.list()?;
         }
         self.expect(")")?;
-        convert("CAST", &[value], &[takes]).map(|()| gives)
+        let sources = if takes == Text { value.sources.clone() } else { Vec::new() };
+        self.convert("CAST", &[value], &[takes]).map(|()| Value { sources, ..gives.into() })
     }
 }
 
-fn convert(what: &str, values: &[Value<'_>], takes: &[Kind]) -> Result<()> {
-    let wanted = takes.iter().chain(takes.last().into_iter().cycle());
-    match values.iter().zip(wanted).find(|(value, wanted)| !value.kind.fits(**wanted)) {
-        None => Ok(()),
-        Some((_, Text)) => Err(format!("{what} of a value that is not declared as TEXT")),
-        Some((_, Number)) => Err(format!("{what} of a value that is not declared as a number")),
-        Some(_) => Err(format!("{what} with those arguments")),
-    }
-}
-
-/// A column's affinity converts what it is compared with.
-fn compare(left: Value<'_>, others: &[Value<'_>]) -> Result<Kind> {
-    let is_harmless = |value: &Value<'_>| value.literal.is_some_and(is_short_text);
-    let agrees = |right: &Value<'_>| {
-        let kinds = [left.kind, right.kind];
-        is_harmless(&left)
-            || is_harmless(right)
-            || left.kind == right.kind
-            || kinds.iter().all(|kind| kind.fits(Number))
-            || kinds.iter().all(|kind| matches!(kind, Text | Member))
+/// No row shows a constant. That matters if it may serve as a document with more than short numbers.
+fn literal(word: &str, kind: Kind) -> Value<'_> {
+    let is_plain = |(_, scalar): (_, Scalar<'_>)| {
+        let is_short = |it: &str| it.len() < 10 && is_short_number(it.trim_start_matches('-'));
+        !scalar.bytes().iter().any(|byte| b"\\{[".contains(byte))
+            && leading_number(scalar.bytes()).is_none_or(|(number, _)| is_short(number))
     };
-    let why = || "a comparison that may convert between text and numbers".into();
-    others.iter().all(agrees).then_some(Count).ok_or_else(why)
-}
-
-fn check_path(paths: &[Value<'_>]) -> Result<()> {
-    match paths {
-        [Value { literal: Some(path), kind: Text }] if is_plain_path(&unquoted(path)) => Ok(()),
-        _ => Err("a JSON path other than one such as '$.lines[0].item'".into()),
-    }
+    let is_made =
+        kind == Any || (kind == Text && !json::members(unquoted(word).as_bytes()).all(is_plain));
+    Value { kind, literal: Some(word), sources: Vec::from_iter(is_made.then_some(Source::Made)) }
 }
 
 /// Versions differ on keys that a document may have escaped, and on a short path that is a number.

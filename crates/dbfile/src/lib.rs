@@ -5,13 +5,18 @@
 pub mod btree;
 pub mod catalog;
 pub mod changed;
+mod column;
+pub mod conversion;
+mod doubts;
 mod draft;
 mod expression;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 pub mod file;
+mod fulltext;
 pub mod functions;
 pub mod header;
 pub mod index;
+mod json;
 mod literal;
 pub mod rare;
 pub mod records;
@@ -19,13 +24,15 @@ mod schema;
 pub mod sketch;
 mod stored;
 mod table;
+mod uses;
 pub mod words;
 
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Decimals};
 pub use draft::Draft;
+pub use fulltext::inserts_into;
 pub use schema::{Schema, is_other_dialect, root_page};
 pub use stored::Rewrite;
-pub use table::{Decimals, Owner};
+pub use table::Owner;
 
 /// The nodes' SQLite, as `sqlite3_libversion_number` gives it. A release that changes it must have
 /// [their indexes](catalog) rebuilt.

@@ -1,236 +1,258 @@
-//! The values on which versions of SQLite differ even in a [listed expression](crate::expression).
+//! The values on which versions of SQLite differ even in a shared index, by what it [does](crate::uses)
+//! with them.
 //!
-//! This looks at bytes and parses no JSON, so it may also find one that no index would use.
+//! A member is known only by its last key, so this may also find one that the index does not use.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 use crate::changed::fields;
-use crate::expression::is_plain_path;
-use crate::literal::is_short_number;
-use crate::words::{folded, unquoted};
+use crate::conversion::{Build, Reader, is_inf, leading_number, may_vanish, misprinted, misread};
+use crate::json::{self, Member, Scalar};
+use crate::schema::utf8;
+use crate::uses::{Source, Use};
+use crate::words::unquoted;
 
-/// With more digits, the nodes may print 17 where an older version prints 15.
-const PRINTED_DIGITS_MAX: usize = 13;
-/// With up to so many, the nodes read a number as the nearest real.
-const READ_DIGITS_MAX: usize = 19;
-const COMMENT_BYTES_MAX: usize = 1024;
-
-/// Tells whether the SQLite at hand reads a JSON number as the nearest real.
-pub type IsExact<'a> = &'a dyn Fn(&str) -> bool;
+/// A rare value, in words for a message.
+type Found = Option<&'static str>;
 
 /// Which of them matter to one index.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Risk {
-    /// The fields of a record that it rests on. `None` stands for all.
-    fields: Option<Vec<usize>>,
-    /// The texts and blobs that records take in those fields if they are older than the column.
-    defaults: Vec<(usize, Bytes<'static>)>,
-    cuts: bool,
-    reads_json: bool,
-    /// The last key of each path to a member. An empty one stands for any place in a document.
-    keys: Vec<String>,
-    prints_members: bool,
+    pub(crate) columns: Vec<(Use, Place)>,
+    /// Of members, and of texts that the index makes.
+    pub(crate) others: Vec<(Use, Source)>,
+    /// Whether some of that is done for a `STORED` column, and so by whoever wrote the row.
+    pub(crate) is_stored: bool,
+    pub(crate) encoding: u32,
+}
+
+/// Where a column's value is.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Place {
+    /// `None` stands for any.
+    pub field: Option<usize>,
+    /// For the records that are older than the column.
+    pub default: Option<Arc<Value<'static>>>,
 }
 
 /// A value of a type that can be rare.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) struct Bytes<'a> {
-    is_blob: bool,
-    bytes: Cow<'a, [u8]>,
+#[derive(PartialEq)]
+pub(crate) enum Value<'a> {
+    Integer,
+    Real(f64),
+    /// In UTF-8.
+    Text(Cow<'a, [u8]>),
+    Blob(Cow<'a, [u8]>),
 }
 
-impl Bytes<'_> {
+impl<'a> Value<'a> {
     /// `words` follow `DEFAULT`.
-    pub fn of_default(words: &[&str]) -> Option<Self> {
-        let mut words = words.iter().skip_while(|word| matches!(**word, "(" | "+"));
-        let (first, next) = (*words.next()?, words.next().copied().unwrap_or_default());
-        let hex = first.strip_prefix(['x', 'X']).map(|it| if it.is_empty() { next } else { it });
-        let Some(hex) = hex.filter(|it| it.starts_with('\'')).map(unquoted) else {
-            return Some(Self { is_blob: false, bytes: unquoted(first).into_bytes().into() });
-        };
-        let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
-        Some(Self { is_blob: true, bytes: (0..hex.len()).step_by(2).filter_map(byte).collect() })
+    pub fn of_default(words: &[&str], is_numeric: bool) -> Option<Self> {
+        let word = *words.iter().find(|word| !matches!(**word, "(" | "+" | "-"))?;
+        if let Some(hex) = word.strip_prefix(['x', 'X']).and_then(|it| it.strip_prefix('\'')) {
+            let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
+            return Some(Self::Blob((0..hex.len()).step_by(2).filter_map(byte).collect()));
+        }
+        let text = unquoted(word);
+        let number = if is_numeric { text.trim() } else { word }.parse();
+        Some(number.map_or_else(|_| Self::Text(text.into_bytes().into()), Self::Real))
     }
-}
 
-/// Whether the word gives a member of a document as a value.
-pub(crate) fn takes_member(word: &str) -> bool {
-    word == "->>" || folded(word) == "json_extract"
-}
+    /// Takes one of a record's [`fields`].
+    pub fn of_field((kind, bytes): (usize, &'a [u8]), encoding: u32) -> Option<Self> {
+        Some(match kind {
+            0 => return None,
+            7 => Self::Real(f64::from_be_bytes(*bytes.first_chunk()?)),
+            // A `REAL` column keeps a whole number of up to 6 bytes as an integer, which all print alike.
+            1..=6 | 8..12 => Self::Integer,
+            _ if kind % 2 == 0 => Self::Blob(bytes.into()),
+            _ => Self::Text(utf8(bytes, encoding)),
+        })
+    }
 
-fn reads_json(word: &str) -> bool {
-    word.starts_with("->")
-        || ["json_array_length", "json_extract", "json_type"].contains(&&*folded(word))
-}
-
-fn cuts(word: &str) -> bool {
-    ["substr", "substring"].contains(&&*folded(word))
-}
-
-/// Whether an expression with this word has rare values.
-pub(crate) fn is_risky(word: &str) -> bool {
-    reads_json(word) || cuts(word)
+    /// Why the build may convert it otherwise than the nodes, in that use.
+    pub fn misconverted(&self, how: Use, build: Build<'_>) -> Found {
+        match (how, self) {
+            (Use::Read | Use::Test, Self::Text(text) | Self::Blob(text)) if is_inf(text) => {
+                Some("the text Inf")
+            }
+            (Use::Read | Use::Coerce, Self::Text(text) | Self::Blob(text)) => {
+                match leading_number(text)? {
+                    (_, rest) if rest.contains(&0) => {
+                        Some("a number in a text that has a zero byte")
+                    }
+                    (_, rest) if how == Use::Coerce && rest.iter().any(|it| *it > b' ') => None,
+                    (number, _) => misread(build, Reader::Sql, number),
+                }
+            }
+            (Use::Test, Self::Text(text) | Self::Blob(text)) => {
+                may_vanish(leading_number(text)?.0).then_some("a number in a text that is nearly 0")
+            }
+            (Use::Print, Self::Real(real)) => misprinted(build, *real),
+            (Use::Compute, Self::Real(_)) | (Use::Scale, _) => {
+                Some("a value from which a real is computed and printed")
+            }
+            _ => None,
+        }
+    }
 }
 
 impl Risk {
-    /// `words` are those of the index and of the generated columns that it uses.
-    pub(crate) fn new(
-        words: &[&str],
-        fields: Option<Vec<usize>>,
-        defaults: Vec<(usize, Bytes<'static>)>,
-        prints_members: bool,
-    ) -> Self {
-        let any = |test: fn(&str) -> bool| words.iter().any(|word| test(word));
-        let texts = words.iter().filter(|word| word.starts_with(['\'', '"']));
-        let paths = texts.map(|word| unquoted(word)).filter(|text| is_plain_path(text));
-        let keys = paths.filter_map(|path| {
-            let mut steps = path.trim_end_matches('"').rsplit(['.', '"', ']', '$']);
-            steps.next().map(String::from)
-        });
-        let keys = if any(takes_member) { keys.collect() } else { Vec::new() };
-        Self {
-            fields,
-            defaults,
-            cuts: any(cuts),
-            reads_json: any(reads_json),
-            keys,
-            prints_members,
-        }
+    /// Whether the rows may hold what any build has made of a value, as opposed to the index alone.
+    pub fn is_stored(&self) -> bool {
+        self.is_stored
     }
 
-    /// The first that a whole record holds, in words for a message.
-    pub fn first_in(&self, record: &[u8], is_exact: IsExact<'_>) -> Option<&'static str> {
-        let mut count = 0;
-        for (kind, bytes) in fields(record) {
-            let value = Bytes { is_blob: kind % 2 == 0, bytes: bytes.into() };
-            if kind >= 12
-                && self.fields.as_ref().is_none_or(|it| it.contains(&count))
-                && let Some(found) = self.in_value(&value, is_exact)
+    pub(crate) fn has(&self, how: Use) -> bool {
+        self.columns.iter().any(|it| it.0 == how) || self.others.iter().any(|it| it.0 == how)
+    }
+
+    /// Those that a whole record holds, each with the bytes of its field.
+    pub fn all_in<'a>(
+        &self,
+        record: &'a [u8],
+        build: Build<'_>,
+    ) -> impl Iterator<Item = (&'static str, &'a [u8])> {
+        self.columns.iter().filter_map(move |(how, place)| {
+            let look = |field @ (_, bytes)| {
+                Some((self.in_value(*how, &Value::of_field(field, self.encoding)?, build)?, bytes))
+            };
+            let default = || Some((self.in_value(*how, place.default.as_ref()?, build)?, &[][..]));
+            match place.field {
+                Some(field) => fields(record).nth(field).map_or_else(default, look),
+                None => fields(record).find_map(look).or_else(default),
+            }
+        })
+    }
+
+    fn in_value(&self, how: Use, value: &Value<'_>, build: Build<'_>) -> Found {
+        let as_text = |text| self.in_value(how, &Value::Text(text), build);
+        match (how, value) {
+            (Use::Cut, Value::Blob(blob)) if blob.is_empty() => Some("an empty blob"),
+            (Use::Cut, Value::Blob(_)) => {
+                self.others.contains(&(how, Source::Made)).then_some("a blob that is cut twice")
+            }
+            (Use::Parse, Value::Blob(blob)) if json::may_be_binary(blob) => {
+                if matches!(blob.trim_ascii_end(), [b'{', .., b'}'] | [b'[', .., b']']) {
+                    return Some("a blob that may be JSON or JSONB");
+                }
+                self.in_members(json::binary_members(blob), build)
+            }
+            (Use::Parse, Value::Text(text)) => {
+                rare_escape(text).or_else(|| self.in_members(json::members(text), build))
+            }
+            // The nodes drop the fraction of a number if a sign past U+00FF follows.
+            (Use::Read, Value::Text(text))
+                if self.encoding > 1
+                    && leading_number(text)
+                        .is_some_and(|(_, rest)| rest.iter().any(|it| *it > 0xC3)) =>
             {
-                return Some(found);
+                Some("a number before a sign such as €, in a text in UTF-16")
             }
-            count += 1;
+            // Not every version takes a blob for a text in the database's encoding.
+            (Use::Read | Use::Test, Value::Blob(blob)) if self.encoding > 1 => {
+                let has_number = |text: &[u8]| leading_number(text).is_some() || is_inf(text);
+                (has_number(blob) || has_number(&utf8(blob, self.encoding)))
+                    .then_some("a number in a blob, while texts are in UTF-16")
+            }
+            (Use::Parse, Value::Blob(blob)) => as_text(blob[..].into())
+                .or_else(|| (self.encoding > 1).then(|| as_text(utf8(blob, self.encoding)))?),
+            _ => value.misconverted(how, build),
         }
-        let mut taken = self.defaults.iter().filter(|(field, _)| *field >= count);
-        taken.find_map(|(_, value)| self.in_value(value, is_exact))
     }
 
-    fn in_value(&self, value: &Bytes<'_>, is_exact: IsExact<'_>) -> Option<&'static str> {
-        if self.cuts && value.is_blob && value.bytes.is_empty() {
-            return Some("an empty blob");
-        }
-        self.reads_json.then(|| self.in_json(&value.bytes, is_exact)).flatten()
-    }
-
-    fn in_json(&self, text: &[u8], is_exact: IsExact<'_>) -> Option<&'static str> {
-        // In UTF-16 each sign of ASCII has a zero beside it.
-        if text.contains(&0) {
-            return self.in_json(
-                &Vec::from_iter(text.iter().copied().filter(|byte| *byte != 0)),
-                is_exact,
-            );
-        }
-        text.iter().enumerate().find_map(|(at, byte)| match byte {
-            b'\\' if !text[..at].ends_with(b"\\") => rare_escape(&text[at..]),
-            b':' | b'[' | b',' if self.keys.iter().any(|key| leads_to(key, &text[..=at])) => {
-                self.rare_number(after_gap(&text[at + 1..])?, is_exact)
+    fn in_members<'a>(&self, mut all: impl Iterator<Item = Member<'a>>, build: Build<'_>) -> Found {
+        all.find_map(|(key, scalar)| {
+            match scalar {
+                Scalar::Bare(word) if is_infinity(word) => return Some("JSON with Infinity"),
+                Scalar::Text(text) if let Some(found) = rare_escape(text) => return Some(found),
+                _ => {}
             }
-            b'I' => is_infinity(&text[..at], &text[at..]).then_some("JSON with Infinity"),
-            _ => None,
+            let is_named = |name: &str| {
+                key[key.len().saturating_sub(name.len())..].eq_ignore_ascii_case(name.as_bytes())
+            };
+            self.others.iter().find_map(|(how, source)| match source {
+                Source::Member(name) if is_named(name) => self.in_scalar(*how, scalar, build),
+                _ => None,
+            })
         })
     }
 
-    fn rare_number(&self, text: &[u8], is_exact: IsExact<'_>) -> Option<&'static str> {
-        let length = text.iter().take_while(|byte| b"0123456789+-.eE".contains(byte)).count();
-        if let [b'x' | b'X', hex @ ..] = &text[length..] {
-            let is_long = length > 0 && hex.get(..16)?.iter().all(u8::is_ascii_hexdigit);
-            return is_long.then_some("a JSON5 number that has over 15 hex digits");
-        }
-        let number = str::from_utf8(&text[..length]).ok()?;
-        let real = number.parse::<f64>().ok().filter(|_| number.parse::<i64>().is_err())?;
-        let mantissa = number.split(['e', 'E']).next()?;
-        let digits = || mantissa.bytes().filter(u8::is_ascii_digit);
-        let significant = digits().skip_while(|digit| *digit == b'0').count();
-        if self.prints_members && (digits().count() > PRINTED_DIGITS_MAX || mantissa != number) {
-            Some("a JSON real that has an exponent or over 13 digits, and becomes text")
-        } else if significant > READ_DIGITS_MAX || (significant > 0 && !real.is_normal()) {
-            Some("a JSON number that has over 19 digits or is out of range")
-        } else if is_short_number(number.trim_start_matches('-')) || is_exact(number) {
-            None
-        } else {
-            Some("a JSON number that this SQLite misreads")
-        }
-    }
-}
-
-/// What follows any spaces and JSON5's comments.
-fn after_gap(mut text: &[u8]) -> Option<&[u8]> {
-    loop {
-        text = text.trim_ascii_start();
-        let end: &[u8] = match text {
-            [b'/', b'*', ..] => b"*/",
-            [b'/', b'/', ..] => b"\n",
-            _ => return Some(text),
+    fn in_scalar(&self, how: Use, scalar: Scalar<'_>, build: Build<'_>) -> Found {
+        let word = match scalar {
+            Scalar::Bare(word) => str::from_utf8(word).ok()?,
+            _ if !matches!(how, Use::Read | Use::Coerce | Use::Test | Use::Parse) => return None,
+            Scalar::Raw(text) => return self.in_value(how, &Value::Text(text.into()), build),
+            Scalar::Text(text) => {
+                return self.in_value(how, &Value::Text(json::unescaped(text).into()), build);
+            }
         };
-        // Bounded, or a long text with many URLs would take quadratic time.
-        let mut places = text[2..].windows(end.len()).take(COMMENT_BYTES_MAX);
-        text = &text[2 + places.position(|it| it == end)? + end.len()..];
-    }
-}
-
-/// Whether that word starts `text` as a value, and not within a sentence.
-fn is_infinity(before: &[u8], text: &[u8]) -> bool {
-    text.strip_prefix(b"Infinity").is_some_and(|after| {
-        matches!(before.trim_ascii_end(), [.., b':' | b'[' | b',' | b'-' | b'+'])
-            && matches!(after.trim_ascii_start(), [b',' | b']' | b'}', ..])
-    })
-}
-
-/// Whether the value of `key` may follow `text`, which ends with a separator.
-fn leads_to(key: &str, text: &[u8]) -> bool {
-    // A document within a text has its quotes escaped.
-    let is_gap = |byte: &&u8| b"\"'\\ \t\r\n".contains(byte);
-    key.is_empty()
-        || text.strip_suffix(b":").is_some_and(|text| {
-            let gap = text.iter().rev().take_while(is_gap).count();
-            text[..text.len() - gap].ends_with(key.as_bytes())
-        })
-}
-
-/// `text` starts with all backslashes of a run.
-fn rare_escape(text: &[u8]) -> Option<&'static str> {
-    let (run, text) = text.split_at(text.iter().take_while(|byte| **byte == b'\\').count());
-    let is_json5 = match text {
-        [b'x', high, low, ..] => high.is_ascii_hexdigit() && low.is_ascii_hexdigit(),
-        [b'v', ..] => true,
-        [b'0', next, ..] => !next.is_ascii_digit(),
-        // A line's end, which may be U+2028 or U+2029.
-        [b'\n' | b'\r', ..] | [0xE2, 0x80, 0xA8 | 0xA9, ..] => true,
-        _ => false,
-    };
-    if is_json5 && run.len() % 2 == 1 {
-        return Some(r"an escape of JSON5, such as \x61 or \0");
-    }
-    let hex =
-        str::from_utf8(text.strip_prefix(b"u00").or(text.strip_prefix(b"U00"))?.get(..2)?).ok()?;
-    match u8::from_str_radix(hex, 16).ok()? {
-        0 => Some(r"JSON with \u0000"),
-        sign if sign.is_ascii_alphanumeric() || b"_.[]-".contains(&sign) => {
-            Some(r"JSON that escapes a plain character, such as \u0061 for a")
+        if let [b'0', b'x' | b'X', hex @ ..] = word.trim_start_matches(['+', '-']).as_bytes() {
+            return (hex.len() > 15).then_some("a JSON5 number that has over 15 hex digits");
         }
-        _ => None,
+        let real = word.parse().ok().filter(|_| word.parse::<i64>().is_err())?;
+        match how {
+            Use::Extract => misread(build, Reader::Json, leading_number(word.as_bytes())?.0),
+            _ => Value::Real(real).misconverted(how, build).filter(|_| !f64::is_nan(real)),
+        }
     }
+}
+
+fn is_infinity(word: &[u8]) -> bool {
+    let ([b'+' | b'-', word @ ..] | word) = word;
+    word.eq_ignore_ascii_case(b"inf") || word.eq_ignore_ascii_case(b"infinity")
+}
+
+/// A document within a text has its backslashes doubled.
+fn rare_escape(text: &[u8]) -> Found {
+    let mut runs = (0..text.len()).filter(|at| text[*at] == b'\\' && !text[..*at].ends_with(b"\\"));
+    runs.find_map(|at| {
+        let run = text[at..].iter().take_while(|byte| **byte == b'\\').count();
+        let text = &text[at + run..];
+        let is_json5 = match text {
+            [b'x', high, low, ..] => high.is_ascii_hexdigit() && low.is_ascii_hexdigit(),
+            [b'v', ..] => true,
+            [b'0', after @ ..] => !after.first().is_some_and(u8::is_ascii_digit),
+            _ => json::ends_line(text),
+        };
+        if is_json5 && run % 2 == 1 {
+            return Some(r"an escape of JSON5, such as \x61 or \0");
+        }
+        let hex = text.strip_prefix(b"u00").or(text.strip_prefix(b"U00"))?.get(..2)?;
+        match u8::from_str_radix(str::from_utf8(hex).ok()?, 16).ok()? {
+            0 => Some(r"JSON with \u0000"),
+            sign if sign.is_ascii_alphanumeric() || b"_.[]-".contains(&sign) => {
+                Some(r"JSON that escapes a plain character, such as \u0061 for a")
+            }
+            _ => None,
+        }
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{conversion::Probe, table::Declaration, words::lexemes};
+
+    struct Misreads(&'static str);
+
+    impl Probe for Misreads {
+        fn reads_exactly(&self, _: Reader, number: &str) -> bool {
+            number != self.0
+        }
+
+        fn print(&self, _: f64) -> Option<String> {
+            None
+        }
+    }
 
     #[test]
     fn a_long_number_is_rare_only_for_a_build_that_misreads_it() {
-        let risk = Risk::new(&["doc", "->>", "'a'"], None, Vec::new(), false);
-        let doc = br#"{"b": 1.000001, "a": 61133017.14981867}"#;
-        assert_eq!(risk.in_json(doc, &|number| number != "1.000001"), None);
-        assert!(risk.in_json(doc, &|number| number != "61133017.14981867").is_some());
+        let table = Declaration::new(&lexemes("CREATE TABLE t(doc)"));
+        let risk = table.judge_index(&lexemes("CREATE INDEX i ON t(doc ->> 'a')")).unwrap();
+        let doc = Value::Text(br#"{"b": 1.000001, "a": 61133017.14981867}"#.into());
+        let with = |number| risk.in_value(Use::Parse, &doc, Some(&Misreads(number)));
+        assert_eq!(with("1.000001"), None);
+        assert!(with("61133017.14981867").is_some());
     }
 }

@@ -10,12 +10,14 @@ use fencepost_core::{Page, PageNo};
 
 use crate::btree::{Node, varint};
 use crate::catalog::{Catalog, Table};
+use crate::doubts::Doubts;
 
 /// All that the check needs of a page of a b-tree.
 #[derive(Clone)]
 pub struct Outline {
     fewest_fields: u16,
     most_fields: u16,
+    doubts: Doubts,
     children: Box<[PageNo]>,
 }
 
@@ -24,8 +26,12 @@ impl Outline {
     pub fn of(page: PageNo, bytes: Page, usable: usize) -> Option<Self> {
         let node = Node::parse(page, bytes, usable)?;
         let children = (0..=node.cells).filter(|_| !node.is_leaf).filter_map(|at| node.child(at));
-        let mut this =
-            Self { fewest_fields: u16::MAX, most_fields: 0, children: children.collect() };
+        let mut this = Self {
+            fewest_fields: u16::MAX,
+            most_fields: 0,
+            doubts: Doubts::default(),
+            children: children.collect(),
+        };
         for cell in (0..node.cells).filter_map(|at| node.cell(at)).filter(|cell| cell.size > 0) {
             let mut rest = cell.local;
             let header = usize::try_from(varint(&mut rest)?).ok()?;
@@ -38,6 +44,12 @@ impl Outline {
             }
         }
         Some(this)
+    }
+
+    /// The same, with what [`Catalog::of_file`] needs too.
+    pub fn with_values(page: PageNo, bytes: Page, usable: usize) -> Option<Self> {
+        let doubts = Doubts::of(&Node::parse(page, bytes.clone(), usable)?);
+        Some(Self { doubts, ..Self::of(page, bytes, usable)? })
     }
 
     pub(crate) fn child_count(&self) -> usize {
@@ -71,6 +83,22 @@ pub fn flaw<E>(
         }
     }
     Ok(None)
+}
+
+/// Those of a whole table. `seen` has the pages of other tables.
+pub(crate) fn doubts<E>(
+    root: PageNo,
+    seen: &mut HashSet<PageNo>,
+    mut outline: impl FnMut(PageNo) -> Result<Option<Outline>, E>,
+) -> Result<Doubts, E> {
+    let (mut unread, mut doubts) = (vec![root], Doubts::default());
+    while let Some(page) = unread.pop() {
+        if let Some(page) = seen.insert(page).then(|| outline(page)).transpose()?.flatten() {
+            doubts = doubts.or(page.doubts);
+            unread.extend(page.children);
+        }
+    }
+    Ok(doubts)
 }
 
 fn may_differ(old: &Table, new: &Table) -> bool {

@@ -27,7 +27,7 @@ pub struct Schema {
     is_garbled: bool,
     /// What the header says of the pages' size, and of texts.
     usable: usize,
-    encoding: u32,
+    pub(crate) encoding: u32,
 }
 
 /// A row of the schema table. A text that it lacks is empty.
@@ -113,19 +113,12 @@ impl Schema {
                 long @ 12.. => (long - 12) / 2,
                 short => [0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0][short],
             };
-            values.split_off(..length).map(|bytes| self.text(bytes))
+            values
+                .split_off(..length)
+                .map(|bytes| String::from_utf8_lossy(&utf8(bytes, self.encoding)).into())
         };
         let [kind, name, table, _, sql] = [next()?, next()?, next()?, next()?, next()?];
         Some(Entry { kind, name, table, sql, root: root_page(row) })
-    }
-
-    fn text(&self, bytes: &[u8]) -> String {
-        let unit = match self.encoding {
-            2 => u16::from_le_bytes,
-            3 => u16::from_be_bytes,
-            _ => return String::from_utf8_lossy(bytes).into(),
-        };
-        String::from_utf16_lossy(&Vec::from_iter(bytes.as_chunks().0.iter().copied().map(unit)))
     }
 
     /// Whether what SQLite parsed from this schema holds for `next` too.
@@ -142,6 +135,17 @@ impl Schema {
     pub fn pages(&self) -> impl Iterator<Item = PageNo> {
         self.pages.keys().copied()
     }
+}
+
+/// A stored text, by the header's number for its encoding.
+pub(crate) fn utf8(text: &[u8], encoding: u32) -> Cow<'_, [u8]> {
+    let unit = match encoding {
+        2 => u16::from_le_bytes,
+        3 => u16::from_be_bytes,
+        _ => return text.into(),
+    };
+    let units = Vec::from_iter(text.as_chunks().0.iter().copied().map(unit));
+    String::from_utf16_lossy(&units).into_bytes().into()
 }
 
 /// Whether SQLite's error tells of a statement in the schema that it does not take, and not of damage.

@@ -60,7 +60,7 @@ impl Sketch {
         }
         let Some(usable) = self.usable.filter(|_| page < self.page_count) else { return };
         self.outlines.resize_with(self.page_count as usize, || None);
-        let outline = Outline::of(page, data.clone(), usable);
+        let outline = Outline::with_values(page, data.clone(), usable);
         self.children += outline.as_ref().map_or(0, Outline::child_count);
         // Free pages may still look like inner ones.
         self.outlines[page as usize] = outline.filter(|_| self.children <= 2 * self.outlines.len());
@@ -122,7 +122,9 @@ impl Sketch {
         let Ok(flaw) = catalog.refusal_of_import(outline);
         flaw.or_else(|| {
             let why = catalog.of_nodes().next().map(ToString::to_string).or_else(|| {
-                let name = &catalog.watched.first()?.name;
+                let Ok(Catalog { owned, watched, .. }) = Catalog::of_file(&schema, outline);
+                let name =
+                    owned.first().map(|it| &it.name).or(watched.first().map(|it| &it.name))?;
                 Some(format!("versions of SQLite differ on rare values in the index {name:?}"))
             })?;
             Some(format!("{why}; {command}, which rebuilds it"))

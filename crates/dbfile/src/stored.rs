@@ -1,8 +1,10 @@
-//! `STORED` columns whose expressions are not [listed](crate::expression).
+//! `STORED` columns whose expressions are not [listed](crate::expression), or have [rare values](crate::rare).
 //!
 //! Every `UPDATE` of a row works them out anew, but SQLite changes their indexes only if it sets a
 //! column that they rest on. So such an index goes wrong unless the SQLite that updates a row agrees
 //! with the one that wrote it. It belongs to the nodes, and needs their values in every row.
+
+use std::collections::HashSet;
 
 use crate::words::{folded, lexemes, quoted};
 
@@ -13,7 +15,7 @@ pub(crate) struct Stored {
     /// Holds for a row in which one of them has another value than this SQLite gives it.
     condition: String,
     /// They, and the virtual columns that may rest on them.
-    names: Vec<String>,
+    names: HashSet<String>,
 }
 
 /// Statements for the rows in which another SQLite has stored values of its own.

@@ -1,19 +1,23 @@
 //! What a `CREATE TABLE` says of its columns.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use crate::expression::{Kind, Unlisted, judge};
+use crate::column::{Column, OF_TABLE};
+use crate::expression::{Kind, Listed, Unlisted, judge};
 use crate::functions::first_unknown;
-use crate::literal::is_disputed;
-use crate::rare::{Bytes, Risk, is_risky, takes_member};
+use crate::rare::{Place, Risk, Value};
 use crate::stored::Stored;
+use crate::uses::{Source, Use, Uses};
 use crate::words::{folded, is, list};
 
-/// The words that start a table's constraint, and those that end a column's type.
-const OF_TABLE: [&str; 5] = ["CHECK", "CONSTRAINT", "FOREIGN", "PRIMARY", "UNIQUE"];
-const OF_COLUMN: [&str; 7] = ["AS", "COLLATE", "DEFAULT", "GENERATED", "NOT", "NULL", "REFERENCES"];
 /// A generated column that rests on a longer chain of later ones is not listed.
 const PASSES_MAX: usize = 8;
+/// Nor is an index whose generated columns bring more [uses](crate::uses). So the time and the memory
+/// for an index depend on its own statement, and not on its table's.
+const USES_MAX: usize = 128;
+/// A longer name is cut in an [`Owner`], of which each index has a copy.
+const PART_CHARS_MAX: usize = 120;
 
 /// Whose SQLite alone can keep an index up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,106 +28,24 @@ pub enum Owner {
     Program(String),
 }
 
-/// How an SQLite reads the decimals in a JSON document. That depends on its build, not only on its version.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Decimals {
-    /// As the nodes do.
-    Exact,
-    /// Some, such as 8766.206142, are off in their last bit.
-    Inexact,
-    /// Any build may have written the database, and with any [rare values](crate::rare).
-    Unknown,
-}
-
 pub(crate) struct Declaration {
     columns: HashMap<String, Result<Kind, Owner>>,
-    decimals: Decimals,
-    member: Kind,
-    /// The words of each generated column's expression.
-    generated: HashMap<String, Vec<String>>,
-    /// Those of them that make a text of pieces.
-    joined: HashSet<String>,
-    /// The columns in a record's order, unless a key changes that.
-    order: Option<Vec<String>>,
-    /// The name, the field and the default of each column that has one.
-    defaults: Vec<(String, usize, Bytes<'static>)>,
-    /// The columns in its `UNIQUE` constraints that may be generated.
-    unique: Vec<String>,
-    /// Its `STORED` columns whose expressions are not listed.
+    /// The expression of each generated column that is listed.
+    generated: HashMap<String, Listed>,
+    /// Of each column that its records hold.
+    places: HashMap<String, (Kind, Place)>,
+    /// Its `STORED` columns to which another build may give other values.
     pub stored: Option<Stored>,
     /// The most fields that a record has.
     pub fields: usize,
     /// The field and the name of each column whose default versions read differently.
     pub disputed: Vec<(usize, String)>,
-    /// That of the indexes for its `UNIQUE` constraints, unless all SQLites can keep each up.
-    owner_of_constraints: Option<Owner>,
-}
-
-pub(crate) struct Column<'a> {
-    pub name: String,
-    affinity: Kind,
-    declared: &'a [&'a str],
-    constraints: &'a [&'a str],
-}
-
-impl<'a> Column<'a> {
-    pub fn new(words: &'a [&'a str], is_strict: bool) -> Option<Self> {
-        let (name, rest) = words.split_first()?;
-        let is_end = |word: &&str| OF_TABLE.iter().chain(&OF_COLUMN).any(|it| is(it, word));
-        let (declared, constraints) =
-            rest.split_at(rest.iter().position(is_end).unwrap_or(rest.len()));
-        let kind = declared.join(" ").to_ascii_lowercase();
-        let has = |parts: &[&str]| parts.iter().any(|part| kind.contains(part));
-        // By <https://sqlite.org/datatype3.html#determination_of_column_affinity>.
-        let affinity = match () {
-            () if has(&["int"]) && is_strict => Kind::Integer,
-            () if has(&["int"]) => Kind::Number,
-            () if has(&["char", "clob", "text"]) => Kind::Text,
-            () if has(&["blob"]) || kind.is_empty() || (is_strict && has(&["any"])) => Kind::Any,
-            () => Kind::Number,
-        };
-        Some(Self { name: folded(name), affinity, declared, constraints })
-    }
-
-    /// What follows each use of a keyword outside parentheses.
-    fn after(&self, keyword: &str) -> impl Iterator<Item = &'a [&'a str]> {
-        let (words, mut depth) = (self.constraints, 0);
-        (0..words.len()).filter_map(move |at| {
-            depth += i32::from(words[at] == "(") - i32::from(words[at] == ")");
-            let is_action = at > 0 && is(words[at - 1], "SET");
-            (depth == 0 && is(words[at], keyword) && !is_action).then(|| &words[at + 1..])
-        })
-    }
-
-    pub fn has_disputed_default(&self) -> bool {
-        self.after("DEFAULT").any(|default| is_disputed(default, self.affinity))
-    }
-
-    /// That of a generated column.
-    fn expression(&self) -> Option<&'a [&'a str]> {
-        Some(list(self.after("AS").next()?.get(1..)?)[0])
-    }
-
-    fn is_virtual(&self) -> bool {
-        self.after("AS").zip(self.expression()).any(|(words, expression)| {
-            !words.get(expression.len() + 2).is_some_and(|word| is(word, "STORED"))
-        })
-    }
-
-    /// Only integers pass `INTEGER PRIMARY KEY`, as it stands for the rowid.
-    fn is_rowid(&self) -> bool {
-        let is_ascending = |key: &[&str]| !key.get(1).is_some_and(|order| is(order, "DESC"));
-        matches!(self.declared, [kind] if is(kind, "INTEGER"))
-            && self.after("PRIMARY").any(is_ascending)
-    }
+    /// That of all indexes for its `UNIQUE` constraints.
+    of_constraints: Result<Risk, Owner>,
 }
 
 impl Declaration {
-    pub fn new(words: &[&str], decimals: Decimals) -> Self {
-        Self::with_members_as(Kind::Member, words, decimals)
-    }
-
-    fn with_members_as(member: Kind, words: &[&str], decimals: Decimals) -> Self {
+    pub fn new(words: &[&str]) -> Self {
         let start = words.iter().position(|word| *word == "(").map_or(words.len(), |at| at + 1);
         let options = Vec::from_iter(words.iter().rev().take_while(|word| **word != ")"));
         let [is_strict, lacks_rowid] =
@@ -143,47 +65,44 @@ impl Declaration {
             lists.flat_map(|rest| list(&rest[2..]))
         };
 
-        // A key may have a column twice, under two collations.
-        let mut key = Vec::from_iter(keys("KEY").filter_map(lone_name).filter(|_| lacks_rowid));
-        let terms = key.len();
-        key.sort();
-        key.dedup();
-        let disputed = stored.iter().enumerate().filter(|(_, it)| it.has_disputed_default());
+        // Without rowids the key comes first. It may have a column twice, under two collations.
+        let own_key = columns.iter().filter(|column| column.after("PRIMARY").next().is_some());
+        let key = keys("KEY").filter_map(lone_name).chain(own_key.map(|it| it.name.clone()));
+        let key = Vec::from_iter(key.filter(|_| lacks_rowid));
+        let in_key = HashMap::<_, _>::from_iter(key.iter().zip(0..));
+        let (repeats, mut after_key) = (key.len() - in_key.len(), key.len()..);
         let kind =
             |it: &Column| if it.is_rowid() && !lacks_rowid { Kind::Integer } else { it.affinity };
-        let spelled = |it: &&Column| {
-            (
-                it.name.clone(),
-                it.expression().unwrap_or_default().iter().map(|word| word.to_string()).collect(),
-            )
+        let place = |it: &&Column| {
+            let field = in_key.get(&it.name).copied().or_else(|| after_key.next());
+            let default = it.after("DEFAULT").last();
+            let default =
+                default.and_then(|words| Value::of_default(words, kind(it) == Kind::Number));
+            let place =
+                Place { field: field.filter(|_| repeats == 0), default: default.map(Arc::new) };
+            (it.name.clone(), (kind(it), place))
         };
-        let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
-        let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
-        let defaults = stored.iter().zip(terms - key.len()..).filter_map(|(it, field)| {
-            Some((it.name.clone(), field, Bytes::of_default(it.after("DEFAULT").last()?)?))
-        });
+        let disputed = stored.iter().enumerate().filter(|(_, it)| it.has_disputed_default());
         let mut this = Self {
-            defaults: defaults.collect(),
             columns: plain.iter().map(|it| (it.name.clone(), Ok(kind(it)))).collect(),
-            decimals,
-            member,
-            generated: computed.iter().map(spelled).collect(),
-            order: (!lacks_rowid).then(|| stored.iter().map(|it| it.name.clone()).collect()),
-            unique: unique.collect(),
-            joined: HashSet::new(),
+            generated: HashMap::new(),
+            places: stored.iter().map(place).collect(),
             stored: None,
-            fields: stored.len() + terms - key.len(),
+            fields: stored.len() + repeats,
             disputed: disputed.map(|(field, column)| (field, column.name.clone())).collect(),
-            owner_of_constraints: None,
+            of_constraints: Ok(Risk::default()),
         };
         this.add_generated(&computed);
-        let unlisted = computed.iter().filter(|column| this.columns[&column.name].is_err());
-        let names = unlisted.clone().map(|column| column.name.clone());
-        let values = unlisted.filter(|column| !column.is_virtual());
+        let is_sure =
+            |it: &Column| this.risk([this.take(&it.name)]).is_ok_and(|it| it.columns.is_empty());
+        let unsure = Vec::from_iter(computed.iter().filter(|column| !is_sure(column)));
+        let names = unsure.iter().map(|column| column.name.clone());
+        let values = unsure.iter().filter(|column| !column.is_virtual());
         let values = values.filter_map(|column| Some((&*column.name, column.expression()?)));
         this.stored = plain.last().and_then(|plain| Stored::new(&plain.name, values, names));
-        this.owner_of_constraints =
-            owner(this.unique.iter().filter_map(|it| this.columns.get(it).cloned()));
+        let unique = computed.iter().filter(|column| column.after("UNIQUE").next().is_some());
+        let unique = unique.map(|it| it.name.clone()).chain(keys("UNIQUE").filter_map(lone_name));
+        this.of_constraints = this.risk(unique.map(|name| this.take(&name)));
         this
     }
 
@@ -194,23 +113,15 @@ impl Declaration {
         for _ in 0..PASSES_MAX {
             let mut has_changed = false;
             for column in columns {
-                has_changed |= self.generated[&column.name].iter().any(|word| self.joins(word))
-                    && self.joined.insert(column.name.clone());
-                let verdict =
-                    self.judge(column.expression().unwrap_or_default()).and_then(|kind| {
-                        let (name, own) = (&column.name, column.affinity);
-                        match own {
-                            Kind::Any => Ok(kind),
-                            _ if kind.fits(if own == Kind::Text { own } else { Kind::Number }) => {
-                                Ok(own)
-                            }
-                            _ => Err(Owner::Nodes(format!("the conversion to the type of {name}"))),
-                        }
-                    });
-                let verdict = match verdict {
+                let verdict = match self.judge_generated(column) {
+                    Ok(listed) => {
+                        let kind = listed.kind;
+                        self.generated.insert(column.name.clone(), listed);
+                        Ok(kind)
+                    }
                     // Only that program can update a row, and anybody can read what it has stored.
                     Err(Owner::Program(_)) if !column.is_virtual() => Ok(column.affinity),
-                    verdict => verdict,
+                    Err(owner) => Err(owner),
                 };
                 has_changed |=
                     self.columns.insert(column.name.clone(), verdict.clone()) != Some(verdict);
@@ -221,13 +132,28 @@ impl Declaration {
         }
     }
 
-    fn joins(&self, word: &str) -> bool {
-        let name = folded(word);
-        !word.starts_with('\'')
-            && (word == "||" || name == "replace" || self.joined.contains(&name))
+    /// Its expression, and then the conversion to its type.
+    fn judge_generated(&self, column: &Column<'_>) -> Result<Listed, Owner> {
+        let listed = self.judge(column.expression().unwrap_or_default())?;
+        let fits = |kind| listed.kind.fits(kind);
+        let (kind, how) = match column.affinity {
+            Kind::Any => return Ok(listed),
+            Kind::Text if fits(Kind::Text) => (Kind::Text, Use::Print),
+            Kind::Integer if fits(Kind::Integer) => (Kind::Integer, Use::Take),
+            Kind::Integer if fits(Kind::Number) && !column.is_virtual() => {
+                (Kind::Integer, Use::Coerce)
+            }
+            // Older versions let a virtual column of a strict table hold a real.
+            Kind::Integer | Kind::Number if fits(Kind::Number) => (Kind::Number, Use::Coerce),
+            _ => {
+                let part = format!("the conversion to the type of {}", column.name);
+                return Err(Owner::Nodes(shortened(&part)));
+            }
+        };
+        Ok(Listed { kind, ..listed.then(how) })
     }
 
-    fn judge(&self, words: &[&str]) -> Result<Kind, Owner> {
+    fn judge(&self, words: &[&str]) -> Result<Listed, Owner> {
         let of_columns = words.iter().filter_map(|word| match self.columns.get(&folded(word)) {
             Some(Err(Owner::Program(function))) if !word.starts_with('\'') => {
                 Some(function.clone())
@@ -235,66 +161,93 @@ impl Declaration {
             _ => None,
         });
         if let Some(function) = first_unknown(words).into_iter().chain(of_columns).next() {
-            return Err(Owner::Program(function));
-        }
-        if self.decimals == Decimals::Unknown && words.iter().any(|word| is_risky(word)) {
-            return Err(Owner::Nodes("rare values".into()));
-        }
-        if self.decimals == Decimals::Inexact && words.iter().any(|word| takes_member(word)) {
-            return Err(Owner::Nodes("the decimals in JSON, which some builds misread".into()));
+            return Err(Owner::Program(shortened(&function)));
         }
         let unlisted = |(Owner::Nodes(part) | Owner::Program(part))| part;
         let column = |name: &str| Some(self.columns.get(name)?.clone().map_err(unlisted));
-        judge(words, self.member, &column, &|word| self.joins(word)).map_err(Owner::Nodes)
+        judge(words, &column).map_err(|part| Owner::Nodes(shortened(&part)))
     }
 
-    /// `None` if a shared index has no rare values. `table` has the words that this was made of.
-    pub fn risk_of(&self, table: &[&str], index: &[&str]) -> Option<Risk> {
-        let terms = index.iter().skip_while(|word| **word != "(").copied();
-        let unique = self.unique.iter().filter(|_| index.is_empty()).map(String::as_str);
-        let (mut words, mut names) = (Vec::from_iter(terms.chain(unique)), Vec::new());
-        while let Some(word) = words.get(names.len()) {
-            let name = folded(word);
-            let expression = self.generated.get(&name).filter(|_| !names.contains(&name));
-            words.extend(expression.into_iter().flatten().map(String::as_str));
-            names.push(name);
-        }
-        words.iter().any(|word| is_risky(word)).then(|| {
-            let fields = self.order.as_ref().map(|order| {
-                (0..order.len()).filter(|field| names.contains(&order[*field])).collect()
-            });
-            // If members could not be numbers, it uses one as a text.
-            let as_numbers = Self::with_members_as(Kind::Number, table, self.decimals);
-            let defaults = self.defaults.iter().filter(|(name, ..)| names.contains(name));
-            let defaults = defaults.map(|(_, field, value)| (*field, value.clone())).collect();
-            Risk::new(&words, fields, defaults, as_numbers.owner_of(index).is_some())
-        })
+    /// The uses of a term that is one column.
+    fn take(&self, name: &str) -> Result<Uses, Owner> {
+        self.columns.get(name).cloned().transpose()?;
+        Ok([(Use::Take, Source::Column(name.into()))].into())
     }
 
-    /// `None` if every SQLite can keep this `CREATE INDEX` up. The index of a constraint has no words.
-    pub fn owner_of(&self, index: &[&str]) -> Option<Owner> {
-        if index.is_empty() {
-            return self.owner_of_constraints.clone();
+    /// Follows the uses of an index's parts through the generated columns, to what the records hold.
+    fn risk(&self, parts: impl IntoIterator<Item = Result<Uses, Owner>>) -> Result<Risk, Owner> {
+        let (mut unseen, mut owners) = (Vec::new(), Vec::new());
+        for part in parts {
+            part.map_or_else(|owner| owners.push(owner), |uses| unseen.extend(uses));
         }
-        let rest = &index[index.iter().position(|word| *word == "(")? + 1..];
+        // An index that needs a program's function cannot be the nodes'.
+        if let Some(owner) = owners.into_iter().min_by_key(|it| matches!(it, Owner::Nodes(_))) {
+            return Err(owner);
+        }
+        let unlisted = |part: &str| Err(Owner::Nodes(part.into()));
+        let (mut seen, mut entered, mut added) = (Uses::new(), HashSet::new(), 0);
+        while let Some((how, source)) = unseen.pop() {
+            let name = match (how, &source) {
+                _ if !seen.insert((how, source.clone())) => continue,
+                (_, Source::Column(name)) => name,
+                (Use::Parse, Source::Made) => return unlisted("JSON that is cut or put together"),
+                (Use::Read | Use::Coerce | Use::Test, Source::Made) => {
+                    return unlisted("a number in a text that is cut or put together");
+                }
+                _ => continue,
+            };
+            let Some(Listed { sources, uses, .. }) = self.generated.get(&**name) else { continue };
+            let uses = entered.insert(name.clone()).then_some(uses);
+            added += sources.len() + uses.map_or(0, Uses::len);
+            if added > USES_MAX {
+                return unlisted("generated columns with so many parts");
+            }
+            unseen.extend(uses.into_iter().flatten().cloned());
+            unseen.extend(sources.iter().map(|source| (how, source.clone())));
+        }
+        let is_stored = entered.iter().any(|name| self.places.contains_key(&**name));
+        Ok(Risk { is_stored, ..self.held(seen) })
+    }
+
+    /// Those uses that are of members, or of a column whose field can hold a rare value.
+    pub fn held(&self, uses: Uses) -> Risk {
+        let mut risk = Risk::default();
+        for (how, source) in uses {
+            let Source::Column(name) = source else {
+                risk.others.push((how, source));
+                continue;
+            };
+            let held = self.places.get(&*name).filter(|(kind, _)| how.may_differ_in(*kind));
+            risk.columns.extend(held.map(|(_, place)| (how, place.clone())));
+        }
+        risk
+    }
+
+    /// The owner of a `CREATE INDEX`, unless it is shared. The index of a constraint has no words.
+    pub fn judge_index(&self, index: &[&str]) -> Result<Risk, Owner> {
+        let Some(start) = index.iter().position(|word| *word == "(") else {
+            return self.of_constraints.clone();
+        };
+        let rest = &index[start + 1..];
         let terms = list(rest);
         let condition = rest.get(terms.iter().map(|term| term.len() + 1).sum::<usize>() + 1..);
-        let term = |term: &[&str]| match lone_name(term).and_then(|it| self.columns.get(&it)) {
-            Some(column) => column.clone(),
+        let term = |term: &[&str]| match lone_name(term).filter(|it| self.columns.contains_key(it))
+        {
+            Some(column) => self.take(&column),
             None if let [rest @ .., order] = term
                 && (is(order, "ASC") || is(order, "DESC")) =>
             {
-                self.judge(rest)
+                Ok(self.judge(rest)?.uses)
             }
-            None => self.judge(term),
+            None => Ok(self.judge(term)?.uses),
         };
-        owner(terms.into_iter().map(term).chain(condition.map(|words| self.judge(words))))
+        let condition = condition.map(|words| Ok(self.judge(words)?.then(Use::Test).uses));
+        self.risk(terms.into_iter().map(term).chain(condition))
     }
 }
 
-/// An index that needs a program's function cannot be the nodes'.
-fn owner(parts: impl Iterator<Item = Result<Kind, Owner>>) -> Option<Owner> {
-    parts.filter_map(Result::err).min_by_key(|owner| matches!(owner, Owner::Nodes(_)))
+fn shortened(part: &str) -> String {
+    part.chars().take(PART_CHARS_MAX).collect()
 }
 
 /// The word that is a whole term of an index. It names a column, even if it is quoted as a text.

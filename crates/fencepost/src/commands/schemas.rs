@@ -133,7 +133,7 @@ impl Volume<'_> {
         catalog: Catalog,
         page_count: u32,
     ) -> anyhow::Result<Vec<String>> {
-        if catalog.of_nodes().next().is_none() {
+        if catalog.of_nodes().next().is_none() && catalog.watched.is_empty() {
             return Ok(Vec::new());
         }
         let _permit = COPIES.acquire().await?;
@@ -168,11 +168,13 @@ impl Volume<'_> {
             let mut outlines = Vec::new();
             for pages in Vec::from_iter(0..page_count).chunks(BATCH_PAGES) {
                 let read = pages.iter().zip(self.read(pages).await?);
-                outlines.extend(read.map(|(page, data)| Outline::of(*page, data, usable)));
+                outlines.extend(read.map(|(page, data)| Outline::with_values(*page, data, usable)));
             }
             let outline = |page| Result::<_>::Ok(outlines.get(page as usize).cloned().flatten());
             found.extend(records::flaw(&Catalog::default(), &catalog, outline)?);
-            found.extend(self.spoiled_indexes(foreign::distrusted(&schema), page_count).await?);
+            found.extend(
+                self.spoiled_indexes(Catalog::of_file(&schema, outline)?, page_count).await?,
+            );
         }
         Ok(found)
     }

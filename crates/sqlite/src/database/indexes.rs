@@ -3,14 +3,14 @@
 //! Every search starts at the index's root, so that page is refused. And SQLite comes to a page of a
 //! table only from the page that points to it, so its reads tell which pages no commit may change.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use fencepost_client::{Page, PageNo};
 use fencepost_dbfile::btree::{Node, pointer};
 use fencepost_dbfile::changed::Parents;
 use fencepost_dbfile::records::{self, Outline};
 use fencepost_dbfile::words::{starts_with, tokens};
-use fencepost_dbfile::{Catalog, Schema, catalog::Index, header};
+use fencepost_dbfile::{Catalog, Schema, catalog::Index, header, inserts_into};
 use libsqlite3_sys as sys;
 
 use super::Database;
@@ -30,6 +30,8 @@ pub struct Indexes {
     parents: Parents,
     /// Whether this transaction's `REINDEX` has read the table of such an index.
     pub has_reindexed: bool,
+    /// The root of each full-text index, with the pages that this lock has read to insert into it.
+    fed: BTreeSet<(PageNo, PageNo)>,
     /// Whether the program has set `writable_schema`.
     may_edit_schema: bool,
 }
@@ -57,6 +59,10 @@ impl Indexes {
         self.catalog = catalog;
     }
 
+    pub fn fed_from(&self, index: PageNo) -> impl Iterator<Item = PageNo> {
+        self.fed.range((index, 0)..=(index, PageNo::MAX)).map(|(_, page)| *page)
+    }
+
     fn are_shared(&self) -> bool {
         self.pages.is_empty()
     }
@@ -78,6 +84,7 @@ impl Indexes {
 impl Database {
     /// SQLite has taken a new lock. Under it, a search may follow a statement that has cached a root.
     pub(super) fn start_guarding(&mut self) {
+        self.indexes.fed.clear();
         if !self.indexes.are_shared() || !self.indexes.catalog.watched.is_empty() {
             self.connection.announce_pages();
         }
@@ -88,6 +95,16 @@ impl Database {
         self.indexes.has_reindexed |= self.claim.is_some()
             && self.indexes.catalog.watched.iter().any(|index| index.table_root == page)
             && self.connection.runs(reindexes);
+        let Indexes { catalog, fed, .. } = &mut self.indexes;
+        // An index with content of its own reads that to add a row, and takes no value from it.
+        for index in catalog.watched.iter().filter(|it| it.is_full_text && self.claim.is_some()) {
+            if (page == index.table_root || fed.contains(&(index.root, index.table_root)))
+                && index.table.strip_suffix("_content") != Some(&index.name)
+                && self.connection.runs(|sql| inserts_into(sql, &index.name))
+            {
+                fed.insert((index.root, page));
+            }
+        }
         let Some(index) = self.indexes.catalog.of_nodes().find(|index| index.root == page) else {
             return Ok(());
         };
@@ -150,7 +167,8 @@ impl Database {
             }
         }
         let cookie = self.draft.get(0).map(|first| header::number(first, header::SCHEMA_COOKIE));
-        let may_hide_a_cut = self.indexes.may_edit_schema
+        // SQLite tells only the main database of `writable_schema`.
+        let may_hide_a_cut = (self.indexes.may_edit_schema || !self.connection.is_main())
             && cookie != Some(self.lens.cookie(&self.shown))
             && self.draft.pages().any(|page| !schema.pages().any(|own| own == page));
         let before = std::mem::take(&mut self.indexes.catalog);
@@ -180,6 +198,7 @@ impl Database {
         }
         let catalog = next.unwrap_or_else(|| std::mem::take(&mut self.indexes.catalog));
         self.indexes.accept(catalog);
+        self.indexes.fed.clear();
     }
 }
 
@@ -194,8 +213,10 @@ fn is_copying(database: &Database) -> bool {
         || [Kind::Vacuum, Kind::Serialize].map(|it| connection.is_running(it)) != [false; 2]
 }
 
+/// Also the query with which FTS5, or FTS3 and FTS4, read all content again.
 fn reindexes(sql: &str) -> bool {
     tokens(sql).find(|word| *word != ";").is_some_and(|verb| verb.eq_ignore_ascii_case("REINDEX"))
+        || (["' AS T", "' AS x"].iter().any(|end| sql.ends_with(end)) && sql.contains(" FROM '"))
 }
 
 /// Whether the statement reads indexes without working out any entry.

@@ -2,7 +2,10 @@
 //!
 //! It does so when it writes or removes a row, and when it fills the index. Such rows are the nodes'.
 
+use std::collections::BTreeMap;
+
 use fencepost_dbfile::changed::{self, Entries, Parents, Side};
+use fencepost_dbfile::conversion::Build;
 use fencepost_dbfile::{Catalog, catalog::Watched, header};
 
 use super::Database;
@@ -34,41 +37,78 @@ impl Database {
         let has_new_schema =
             header::number(&first, header::SCHEMA_COOKIE) != self.lens.cookie(&self.shown);
         let probe = Probe::default();
-        let is_exact = |number: &str| probe.reads_exactly(number);
-        for index @ Watched { name, table, root, table_root, risk } in &after.watched {
-            // An index that changes without its table has met `REINDEX`.
-            let may_be_refilled =
-                has_new_schema || self.indexes.has_reindexed || !touched.contains(table_root);
-            let is_new = self.connection.is_idle()
-                || (may_be_refilled && self.draft.get(*root).is_some())
-                || !before.watched.iter().any(|old| old.is(index));
+        let is_copy = self.connection.is_idle() || self.connection.is_running(Kind::Vacuum);
+        for index @ Watched { root, table_root, risk, is_full_text, .. } in &after.watched {
+            let is_written = touched.contains(root);
+            let is_refilled = match is_full_text {
+                true => self.indexes.has_reindexed && is_written,
+                // An index that changes without its table has met `REINDEX`.
+                false => {
+                    (has_new_schema || self.indexes.has_reindexed || !touched.contains(table_root))
+                        && self.draft.get(*root).is_some()
+                }
+            };
+            let is_new = !before.watched.iter().any(|old| old.is(index));
+            let is_whole = is_copy || is_new || is_refilled;
+            // A copy brings the entries of other builds, and a new index meets their stored values.
+            let is_foreign = is_copy || (is_new && risk.is_stored());
+            let build: Build<'_> = if is_foreign { None } else { Some(&probe) };
+
+            let mut entries = Entries::default();
+            entries.pages.extend(self.indexes.fed_from(*root).filter(|_| is_written));
+            let with_fed = (!entries.pages.is_empty())
+                .then(|| parents.leading_to(self.draft.pages().chain(entries.pages.clone())));
+            let touched = Some(with_fed.as_ref().unwrap_or(&touched)).filter(|_| !is_whole);
             let mut read = |side, page| match side {
                 Side::Old => self.stored_page(page),
                 Side::New => self.page(page).inspect(|data| {
-                    data.iter().filter(|_| is_new).for_each(|it| parents.note(page, it, usable));
+                    data.iter().filter(|_| is_whole).for_each(|it| parents.note(page, it, usable));
                 }),
             };
-            let touched = Some(&touched).filter(|_| !is_new);
             // A row that is deleted and inserted again shows only in its entry.
-            let mut entries = Entries::default();
-            if !is_new {
-                changed::find(*root, usable, touched, &Entries::default(), &mut read, |entry| {
-                    entries.note(entry);
-                    None::<()>
-                })?;
+            if !is_whole && !is_full_text {
+                changed::find(
+                    *root,
+                    usable,
+                    touched,
+                    &Entries::default(),
+                    &mut read,
+                    |_, entry| {
+                        entries.note(entry);
+                        None::<()>
+                    },
+                )?;
             }
-            if let Some(value) =
-                changed::find(*table_root, usable, touched, &entries, read, |row| {
-                    risk.first_in(row, &is_exact)
-                })?
-            {
-                return Err(Fault::refused(format!(
-                    "a row of table {table:?} holds {value}, on which versions of SQLite differ in \
-                     the index {name:?}; nothing was saved; write, delete or index such a row with \
-                     SQL over HTTP, or index a plain column"
-                )));
+            // While a full-text index is left alone, a row may change if it keeps its rare values.
+            let mut gained = BTreeMap::<_, i64>::new();
+            let found =
+                changed::find(*table_root, usable, touched, &entries, read, |side, row| {
+                    for (value, bytes) in risk.all_in(row, build) {
+                        if is_whole || is_written || !is_full_text {
+                            return Some(value);
+                        }
+                        *gained.entry((value, bytes.to_vec())).or_default() +=
+                            if side == Side::New { 1 } else { -1 };
+                    }
+                    None
+                })?;
+            let changed =
+                gained.iter().find(|(_, count)| **count != 0).map(|((value, _), _)| *value);
+            if let Some(value) = found.or(changed) {
+                return Err(refusal(index, value, is_copy));
             }
         }
         Ok(())
     }
+}
+
+fn refusal(Watched { name, table, .. }: &Watched, value: &str, is_copy: bool) -> Fault {
+    let remedy = match is_copy {
+        true => "`fencepost import` rebuilds the index",
+        false => "write, delete or index such a row with SQL over HTTP, or store a tidier value",
+    };
+    Fault::refused(format!(
+        "a row of table {table:?} holds {value}, on which versions of SQLite differ in the index \
+         {name:?}; nothing was saved; {remedy}"
+    ))
 }

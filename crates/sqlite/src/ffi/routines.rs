@@ -69,6 +69,10 @@ macro_rules! routines {
 }
 
 routines! {
+    3 sqlite3_bind_double(*mut sqlite3_stmt, c_int, f64) -> c_int;
+    10 sqlite3_bind_text(
+        *mut sqlite3_stmt, c_int, *const c_char, c_int, sqlite3_destructor_type
+    ) -> c_int;
     13 sqlite3_busy_handler(*mut sqlite3, BusyHandler, *mut c_void) -> c_int;
     14 sqlite3_busy_timeout(*mut sqlite3, c_int) -> c_int;
     16 sqlite3_close(*mut sqlite3) -> c_int;

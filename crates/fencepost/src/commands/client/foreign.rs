@@ -1,10 +1,11 @@
 //! What the nodes' SQLite, which this command has too, makes of a file that another has written.
 
+use std::collections::BTreeSet;
 use std::{fs::File, io, os::unix::ffi::OsStrExt, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use fencepost::{PAGE_BYTES, Page, PageNo};
-use fencepost_dbfile::{Catalog, Decimals, Rewrite, Schema, header};
+use fencepost_dbfile::{Catalog, Rewrite, Schema, header};
 use fencepost_dbfile::{catalog::Index, records::Outline, words::quoted};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
@@ -25,9 +26,12 @@ pub fn check(file: &File, page_count: u32) -> Result<Schema> {
     Catalog::of(&schema).refusal_of_import(outline)?.map_or(Ok(schema), |flaw| bail!(flaw))
 }
 
-/// Its indexes of the nodes are those to rebuild. No file tells which builds have written to it.
-pub fn distrusted(schema: &Schema) -> Catalog {
-    Catalog::for_sqlite(schema, Decimals::Unknown)
+/// Its indexes of the nodes, and those that it watches, are to be rebuilt.
+pub fn distrusted(file: &File, page_count: u32, schema: &Schema) -> io::Result<Catalog> {
+    let usable = read(file, page_count, 0)?.and_then(|first| header::usable_bytes(&first));
+    Catalog::of_file(schema, |page| {
+        read(file, page_count, page).map(|data| Outline::with_values(page, data?, usable?))
+    })
 }
 
 pub fn schema(file: &File, page_count: u32) -> io::Result<Schema> {
@@ -94,7 +98,23 @@ pub fn rebuild(copy: &Connection, catalog: &Catalog) -> Result<()> {
             .map_or(Ok(()), |rows| rewrite(&index.table, rows))
             .and_then(|()| reindex(&index.name))
             .with_context(|| format!("{index}, and cannot be rebuilt; drop it, or mend its rows"))
+    })?;
+    full_text(catalog).into_iter().try_for_each(|name| {
+        copy.execute_batch(&refill(name)).with_context(|| {
+            format!(
+                "versions of SQLite may print a real in the full-text index {name:?} differently, \
+                 and it cannot be rebuilt; drop it, and fill it again through a node"
+            )
+        })
     })
+}
+
+fn full_text(catalog: &Catalog) -> BTreeSet<&str> {
+    catalog.watched.iter().map(|index| &*index.name).collect()
+}
+
+fn refill(full_text: &str) -> String {
+    format!("INSERT INTO {0}({0}) VALUES ('rebuild')", quoted(full_text))
 }
 
 /// What another SQLite has left in the nodes' indexes of a database, each with its cure.
@@ -121,7 +141,18 @@ pub fn spoiled_indexes(database: &Connection, catalog: &Catalog) -> Vec<String> 
         };
         Some(format!("the index {name:?} of table {table:?} {}", printable(&what)))
     };
-    catalog.of_nodes().filter_map(finding).collect()
+    let doubt = |name| {
+        let cure = printable(&refill(name)).to_string();
+        format!(
+            "the full-text index {name:?} has reals that versions of SQLite print differently; if a \
+             till of 0.5 or earlier wrote them, run through a node: {cure}"
+        )
+    };
+    catalog
+        .of_nodes()
+        .filter_map(finding)
+        .chain(full_text(catalog).into_iter().map(doubt))
+        .collect()
 }
 
 /// Nothing can keep a reader of a plain file off an index, and an export has the very pages.

@@ -98,10 +98,11 @@ impl Source {
                 return Ok((self, Vec::new()));
             }
         }
-        let schema = foreign::check(&self.file, (self.as_opened.len() / PAGE_BYTES as u64) as u32)?;
+        let page_count = (self.as_opened.len() / PAGE_BYTES as u64) as u32;
+        let schema = foreign::check(&self.file, page_count)?;
         let names = Vec::from_iter(Catalog::of(&schema).of_nodes().map(|it| it.name.clone()));
-        let catalog = foreign::distrusted(&schema);
-        if catalog.of_nodes().next().is_none() {
+        let catalog = foreign::distrusted(&self.file, page_count, &schema)?;
+        if catalog.of_nodes().next().is_none() && catalog.watched.is_empty() {
             return Ok((self, names));
         }
         let (file, copy) = match piped {

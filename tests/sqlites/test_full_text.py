@@ -1,0 +1,99 @@
+"""A full-text index keeps no word of a real that a till and a node print differently."""
+
+from random import Random
+
+import pytest
+
+from .test_conversions import SEED, build, on_till
+from .test_other_imports import by_python
+
+__all__ = ["build", "on_till"]
+
+ITEMS = """CREATE TABLE items(id INTEGER PRIMARY KEY, name TEXT, price REAL, kg REAL);
+    CREATE VIEW labels AS SELECT id, name, 'at ' || price AS label FROM items;"""
+EXTERNAL = "fts5(name, price, content=items, content_rowid=id)"
+MATCH = "SELECT rowid FROM search WHERE search MATCH '21'"
+
+
+def shop(module=EXTERNAL, column="price", value="@.price"):
+    """With the triggers that SQLite's manual gives for each kind."""
+    new, old = (f"{it}.id, {it}.name, {value.replace('@', it)}" for it in ("new", "old"))
+    remove = "DELETE FROM search WHERE rowid = old.id"
+    if "fts5" in module and "content=" in module:
+        remove = f"INSERT INTO search(search, rowid, name, {column}) VALUES ('delete', {old})"
+    key = "rowid" if "fts5" in module else "docid"
+    return f"""BEGIN; {ITEMS} CREATE VIRTUAL TABLE search USING {module};
+        CREATE TRIGGER added AFTER INSERT ON items BEGIN
+            INSERT INTO search({key}, name, {column}) VALUES ({new}); END;
+        CREATE TRIGGER gone BEFORE DELETE ON items BEGIN {remove}; END; COMMIT;"""
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        shop(),
+        shop("fts5(name, price)"),
+        shop("fts5(name, price, content='')"),
+        shop("fts5(name, label, content=labels, content_rowid=id)", "label", "'at ' || @.price"),
+        shop("fts4(name, price)"),
+    ],
+    ids=["external", "own", "none", "view", "fts4"],
+)
+def test_a_node_removes_every_word_that_a_till_has_added(commands, on_till, schema):
+    rng = Random(SEED)
+    prices = [rng.randint(1, 99999) / 100, 7, "1.2100000000000002 each", 1.1 * 1.1, 1e15]
+    prices += [float(f"{rng.random():.{digits}}e{rng.randint(-5, 16)}") for digits in range(12, 18)]
+    # FTS4 drops all words with its last row.
+    commands.values(f"{schema} INSERT INTO items(name) VALUES ('jam')")
+    answers = on_till(*(("INSERT INTO items(name, price) VALUES ('tea', ?)", it) for it in prices))
+    assert answers[:3] == [[]] * 3
+    words = " OR ".join(f"{start}*" for start in "0123456789t")
+    left = f"SELECT rowid FROM search WHERE search MATCH '{words}'"
+    assert commands.values(f"DELETE FROM items WHERE id > 1; {left}") == []
+
+
+def test_reals_that_it_does_not_index_pass(till):
+    till.executescript(shop("fts5(name, price UNINDEXED, content=items, content_rowid=id)"))
+    till.executescript("""INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 1.1 * 1.1);
+        CREATE VIRTUAL TABLE notes USING fts5(kg UNINDEXED, text);
+        INSERT INTO notes VALUES (1.1 * 1.1, 'green tea at ' || (1.1 * 1.1))""")
+    assert till.execute("SELECT count(*) FROM search('tea'), notes('tea')").fetchall() == [(1,)]
+
+
+def test_a_till_leaves_a_node_s_real_alone_and_still_sells(commands, till, refusal):
+    commands.values(f"{shop()} INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 9)")
+    till.executescript("UPDATE items SET kg = 1.1 * 1.1; INSERT INTO items VALUES (2, 'jam', 2, 1)")
+    for sql in (
+        "DELETE FROM items",
+        "UPDATE items SET price = 2",
+        "INSERT INTO search(search) VALUES ('rebuild')",
+        "INSERT INTO search(search, rowid, name, price) SELECT 'delete', 1, name, price FROM items",
+    ):
+        assert "SQL over HTTP" in refusal(sql), sql
+    assert commands.values(MATCH) == []
+
+
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+def test_nor_does_it_rebuild_an_index_from_that_s_own_content(commands, till, refusal, module):
+    commands.values(f"""CREATE VIRTUAL TABLE search USING {module}(price);
+        INSERT INTO search VALUES (1.1 * 1.1)""")
+    assert "SQL over HTTP" in refusal("INSERT INTO search(search) VALUES ('rebuild')")
+    till.execute("INSERT INTO search VALUES ('tea')")
+    till.execute("INSERT INTO search(search) VALUES ('optimize')")
+
+
+def test_an_import_gives_it_the_nodes_words(commands, cluster, file):
+    path = file(f"{shop()} INSERT INTO items VALUES (1, 'jam', 2.5, 1.1 * 1.1)")
+    assert by_python(cluster, f"{commands.volume}-tidy", path) is None
+    file("INSERT INTO items VALUES (2, 'tea', 1.1 * 1.1, 1)")
+    assert "`fencepost import`" in (by_python(cluster, commands.volume, path) or "it came")
+    assert commands.run("import", commands.volume, path)[0] == 0
+    assert commands.values(f"DELETE FROM items; {MATCH}") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no page tells it from a text")
+def test_a_real_that_no_table_holds_leaves_no_word_behind(commands, till):
+    till.execute("CREATE VIRTUAL TABLE search USING fts5(price, content='')")
+    till.execute("INSERT INTO search(rowid, price) VALUES (1, ?)", [1.1 * 1.1])
+    remove = "INSERT INTO search(search, rowid, price) VALUES ('delete', 1, 1.1 * 1.1)"
+    assert commands.values(f"{remove}; {MATCH}") == []
