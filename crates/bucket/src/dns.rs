@@ -15,8 +15,6 @@ const TIME_TO_LIVE: Duration = Duration::from_secs(5);
 pub(crate) struct CachingConnector {
     /// Authorities to trust beside the system's, in PEM.
     pub authorities: Vec<u8>,
-    /// Whether puts carry `Content-MD5`, which the library cannot send.
-    pub sends_md5: bool,
 }
 
 impl HttpConnector for CachingConnector {

@@ -9,6 +9,7 @@ mod backlog;
 mod bucket;
 mod clock;
 mod connections;
+mod content_md5;
 mod dns;
 pub mod envelope;
 mod event_loop;

@@ -9,18 +9,17 @@ use std::ops::{Div, Range};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use http_body_util::BodyExt;
-use md5::{Digest, Md5};
 use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions};
-use reqwest::{Body, Certificate, Client, Method, NoProxy, Proxy};
+use reqwest::{Body, Certificate, Client, NoProxy, Proxy};
 use tokio::time::{Instant, sleep_until};
 
+use crate::content_md5::ContentMd5;
 use crate::dns::CachingConnector;
 use crate::listing::BrokenListing;
 use crate::s3_error::BulkError;
@@ -80,7 +79,6 @@ pub(crate) struct Damage;
 pub(crate) struct Pacing {
     unpaced: HttpClient,
     paced: Client,
-    sends_md5: bool,
 }
 
 impl Pacing {
@@ -106,7 +104,7 @@ impl Pacing {
                 builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
             }
         }
-        Ok(Self { unpaced, paced: builder.build()?, sends_md5: connector.sends_md5 })
+        Ok(Self { unpaced, paced: builder.build()? })
     }
 }
 
@@ -131,10 +129,8 @@ fn is_true(word: &str) -> bool {
 #[async_trait]
 impl HttpService for Pacing {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if self.sends_md5 && request.method() == Method::PUT {
-            let digest = Md5::digest(request.body().clone().collect().await?.to_bytes());
-            let digest = STANDARD.encode(digest).try_into().expect("base64 fits a header");
-            request.headers_mut().insert("content-md5", digest);
+        if let Some(md5) = request.extensions_mut().remove::<ContentMd5>() {
+            md5.add_to(&mut request).await?;
         }
         let query = request.uri().query().unwrap_or_default();
         if query == "delete" {

@@ -14,6 +14,7 @@ use url::Url;
 
 use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Options, Version};
 use crate::{
+    content_md5::ContentMd5,
     pacing::Damage,
     s3_error::{BulkError, Failure},
 };
@@ -46,6 +47,7 @@ pub struct S3Bucket {
     /// Empty, or ends in a slash.
     prefix: String,
     has_role: bool,
+    sends_md5: bool,
 }
 
 impl S3Bucket {
@@ -63,6 +65,7 @@ impl S3Bucket {
             client: options.client(bucket, endpoint)?,
             prefix,
             has_role: options.keys.is_none(),
+            sends_md5: options.sends_md5(),
         })
     }
 
@@ -74,6 +77,15 @@ impl S3Bucket {
     fn path(&self, key: &str) -> Result<Path, BucketError> {
         Path::parse(format!("{}{key}", self.prefix))
             .map_err(|error| BucketError::Denied(error.to_string()))
+    }
+
+    async fn put_options(&self, mode: PutMode) -> Result<PutOptions, BucketError> {
+        let mut options = PutOptions::from(mode);
+        if self.sends_md5 {
+            let keys = self.client.credentials().get_credential().await;
+            options.extensions.insert(ContentMd5(keys.map_err(|e| self.classify(e))?));
+        }
+        Ok(options)
     }
 
     fn classify_put(&self, failure: Failure) -> BucketError {
@@ -124,7 +136,7 @@ impl Bucket for S3Bucket {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let mut options = PutOptions::from(mode);
+        let mut options = self.put_options(mode).await?;
         if !pace.delay(bytes.len()).is_zero() {
             options.extensions.insert(pace);
         }
@@ -133,7 +145,7 @@ impl Bucket for S3Bucket {
     }
 
     async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
-        let mut options = PutOptions::from(PutMode::Create);
+        let mut options = self.put_options(PutMode::Create).await?;
         options.extensions.insert(Damage);
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
         match put.map_err(Failure::from) {

@@ -132,8 +132,14 @@ impl Failure {
     pub fn classify(self, has_role: bool) -> BucketError {
         let (status, code, message) = match self {
             Self::Reply { status, code, message } => (status, code, message),
-            Self::Other(cause) if cause.contains("UnknownIssuer") => {
-                let advice = "name the store's certificate authority in AWS_CA_BUNDLE";
+            Self::Other(cause) if cause.contains("invalid peer certificate") => {
+                let advice = if cause.contains("UnknownIssuer") {
+                    "name the store's certificate authority in AWS_CA_BUNDLE"
+                } else if cause.contains("CaUsedAsEndEntity") {
+                    "the store's own certificate must have CA:FALSE, even if it is self-signed"
+                } else {
+                    "the store's certificate must be valid now, and for the host in AWS_ENDPOINT_URL"
+                };
                 return BucketError::Denied(format!("{cause}; {advice}"));
             }
             Self::Other(cause) => return BucketError::Failed(cause),
@@ -205,6 +211,22 @@ mod tests {
         ] {
             let reply = Failure::Reply { status, code: code.into(), message: String::new() };
             assert_eq!(reply.blames_checksum(), blames_checksum, "{status} {code}");
+        }
+    }
+
+    #[test]
+    fn no_fault_of_a_certificate_is_waited_out() {
+        for (fault, advice) in [
+            ("UnknownIssuer", "AWS_CA_BUNDLE"),
+            ("Other(OtherError(CaUsedAsEndEntity))", "CA:FALSE"),
+            ("certificate not valid for name \"store\"", "AWS_ENDPOINT_URL"),
+        ] {
+            let error =
+                Failure::Other(format!("invalid peer certificate: {fault}")).classify(false);
+            assert!(
+                matches!(&error, BucketError::Denied(why) if why.contains(advice)),
+                "{error:?}"
+            );
         }
     }
 

@@ -128,11 +128,14 @@ impl S3Options {
         }
     }
 
+    pub(crate) fn sends_md5(&self) -> bool {
+        self.settings.get("AWS_CHECKSUM_ALGORITHM").is_some_and(|it| it.eq_ignore_ascii_case("md5"))
+    }
+
     fn builder(&self, endpoint: Option<&Url>) -> Result<AmazonS3Builder> {
         // The store refuses a body that was damaged on the way. The signature covers this header,
         // so the far slower SHA-256 of the body is needed only by a store that lacks the CRC.
-        let checksum = self.settings.get("AWS_CHECKSUM_ALGORITHM");
-        let sends_md5 = checksum.is_some_and(|name| name.eq_ignore_ascii_case("md5"));
+        let sends_md5 = self.sends_md5();
         let mut builder = AmazonS3Builder::new();
         if !sends_md5 {
             builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
@@ -173,7 +176,7 @@ impl S3Options {
             // The library would repeat a conditional put unseen. `Store` owns that policy.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_allow_http(true)
-            .with_http_connector(CachingConnector { authorities: self.authorities()?, sends_md5 })
+            .with_http_connector(CachingConnector { authorities: self.authorities()? })
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), seconds(REQUEST_MAX))
             .with_config(
                 AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),

@@ -121,6 +121,17 @@ async fn a_store_without_the_crc_is_named_and_works_with_sha256() {
     logs(&node, "serving").await;
 }
 
+#[tokio::test]
+async fn content_md5_is_signed() {
+    let site = Site::with(Options::new(BINARY, 0)).await;
+    let url = store_but(&site, |head, _| {
+        let is_signed = head.headers["authorization"].to_str().unwrap().contains("content-md5");
+        (head.method == "PUT" && !is_signed).then_some((403, String::new()))
+    });
+    let settings = [("AWS_ENDPOINT_URL", &*url.await), ("AWS_CHECKSUM_ALGORITHM", "md5")];
+    logs(&node_with(&site, "md5", &settings, ""), "serving").await;
+}
+
 /// A node plays the store, as it has a private authority. Its answer shows that TLS succeeded.
 #[tokio::test]
 async fn a_stores_private_authority_is_asked_for_and_then_trusted() {
