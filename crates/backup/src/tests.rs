@@ -1,16 +1,22 @@
 //! What a backup keeps over days and months, in virtual time.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use fencepost_bucket::envelope::Stored;
-use fencepost_bucket::{Identity, MemoryBucket, Store, VirtualHost};
+use async_trait::async_trait;
+use bytes::Bytes;
+use fencepost_bucket::envelope::{Stored, checksum};
+use fencepost_bucket::{
+    Bucket, BucketError, Condition, Identity, Listed, MemoryBucket, Object, Pace, Store, Version,
+    VirtualHost,
+};
 use fencepost_core::{Lane, Shard, Tenure, Timestamp};
 use fencepost_log::Manifest;
 use fencepost_wire::segments::{Extent, Index, ObjectId, Role, Segment};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::choice::choose;
 use crate::{Backup, Options, forks::Entries, generation::Generation, settings::Settings};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -152,4 +158,67 @@ async fn a_generation_that_came_back_long_after_its_objects_went_goes_again() {
     site.vault.create(&key, late.seal()).await.unwrap();
     site.nights(1, None).await;
     assert_eq!(site.generations().await, [1, 3, 4]);
+}
+
+/// A whole generation takes a second to read.
+#[derive(Default)]
+struct Watched {
+    objects: MemoryBucket,
+    /// When each of those reads began.
+    reads: Mutex<Vec<Instant>>,
+}
+
+#[async_trait]
+impl Bucket for Watched {
+    async fn get(
+        &self,
+        key: &str,
+        part: Option<Range<u64>>,
+    ) -> Result<Option<Object>, BucketError> {
+        if key.starts_with("generations/") && part.is_none() {
+            self.reads.lock().push(Instant::now());
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.objects.get(key, part).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        _: Pace,
+    ) -> Result<Version, BucketError> {
+        self.objects.put(key, bytes, when).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
+        self.objects.list(folder).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.objects.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_generations_are_read_one_at_a_time_and_few_for_a_time() {
+    let (mut site, bucket) = (Site::new().await, Arc::new(Watched::default()));
+    let host = site.cluster.host().clone();
+    site.vault = Store::new(bucket.clone(), host.clone());
+    site.nights(60, Some(90 * DAY)).await;
+    let time = Timestamp(VirtualHost::START.0 + (5 * DAY / 2).as_micros() as u64);
+    bucket.reads.lock().clear();
+    let repeats = site.vault.counts().repeats;
+    let (chosen, _) = choose(&site.vault, Some(time), &|_| ()).await.unwrap();
+    let count = bucket.reads.lock().len() as u64 - (site.vault.counts().repeats - repeats);
+    assert!(chosen.number == 2 && count < 25, "{} after {count} reads", chosen.number);
+
+    let mut cursors = Vec::from_iter((0..17 << 17).flat_map(|_| host.random().to_le_bytes()));
+    cursors.extend(checksum(&cursors).to_le_bytes());
+    site.cluster.create("consumers/all", cursors.into()).await.unwrap();
+    let bucket = Arc::new(Watched::default());
+    site.vault = Store::new(bucket.clone(), host);
+    site.nights(4, None).await;
+    assert!(bucket.reads.lock().is_sorted_by(|a, b| *b - *a >= Duration::from_secs(1)));
 }

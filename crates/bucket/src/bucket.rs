@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::Timestamp;
 
-use crate::Pace;
+use crate::{Pace, Progress, TransferId};
 
 /// An object's entity tag.
 pub type Version = String;
@@ -70,6 +70,12 @@ pub enum BucketError {
     Failed(String),
 }
 
+impl BucketError {
+    /// How [`BucketError::Denied`] ends for a body that is too large.
+    pub const TOO_LARGE: &str =
+        "lift the limit on the size of a request's body, in the store or a proxy before it";
+}
+
 /// An S3-compatible store under one prefix. A request may hang, and may take effect after it
 /// was dropped.
 #[async_trait]
@@ -104,6 +110,11 @@ pub trait Bucket: Send + Sync {
     /// if the store refuses it for that reason. A bucket with no network before it has no checksum to try.
     async fn keeps_damaged(&self, _key: &str, _bytes: Bytes) -> Result<bool, BucketError> {
         Ok(false)
+    }
+
+    /// How far a get or a put that is under way has come, if that is known.
+    fn progress(&self, _transfer: TransferId) -> Option<Progress> {
+        None
     }
 
     /// Every object under a folder, given with its final slash, in any order.

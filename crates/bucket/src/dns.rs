@@ -21,7 +21,7 @@ impl HttpConnector for CachingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let resolver = Arc::new(Resolver::default());
         let options = (Certificate::from_pem_bundle(&self.authorities)?.into_iter()).fold(
-            options.clone().with_dns_resolver(resolver),
+            options.clone().with_dns_resolver(resolver).with_timeout_disabled(),
             ClientOptions::with_root_certificate,
         );
         let client = ReqwestConnector::default().connect(&options)?;

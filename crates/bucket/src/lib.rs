@@ -31,7 +31,9 @@ mod schedule;
 mod spread;
 mod store;
 mod stragglers;
+mod thin_link;
 mod threads;
+mod transfers;
 mod trial;
 mod virtual_host;
 
@@ -49,5 +51,6 @@ pub use s3_options::S3Options;
 pub use spread::{open_bucket, server_of};
 pub use store::{Race, RequestCounts, RequestKind, Store};
 pub use threads::with_lasting_threads;
+pub use transfers::{Progress, TransferId};
 pub use trial::{probe_conditions, probe_size, prove_conditions};
 pub use virtual_host::VirtualHost;

@@ -2,11 +2,12 @@
 //!
 //! At full speed a merge of 64 MiB would fill a sequencer's link for most of a second, and every
 //! commit would queue behind it. The S3 library sends bodies only whole, so a put that carries a
-//! [`Pace`] goes through an HTTP client of its own. This is also the one place that sees requests
+//! [`Pace`] goes through an HTTP client of its own, where its progress shows too.
+//! This is also the one place that sees requests
 //! as they are sent, and replies before the library does.
 
 use std::ops::{Div, Range};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,7 +24,8 @@ use crate::content_md5::ContentMd5;
 use crate::dns::CachingConnector;
 use crate::listing::BrokenListing;
 use crate::s3_error::BulkError;
-use crate::s3_options::{IDLE_CONNECTION_MAX, REQUEST_MAX};
+use crate::s3_options::IDLE_CONNECTION_MAX;
+use crate::transfers::Transfer;
 
 /// What leaves at once. A link of 100 Mbit/s takes 1.4 ms over it.
 const PIECE_BYTES: usize = 17 << 10;
@@ -93,7 +95,6 @@ impl Pacing {
         let mut builder = Client::builder()
             .http1_only()
             .tls_certs_merge(Certificate::from_pem_bundle(&connector.authorities)?)
-            .timeout(REQUEST_MAX)
             .pool_idle_timeout(IDLE_CONNECTION_MAX)
             .danger_accept_invalid_certs(trusts_any.is_some_and(|word| is_true(&word)));
         if let Some(url) = option(ClientConfigKey::ProxyUrl) {
@@ -149,7 +150,15 @@ impl HttpService for Pacing {
             return self.unpaced.execute(request).await;
         };
         let (head, body) = request.into_parts();
-        let pieces = pace.pieces(body.collect().await?.to_bytes()).map(Ok::<_, HttpError>);
+        // The request's own handle keeps the transfer counted until the answer.
+        let (transfer, mut sent) = (head.extensions.get::<Arc<Transfer>>().cloned(), 0);
+        let pieces = pace.pieces(body.collect().await?.to_bytes()).map(move |piece| {
+            sent += piece.len();
+            if let Some(transfer) = &transfer {
+                transfer.reach(sent);
+            }
+            Ok::<_, HttpError>(piece)
+        });
         let request = self.paced.request(head.method, head.uri.to_string()).headers(head.headers);
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let response = request.body(Body::wrap_stream(pieces)).send().await.map_err(failed)?;

@@ -1,17 +1,20 @@
 //! Requests to one S3-compatible server.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
+use object_store::{
+    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion,
+};
 use object_store::{aws::AmazonS3, path::Path};
 use tokio::time::sleep;
 use url::Url;
 
+use crate::transfers::{Progress, STEP_BYTES, TransferId, Transfers};
 use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Options, Version};
 use crate::{
     content_md5::ContentMd5,
@@ -48,6 +51,7 @@ pub struct S3Bucket {
     prefix: String,
     has_role: bool,
     sends_md5: bool,
+    transfers: Transfers,
 }
 
 impl S3Bucket {
@@ -66,6 +70,7 @@ impl S3Bucket {
             prefix,
             has_role: options.keys.is_none(),
             sends_md5: options.sends_md5(),
+            transfers: Transfers::default(),
         })
     }
 
@@ -77,6 +82,21 @@ impl S3Bucket {
     fn path(&self, key: &str) -> Result<Path, BucketError> {
         Path::parse(format!("{}{key}", self.prefix))
             .map_err(|error| BucketError::Denied(error.to_string()))
+    }
+
+    async fn body(&self, key: &str, found: GetResult) -> object_store::Result<Bytes> {
+        let Range { start, end } = found.range;
+        if end - start <= STEP_BYTES as u64 {
+            return found.bytes().await;
+        }
+        let transfer = self.transfers.begin(TransferId::of(key, start));
+        let mut body = Vec::with_capacity((end - start) as usize);
+        let mut pieces = found.into_stream();
+        while let Some(piece) = pieces.try_next().await? {
+            body.extend_from_slice(&piece);
+            transfer.reach(body.len());
+        }
+        Ok(body.into())
     }
 
     async fn put_options(&self, mode: PutMode) -> Result<PutOptions, BucketError> {
@@ -112,7 +132,9 @@ impl Bucket for S3Bucket {
         let found = self.client.get_opts(&path, options).await.map_err(Failure::from);
         let (meta, bytes) = match found {
             Ok(found) if wants_nothing => (found.meta, Bytes::new()),
-            Ok(found) => (found.meta.clone(), found.bytes().await.map_err(|e| self.classify(e))?),
+            Ok(found) => {
+                (found.meta.clone(), self.body(key, found).await.map_err(|e| self.classify(e))?)
+            }
             Err(failure) if failure.is_missing_key() => return Ok(None),
             Err(failure) if failure.is_past_the_end() => {
                 (self.client.head(&path).await.map_err(|e| self.classify(e))?, Bytes::new())
@@ -140,6 +162,11 @@ impl Bucket for S3Bucket {
         if !pace.delay(bytes.len()).is_zero() {
             options.extensions.insert(pace);
         }
+        // A lane has its own deadlines, and goes to another node if its link is too slow.
+        if bytes.len() > STEP_BYTES && !key.starts_with("lanes/") {
+            options.extensions.insert(pace);
+            options.extensions.insert(Arc::new(self.transfers.begin(TransferId::of(key, 0))));
+        }
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
         version(put.map_err(|error| self.classify_put(error.into()))?.e_tag)
     }
@@ -153,6 +180,10 @@ impl Bucket for S3Bucket {
             Err(failure) if failure.blames_checksum() => Ok(false),
             Err(failure) => Err(self.classify_put(failure)),
         }
+    }
+
+    fn progress(&self, transfer: TransferId) -> Option<Progress> {
+        self.transfers.progress(transfer)
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

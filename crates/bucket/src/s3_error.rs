@@ -161,9 +161,7 @@ impl Failure {
                 "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and that they may get, put, \
                  delete and list objects"
             }
-            (413, _) | (_, "EntityTooLarge") => {
-                "lift the limit on the size of a request's body, in the store or a proxy before it"
-            }
+            (413, _) | (_, "EntityTooLarge") => BucketError::TOO_LARGE,
             (404 | 405, _) => "check that AWS_ENDPOINT_URL is an S3 server",
             (400, "InvalidArgument" | "InvalidRequest")
                 if message.to_lowercase().contains("checksum") =>

@@ -11,7 +11,8 @@ use url::{Host, Url};
 use crate::SystemHost;
 use crate::{dns::CachingConnector, role::Role, s3::split_url};
 
-pub(crate) const REQUEST_MAX: Duration = Duration::from_secs(60);
+/// The longest wait for an answer, and for each further piece of it.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Idle connections are given up before a server or a router drops them unannounced.
 pub(crate) const IDLE_CONNECTION_MAX: Duration = Duration::from_secs(15);
 
@@ -177,7 +178,10 @@ impl S3Options {
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_allow_http(true)
             .with_http_connector(CachingConnector { authorities: self.authorities()? })
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), seconds(REQUEST_MAX))
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout),
+                seconds(SILENCE_MAX),
+            )
             .with_config(
                 AmazonS3ConfigKey::Client(ClientConfigKey::PoolIdleTimeout),
                 seconds(IDLE_CONNECTION_MAX),

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use crate::Host;
 
-/// A call fails after this long, plus the time that its bytes need.
+/// A call fails after this long, plus the time that its bytes need, from when they last moved.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(6);
 /// The wait after a first failure. It doubles with each further one.
 const BACKOFF: Duration = Duration::from_millis(10);
@@ -42,6 +42,8 @@ pub(crate) struct Schedule {
     overdue_after: Duration,
     needless_at: Instant,
     give_up_at: Instant,
+    /// How long after its start the call last made progress.
+    moved_after: Duration,
     again_at: Instant,
     /// Whether the next copy is for one that is late, but not overdue.
     is_early: bool,
@@ -61,6 +63,7 @@ impl Schedule {
             overdue_after: overdue_after(late_after, body_bytes),
             needless_at: began + late_after * NEEDLESS_AFTER + crawl,
             give_up_at: began + PATIENCE + late_after * 2 + crawl,
+            moved_after: Duration::ZERO,
             again_at: began + late_after,
             is_early: true,
             is_waiting: false,
@@ -86,6 +89,15 @@ impl Schedule {
 
     pub fn is_waiting(&self) -> bool {
         self.is_waiting
+    }
+
+    /// The body came further than ever at this time. All waits count from then, but for the part that
+    /// its pace explains, which they allow for already.
+    pub fn moved(&mut self, at: Instant, paced_for: Duration) {
+        let moved_after = (at - self.began).saturating_sub(paced_for).max(self.moved_after);
+        self.give_up_at += moved_after - std::mem::replace(&mut self.moved_after, moved_after);
+        let wait = if self.is_early { self.late_after } else { self.overdue_after };
+        self.again_at = self.again_at.max(self.began + moved_after + wait);
     }
 
     /// A copy has been sent, and there are now so many beside the call's own.

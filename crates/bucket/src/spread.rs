@@ -11,7 +11,10 @@ use fencepost_core::Result;
 use futures::future::{join_all, try_join_all};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Bucket, S3Options, Version};
+use crate::{
+    Bucket, BucketError, Condition, Listed, Object, Pace, Progress, S3Bucket, S3Options,
+    TransferId, Version,
+};
 
 /// The bucket that the options name, spread over their endpoints if they list several.
 pub fn open_bucket(options: &S3Options) -> Result<Arc<dyn Bucket>> {
@@ -60,6 +63,10 @@ impl Bucket for Spread {
 
     async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
         self.servers[self.place(key)].keeps_damaged(key, bytes).await
+    }
+
+    fn progress(&self, transfer: TransferId) -> Option<Progress> {
+        self.servers.iter().find_map(|server| server.progress(transfer))
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
 use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule, overdue_after};
-use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, Version};
+use crate::thin_link::ThinLink;
+use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, TransferId, Version};
 use crate::{backlog::Backlog, clock::Ceiling, envelope::Stored, lateness::Lateness};
 use crate::{repeats::RepeatBudget, stragglers::Stragglers};
 
@@ -84,9 +85,15 @@ struct Call {
     /// What each copy may put on a slow link, even if it is abandoned.
     body_bytes: usize,
     pace: Pace,
+    transfer: Option<TransferId>,
 }
 
 impl Call {
+    /// The same call, which is waited for while the bytes of `key` from `start` on keep moving.
+    fn moving(self, key: &str, start: u64) -> Self {
+        Self { transfer: Some(TransferId::of(key, start)), ..self }
+    }
+
     /// Whether a copy would cost a full link more than it might gain.
     fn is_bulky(self) -> bool {
         self.body_bytes > SMALL_PUT_BYTES || self.pace != Pace::default()
@@ -126,6 +133,8 @@ struct Shared {
     throttled: AtomicU64,
     throttled_at: Mutex<Option<Instant>>,
     link_full_at: Mutex<Option<Instant>>,
+    thin_link: Mutex<ThinLink>,
+    refused_bytes: Mutex<Option<usize>>,
     budget: Mutex<RepeatBudget>,
     /// Wakes the overdue calls that wait for the budget.
     repaid: Notify,
@@ -147,6 +156,7 @@ pub struct Store {
     host: Arc<dyn Host>,
     shared: Arc<Shared>,
     urgency_max: Urgency,
+    may_be_thin: bool,
     /// Where its calls wait before they ask for a connection.
     queue: Option<Arc<Semaphore>>,
     is_wanted: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
@@ -161,6 +171,7 @@ impl Store {
             host,
             shared: Arc::default(),
             urgency_max: Urgency::Commit,
+            may_be_thin: false,
             queue: None,
             is_wanted: None,
         }
@@ -169,6 +180,11 @@ impl Store {
     /// The same store, for requests that are at most this urgent.
     pub fn at_most(&self, urgency: Urgency) -> Self {
         Self { urgency_max: urgency, ..self.clone() }
+    }
+
+    /// The same store for a command, whose link may be thin. A large request counts as late only later.
+    pub fn over_any_link(self) -> Self {
+        Self { may_be_thin: true, ..self }
     }
 
     /// The same store, for calls that can come by the thousand. Past `calls_max` they wait in a queue
@@ -242,6 +258,11 @@ impl Store {
         }
     }
 
+    /// The smallest body that the store, or a proxy before it, has refused for its size.
+    pub fn refused_bytes(&self) -> Option<usize> {
+        *self.shared.refused_bytes.lock()
+    }
+
     /// Whether the store is asking for fewer requests, which proves that the path to it works.
     pub fn is_throttled(&self) -> bool {
         // Time for the longest pause before a retry, with its jitter, and for the retry itself.
@@ -261,26 +282,26 @@ impl Store {
 
     /// Reads a whole object.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
-        self.insist(self.call(RequestKind::Get, Urgency::Log, 0), || self.bucket.get(key, None))
-            .await
+        let call = self.call(RequestKind::Get, Urgency::Log, 0).moving(key, 0);
+        self.insist(call, || self.bucket.get(key, None)).await
     }
 
     /// The same for one of many small objects, for which nothing urgent waits.
     pub async fn get_unhurried(&self, key: &str) -> Result<Option<Object>> {
-        let call = self.call(RequestKind::Get, Urgency::Background, 0);
+        let call = self.call(RequestKind::Get, Urgency::Background, 0).moving(key, 0);
         self.insist(call, || self.bucket.get(key, None)).await
     }
 
     /// The same for an object of about this size, which gets as much time as its put had.
     pub async fn get_large(&self, key: &str, size_bytes: usize) -> Result<Option<Object>> {
-        let call = self.call(RequestKind::Get, Urgency::Data, size_bytes);
+        let call = self.call(RequestKind::Get, Urgency::Data, size_bytes).moving(key, 0);
         self.insist(Call { body_bytes: size_bytes, ..call }, || self.bucket.get(key, None)).await
     }
 
     /// Reads part of an object.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let size = range.end.saturating_sub(range.start) as usize;
-        let call = self.call(RequestKind::Get, Urgency::Data, size);
+        let call = self.call(RequestKind::Get, Urgency::Data, size).moving(key, range.start);
         let call = Call { body_bytes: if size > SMALL_GET_BYTES { size } else { 0 }, ..call };
         let get = || self.bucket.get(key, Some(range.clone()));
         Ok(self.insist(call, get).await?.map(|object| object.bytes))
@@ -331,6 +352,11 @@ impl Store {
         let attempt = || async {
             match self.bucket.put_paced(key, bytes.clone(), condition.clone(), pace).await {
                 Err(BucketError::Condition | BucketError::Contended) => {}
+                Err(BucketError::Denied(why)) if why.ends_with(BucketError::TOO_LARGE) => {
+                    let mut refused = self.shared.refused_bytes.lock();
+                    *refused = Some(bytes.len().min(refused.unwrap_or(usize::MAX)));
+                    return Err(BucketError::Denied(why));
+                }
                 other => return other.map(Race::Won),
             }
             self.shared.of(RequestKind::Get).sent.fetch_add(1, Relaxed);
@@ -346,8 +372,12 @@ impl Store {
                 _ => Err(BucketError::Contended),
             }
         };
-        let call = self.call(RequestKind::Put, Urgency::Commit, bytes.len());
-        self.insist(Call { pace, ..call }, attempt).await
+        let call = self.call(RequestKind::Put, Urgency::Commit, bytes.len()).moving(key, 0);
+        let (began, race) = (Instant::now(), self.insist(Call { pace, ..call }, attempt).await);
+        if self.may_be_thin {
+            self.shared.thin_link.lock().record(bytes.len(), race.is_ok().then(|| began.elapsed()));
+        }
+        race
     }
 
     /// Every object under a folder, given with its final slash, sorted by key.
@@ -443,7 +473,7 @@ impl Store {
     fn call(&self, kind: RequestKind, urgency: Urgency, size_bytes: usize) -> Call {
         let body_bytes = if kind == RequestKind::Put { size_bytes } else { 0 };
         let urgency = urgency.max(self.urgency_max);
-        Call { kind, urgency, size_bytes, body_bytes, pace: Pace::default() }
+        Call { kind, urgency, size_bytes, body_bytes, pace: Pace::default(), transfer: None }
     }
 
     /// Sends a request again when it fails or is late, as the budget allows, and takes the first answer.
@@ -458,15 +488,16 @@ impl Store {
         let lateness = &self.shared.of(call.kind).lateness;
         let _place = OptionFuture::from(self.queue.as_deref().map(Semaphore::acquire)).await;
         let _permit = self.connection(call.urgency).await?;
+        let paced_for = call.pace.delay(call.size_bytes);
         let late_after =
-            lateness.lock().late_after(call.size_bytes) + call.pace.delay(call.size_bytes);
+            lateness.lock().late_after(call.size_bytes) + paced_for + self.unseen_for(call);
         let mut schedule = Schedule::new(late_after, call.body_bytes);
         let attempt = |permit, is_repeat: bool| {
             self.attempt(call, permit, send()).map(move |answer| (answer, is_repeat))
         };
         let (mut own, mut hedges) = (pin!(attempt(None, false).fuse()), FuturesUnordered::new());
         let (mut cause, mut repeat) = (String::from("no answer"), Repeat::Late);
-        let (mut spent, mut was_throttled) = (0.0, false);
+        let (mut spent, mut was_throttled, mut furthest_bytes) = (0.0, false, 0);
         let pay = |spent: &mut f64, bytes| budget.lock().spend(bytes).map(|p| *spent += p);
         loop {
             let answer = tokio::select! {
@@ -476,6 +507,17 @@ impl Store {
                 () = sleep_until(schedule.next_at()) => None,
                 () = repaid.notified(), if schedule.is_waiting() => None,
             };
+            // A repeat that only comes as far as an earlier copy earns no more time.
+            if answer.is_none()
+                && let Some((bytes, at)) = call.transfer.and_then(|it| self.bucket.progress(it))
+                && bytes > furthest_bytes
+            {
+                furthest_bytes = bytes;
+                schedule.moved(at, paced_for);
+                if schedule.next_at() > Instant::now() {
+                    continue;
+                }
+            }
             match answer {
                 Some((Ok(value), is_repeat)) => {
                     if is_repeat {
@@ -532,6 +574,14 @@ impl Store {
             }
             repeats[std::mem::replace(&mut repeat, Repeat::Late) as usize].fetch_add(1, Relaxed);
             schedule.sent(hedges.len());
+        }
+    }
+
+    fn unseen_for(&self, call: Call) -> Duration {
+        match call.kind {
+            _ if !self.may_be_thin => Duration::ZERO,
+            RequestKind::Put => self.shared.thin_link.lock().put_unseen_for(call.body_bytes),
+            _ => ThinLink::get_unseen_for(call.body_bytes),
         }
     }
 

@@ -14,7 +14,9 @@ use tokio::time::timeout;
 
 use crate::connections::BACKGROUND_MAX;
 use crate::schedule::{PATIENCE, is_small};
-use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, Version};
+use crate::{
+    Bucket, BucketError, Condition, Host, Listed, Object, Pace, Progress, TransferId, Version,
+};
 
 /// A bucket whose small gets and puts are finished in the background if they are dropped.
 pub(crate) struct Stragglers {
@@ -83,6 +85,10 @@ impl Bucket for Stragglers {
 
     async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {
         self.bucket.keeps_damaged(key, bytes).await
+    }
+
+    fn progress(&self, transfer: TransferId) -> Option<Progress> {
+        self.bucket.progress(transfer)
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {

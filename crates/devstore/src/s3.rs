@@ -2,8 +2,10 @@
 
 use std::ops::Bound;
 
+use base64::{Engine, engine::general_purpose::STANDARD};
 use hyper::{StatusCode, header::AUTHORIZATION};
 use s3s::checksum::ChecksumHasher;
+use s3s::crypto::{Checksum, Md5};
 use s3s::dto::{self, ETag, ETagCondition};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -87,7 +89,12 @@ fn find(objects: &Objects, bucket: &str, key: &str) -> S3Result<Object> {
 }
 
 /// Whether a body has the checksums that came with it.
-fn is_intact(body: &[u8], crc64nvme: Option<String>, sha256: Option<String>) -> bool {
+fn is_intact(
+    body: &[u8],
+    crc64nvme: Option<String>,
+    sha256: Option<String>,
+    md5: Option<String>,
+) -> bool {
     let mut hasher = ChecksumHasher {
         crc64nvme: crc64nvme.is_some().then(Default::default),
         sha256: sha256.is_some().then(Default::default),
@@ -96,6 +103,7 @@ fn is_intact(body: &[u8], crc64nvme: Option<String>, sha256: Option<String>) -> 
     hasher.update(body);
     let found = hasher.finalize();
     (found.checksum_crc64nvme, found.checksum_sha256) == (crc64nvme, sha256)
+        && md5.is_none_or(|md5| md5 == STANDARD.encode(Md5::checksum(body)))
 }
 
 fn etag(object: &Object) -> Option<ETag> {
@@ -132,7 +140,7 @@ impl s3s::S3 for Objects {
         let mut body = input.body.map(s3s::Body::from).unwrap_or_default();
         let bytes = body.store_all_limited(BODY_BYTES_MAX as usize).await;
         let bytes = bytes.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
-        if !is_intact(&bytes, input.checksum_crc64nvme, input.checksum_sha256) {
+        if !is_intact(&bytes, input.checksum_crc64nvme, input.checksum_sha256, input.content_md5) {
             return Err(s3_error!(BadDigest, "The body does not match its checksum."));
         }
         let object = Object::new(bytes);

@@ -24,7 +24,7 @@ impl StoreOptions {
 
     /// Checks the options. It sends no request.
     pub fn open(&self) -> anyhow::Result<Store> {
-        self.open_on(SystemHost::shared())
+        self.open_on(SystemHost::shared()).map(Store::over_any_link)
     }
 
     pub fn open_on(
@@ -43,7 +43,7 @@ impl StoreOptions {
                 "the backup's bucket takes only the variables that start with FENCEPOST_BACKUP_AWS_",
             )?,
         };
-        Ok(Store::new(bucket, SystemHost::shared()))
+        Ok(Store::new(bucket, SystemHost::shared()).over_any_link())
     }
 
     /// The options of a backup's bucket, and whether they are its own. If any `FENCEPOST_BACKUP_AWS_`

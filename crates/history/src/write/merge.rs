@@ -15,7 +15,7 @@ use super::plan::{self, Job, YOUNG_LEVEL_MAX};
 use super::{Horizon, rewrite::rewrite};
 use crate::fetch::Requester;
 use crate::format::{Ledger, ObjectId, Role};
-use crate::{Edit, History, Need, ShardHistory};
+use crate::{Edit, History, Need, ShardHistory, Tuning};
 
 /// A step waits this long for readers. The longer merges wait, the more segments each read has.
 const GIVE_WAY_MAX: Duration = Duration::from_secs(10);
@@ -54,9 +54,14 @@ impl History {
         let object = self.new_object(shard, tenure, role);
         let weight_bytes: u64 =
             history.segments[job.inputs.clone()].iter().map(|s| s.weight_bytes).sum();
-        let turn = pacer.map(|pacer| pacer.turn(self.tuning.step_bytes.min(weight_bytes as usize)));
+        // A step's object can be twice its input, and must pass any limit that a put has met.
+        let step_bytes = self.store().refused_bytes().map_or(usize::MAX, |bytes| bytes / 4);
+        let step_bytes =
+            step_bytes.clamp(self.tuning.step_bytes.div_ceil(64), self.tuning.step_bytes);
+        let merger = self.clone().with_tuning(Tuning { step_bytes, ..self.tuning });
+        let turn = pacer.map(|pacer| pacer.turn(step_bytes.min(weight_bytes as usize)));
         let pace = OptionFuture::from(turn).await.unwrap_or_default();
-        let step = Box::pin(self.advance(history, &job, horizon, object, pace));
+        let step = Box::pin(merger.advance(history, &job, horizon, object, pace));
         let is_large = weight_bytes > self.tuning.step_bytes as u64 / 2;
         self.budget().merge(is_large, step).await.map(Some)
     }

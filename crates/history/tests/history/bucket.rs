@@ -16,6 +16,7 @@ pub struct SlowBucket {
     /// Each request takes a time drawn from this, in milliseconds.
     pub latency_ms: Mutex<Range<u64>>,
     pub down: AtomicBool,
+    pub body_bytes_max: AtomicU64,
     pub reads: AtomicU64,
     pub read_bytes: AtomicU64,
     pub writes: AtomicU64,
@@ -26,7 +27,16 @@ impl SlowBucket {
     pub fn new(latency_ms: Range<u64>) -> Self {
         let (objects, down, reads, read_bytes, writes) = Default::default();
         let (latency_ms, random) = (latency_ms.into(), StdRng::seed_from_u64(1).into());
-        Self { objects, latency_ms, down, reads, read_bytes, writes, random }
+        Self {
+            objects,
+            latency_ms,
+            down,
+            body_bytes_max: u64::MAX.into(),
+            reads,
+            read_bytes,
+            writes,
+            random,
+        }
     }
 
     pub async fn listing(&self) -> Vec<Listed> {
@@ -64,6 +74,9 @@ impl Bucket for SlowBucket {
         _pace: Pace,
     ) -> Result<Version, BucketError> {
         self.request(&self.writes).await?;
+        if bytes.len() as u64 > self.body_bytes_max.load(Relaxed) {
+            return Err(BucketError::Denied(BucketError::TOO_LARGE.into()));
+        }
         self.objects.put(key, bytes, condition).await
     }
 

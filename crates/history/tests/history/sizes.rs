@@ -120,3 +120,19 @@ async fn retention_copies_an_expired_upload_in_by_steps() {
     world.assert_pages(&world.cold(), 0, Lsn(2), &Vec::from_iter(0..1000)).await;
     world.assert_verifies().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_whose_object_is_refused_for_its_size_goes_on_in_smaller_steps() {
+    let mut world = World::new(9, 1, Tuning { step_bytes: 1 << 20, ..Tuning::tiny() });
+    world.bucket.body_bytes_max.store(64 << 10, std::sync::atomic::Ordering::Relaxed);
+    for _ in 0..8 {
+        let writes = (0..20).map(|page| world.whole(page)).collect();
+        world.commit(0, writes, Resize::Fit);
+        world.flush().await;
+    }
+    let refused = world.history.merge(world.shard, world.tenure, &world.state, &world.horizon);
+    assert!(refused.await.is_err());
+    world.compact().await;
+    assert_eq!(world.state.segment_count(), 1);
+    world.assert_verifies().await;
+}

@@ -147,5 +147,5 @@ impl Bucket {
 
 fn connect(url: &str, role_credentials: bool) -> Result<Store> {
     let bucket = S3Bucket::new(&S3Options::from_env(url, role_credentials))?;
-    Ok(Store::new(Arc::new(bucket), SystemHost::shared()))
+    Ok(Store::new(Arc::new(bucket), SystemHost::shared()).over_any_link())
 }
