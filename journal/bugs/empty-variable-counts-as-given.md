@@ -9,8 +9,9 @@ By reading, half the switches also took any word that they did not know for true
 
 **Fix.** `variables.rs` unsets an option's variable if it is empty, or false for a switch. All switches refuse a word that is neither true nor false.
 
-**Rejected.** Unsetting every empty variable. An empty `FENCEPOST_RETENTION_PREFIX` is still refused, since without it a period for one shop would apply to all.
+**A first attempt** unset every empty variable but `FENCEPOST_RETENTION_PREFIX`. An independent check, by a model, showed that an empty `FENCEPOST_DRY_RUN` then migrated for real, `FENCEPOST_BASE` undid a sale, and `FENCEPOST_EXEC` skipped commits.
+0.5 had refused those, and the safeguards are now refused again.
 
-**Test.** `a_variable_that_is_empty_or_false_is_unset`.
+**Tests.** `a_variable_that_is_empty_or_false_is_unset` and `an_empty_variable_takes_no_safeguard_away`.
 
 **Cost.** Who meant all volumes by an empty variable must write `--prefix ''`.

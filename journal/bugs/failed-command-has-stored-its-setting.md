@@ -6,7 +6,7 @@
 
 **Cause.** The commands that open the bucket had no unknown outcome.
 
-**Fix.** If the bucket fails during a change, `retention`, `lanes` and `upgrade --finish` exit with 3, and say that it may have taken effect.
+**Fix.** If the bucket fails during a change, `retention`, `lanes`, `token` and `upgrade --finish` exit with 3, and say that it may have taken effect. The first fix left `token` out, which an independent check then showed for `--rotate`.
 
 **Test.** `a_setting_that_may_be_stored_has_an_unknown_outcome`.
 

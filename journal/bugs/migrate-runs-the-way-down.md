@@ -9,8 +9,11 @@
 **Fix.** `migrate/undoing.rs` checks every script, however it was named. A twin is looked for in the file's folder, whether or not it is on the command line.
 Any comment line between two statements that only names a way back is a mark, whatever its signs and numbers. The comments now come from the tokenizer, so a line inside a text or a statement is none.
 
+**An independent check of that,** by a model, still dropped tables with `rollback_001.sql`, a folder `rollback/`, `-- Down: drop it`, and a mark before the semicolon, which 0.5 had refused.
+It also found a harmless header refused, which has the way back as a comment. All five are mended. No list of other tools' habits can be whole.
+
 **Tests.** `test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too` and `test_statements_below_a_comment_that_only_says_back_are_refused`.
 `test_a_sound_script_runs_once` had a case that began with a bare `-- down`. That is now refused, so two other cases of harmless comments took its place.
 
-**Cost.** A script whose header has a line such as `-- Rollback:` is refused until that line is reworded. Comments are not in a script's checksum, so that is safe for one that has run.
+**Cost.** A script with a line such as `-- Rollback:` between its statements is refused until that line is reworded. Comments are not in a script's checksum, so that is safe for one that has run.
 A down file that is meant to run must be copied under another name.

@@ -39,6 +39,8 @@ def shop(commands):
         (f"{ORPHAN} {UNDEFER}", "FOREIGN KEY"),
         (f"-- +goose Up\n{RAISE}-- +goose Down\nDROP TABLE prices;", "take the migration back"),
         (f"-- migrate:up\r\n{RAISE}-- migrate:down\r\nDROP TABLE prices", "the migration back"),
+        (f"{RAISE.strip()[:-1]}\n-- migrate:down\n;DROP TABLE prices", "the migration back"),
+        (f"-- Up: raise them\n{RAISE}-- Down: drop them\nDROP TABLE prices", "the migration back"),
         (f"-- Up\n{RAISE}-- Down\nDROP TABLE prices;", "the migration back"),
         (f"-- Up Migration\n{RAISE}-- Down Migration\nDROP TABLE prices;", "the migration back"),
         (f"{RAISE}{REBUILD.format('false')}{UNDEFER}", "refer to nothing"),
@@ -62,6 +64,7 @@ def test_a_script_that_cannot_run_as_written_saves_nothing(shop, script, cause):
         f"{RAISE}\ufeffCREATE TRIGGER t AFTER DELETE ON kinds BEGIN SELECT 1; END;",
         f"PRAGMA defer_foreign_keys = ON; BEGIN; {ORPHAN} INSERT INTO kinds VALUES (1); COMMIT;",
         f"{RAISE}{REBUILD.format('true')}{UNDEFER}",
+        f"-- Rollback:\n--   UPDATE prices\n--   SET cents = 100;\n{RAISE}",
         f"-- prices go down\n-- migrate down the list\n{RAISE}",
         f"CREATE TABLE votes(\n-- down\nn DEFAULT ';\n-- down\n'); -- undo\n{RAISE}",
         f"{RAISE}{THIRD}CREATE INDEX i ON prices(third, round(cents, 0));",
@@ -93,11 +96,19 @@ def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
 
 @pytest.mark.parametrize(
     ("up", "down"),
-    [("1.up", "1.down"), ("V1__x", "U1__x"), ("1-x-up", "1-x-down"), ("1_upgrade", "1_downgrade")],
+    [
+        ("1.up", "1.down"),
+        ("V1__x", "U1__x"),
+        ("1-x-up", "1-x-down"),
+        ("1_upgrade", "1_downgrade"),
+        ("1_x", "rollback_1_x"),
+        ("1_make", "rollback/1_drop"),
+    ],
 )
 def test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too(shop, up, down):
     up, down = (shop.folder / f"{name}.sql" for name in (up, down))
     up.write_text(RAISE)
+    down.parent.mkdir(exist_ok=True)
     down.write_text("DELETE FROM prices")
     for files in [up, down], [down]:
         code, printed = shop.run("migrate", *files, "--volume", shop.volume)

@@ -205,7 +205,7 @@ impl Consumers {
     /// A consumer's cursors, if it exists.
     pub async fn load(&self, name: &str) -> Result<Option<CheckedCursors>> {
         let record = self.read(name).await?.into_value();
-        Ok(record.exists().then_some(record.cursors))
+        Ok(record.has_position().then_some(record.cursors))
     }
 
     /// The same for a consumer that means to go on from them, which it may not in a copied store
@@ -223,7 +223,7 @@ impl Consumers {
         if let Some(prefix) = prefix.filter(|prefix| !record.has_prefix(prefix)) {
             self.write(name, CheckedCursors::new(), Occasion::Prefix(prefix.into())).await?;
         }
-        Ok(record.exists().then_some(record.cursors))
+        Ok(record.has_position().then_some(record.cursors))
     }
 
     /// What a consumer's lag is measured from, if it exists.

@@ -95,6 +95,11 @@ pub enum Occasion {
 
 impl Record {
     pub fn exists(&self) -> bool {
+        self.has_position() || !self.prefixes.is_empty()
+    }
+
+    /// Until it has one, it may still start at the heads.
+    pub fn has_position(&self) -> bool {
         self.has_begun || !self.cursors.is_empty()
     }
 
@@ -135,7 +140,7 @@ impl Record {
     ) -> Result<Share> {
         match occasion {
             Occasion::Progress => self.advance(cursors)?,
-            Occasion::Beginning if self.exists() => {}
+            Occasion::Beginning if self.has_position() => {}
             Occasion::Beginning => {
                 self.advance(cursors)?;
                 self.has_begun = true;

@@ -297,6 +297,15 @@ async fn a_pass_waits_until_each_consumer_of_a_prefix_has_a_cursor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_consumer_whose_prefix_had_no_volume_yet_holds_the_first() {
+    let world = retaining().await;
+    world.node().resume("audit", Some("a")).await.unwrap();
+    assert!(!pass(&world, 0, 9).await);
+    assert_eq!(world.node().remove("audit").await, Ok(true));
+    assert!(pass(&world, 0, 9).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_pass_does_not_take_a_later_one_for_itself() {
     let world = retaining().await;
     // The first pass has missed the cursor, and wakes while the second is announced.

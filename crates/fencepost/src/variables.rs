@@ -4,8 +4,31 @@
 use clap::builder::{BoolishValueParser, TypedValueParser};
 use clap::{ArgAction, Command};
 
-/// Were it taken for unset, a period that is meant for one shop would cut every shop's history.
-const REFUSED_IF_EMPTY: &str = "FENCEPOST_RETENTION_PREFIX";
+/// A script whose own variable is unset leaves these empty. Without them a command would change more
+/// than was meant, or take another state, or drop a protection. So their parsers get to refuse that.
+const SAFEGUARDS: [&str; 21] = [
+    "AFTER",
+    "BASE",
+    "CA_FILE",
+    "CONSUMER",
+    "DIR",
+    "DRY_RUN",
+    "EXEC",
+    "GUARD",
+    "ID",
+    "LIMIT",
+    "LSN",
+    "OFFSET",
+    "RECOVER_DRY_RUN",
+    "RECOVER_TIME",
+    "RETENTION_PREFIX",
+    "STORE_DIR",
+    "TARGET_CA_FILE",
+    "TIME",
+    "TLS_CERT",
+    "TLS_KEY",
+    "TOKEN_SUBJECT",
+];
 
 /// Takes off the carriage returns of CRLF line ends, and unsets options that are empty or false.
 ///
@@ -18,7 +41,8 @@ pub unsafe fn clean(command: &Command) {
             true => value.trim(),
             false => value.trim_end_matches('\r'),
         };
-        if name != REFUSED_IF_EMPTY && gives_nothing(command, name, trimmed) {
+        let is_safeguard = SAFEGUARDS.contains(&name.trim_start_matches("FENCEPOST_"));
+        if !(is_safeguard && trimmed.is_empty()) && gives_nothing(command, name, trimmed) {
             // SAFETY: the caller has no other thread.
             unsafe { std::env::remove_var(name) };
         } else if trimmed != value {

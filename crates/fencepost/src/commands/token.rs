@@ -8,7 +8,11 @@ use clap::builder::BoolishValueParser;
 use fencepost_core::{Author, VolumeName};
 use fencepost_node::access::{self, Grant, Keys, Scope};
 
-use super::{output::show_setting, store_options::StoreOptions, values};
+use super::{
+    output::show_setting,
+    store_options::{StoreOptions, change},
+    values,
+};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -84,15 +88,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(write!(stdout(), "{}", access::authorities_pem(&keys)?)?);
     }
     if let Some(token) = args.revoke {
-        return access::revoke(&store, &keys, token.trim())
+        return change(access::revoke(&store, &keys, token.trim()))
             .await
             .context("cannot revoke the token");
     }
     if let Some(subject) = args.revoke_subject {
-        return access::revoke_subject(&store, &subject).await.context("cannot revoke the tokens");
+        return change(access::revoke_subject(&store, &subject))
+            .await
+            .context("cannot revoke the tokens");
     }
     if let Some(overlap) = args.overlap.filter(|_| args.rotate) {
-        let end = access::rotate(&store, &identity, overlap).await?;
+        let end = change(access::rotate(&store, &identity, overlap)).await?;
         let text = format!(
             "The secret is replaced. By {end}, give each client a new token, and what \
              `fencepost token --ca` prints now."
@@ -100,7 +106,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return show_setting(&text, true);
     }
     if args.retire {
-        access::retire(&store, &identity).await?;
+        change(access::retire(&store, &identity)).await?;
         return show_setting("Within 10 s, nodes accept only the newest secret.", true);
     }
     let scope = match (args.volume, args.prefix) {

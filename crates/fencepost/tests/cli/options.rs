@@ -58,8 +58,21 @@ async fn a_variable_that_is_empty_or_false_is_unset() {
         "--prefix",
     );
     shell.fails("FENCEPOST_REMOVE=never fencepost consumers audit", "boolean");
-    // Were it unset, all volumes would lose their history.
-    shell.fails("FENCEPOST_RETENTION_PREFIX= fencepost retention --store $STORE 1d", "--prefix");
+}
+
+#[tokio::test]
+async fn an_empty_variable_takes_no_safeguard_away() {
+    let shell = Shell::new().await;
+    shell.ok(&format!("{SHOP}; echo 'DELETE FROM sales' > 1.sql"));
+    for (variable, command, option) in [
+        ("RETENTION_PREFIX", "retention --store $STORE 1d", "--prefix"),
+        ("BASE", "restore shop-1 --lsn 0", "--base"),
+        ("DRY_RUN", "migrate 1.sql --volume shop-1", "--dry-run"),
+        ("EXEC", "follow shop-1 --consumer audit --limit 1 > lines", "--exec"),
+        ("RECOVER_TIME", "recover --from $STORE/backup --dry-run", "--time"),
+    ] {
+        shell.fails(&format!("FENCEPOST_{variable}= fencepost {command}"), option);
+    }
 }
 
 #[tokio::test]

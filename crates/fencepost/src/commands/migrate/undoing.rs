@@ -36,20 +36,21 @@ const FILLERS: [&str; 12] = [
     "start",
 ];
 
-/// As golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway name such a file. After another sign
-/// than a dot, as with db-migrate, the word counts only beside the file that it undoes.
+/// As golang-migrate, sqlx, Diesel, Postgrator, yoyo, Flyway and Sqitch name such a file. Beside
+/// another sign than a dot, as with db-migrate, the word counts only beside the file that it undoes.
 pub fn check_name(file: &Path, names_beside: &HashSet<String>) -> Result<()> {
     let name = name_of(file);
-    let has_twin = |(at, word): (usize, &str)| {
-        let (before, after) = (&name[..at], &name[at + word.len()..]);
-        let Some(stem) = before.strip_suffix(['-', '_', ' ']) else { return false };
-        FORTH.iter().any(|forth| names_beside.contains(&format!("{before}{forth}{after}")))
-            || names_beside.contains(&format!("{stem}{after}"))
+    let parts = |name: &str, left_out: &[&str]| {
+        let all = name.split(['-', '_', ' ', '.']);
+        Vec::from_iter(all.filter(|part| !left_out.contains(part)).map(String::from))
     };
-    let is_marked =
-        |word| name.split('.').any(|part| part == word) || name.match_indices(word).any(has_twin);
+    let stem = parts(&name, &BACK);
+    let has_twin = stem != parts(&name, &[])
+        && names_beside.iter().any(|it| parts(it, &FORTH) == stem || parts(it, &[]) == stem);
+    let folder = name_of(file.parent().unwrap_or(file));
+    let is_marked = name.split('.').chain([&*folder]).any(|part| BACK.contains(&part));
     ensure!(
-        flyway_version(&name, "u").is_none() && !BACK.into_iter().any(is_marked),
+        flyway_version(&name, "u").is_none() && !is_marked && !has_twin,
         "by its name, this file takes a migration back; name only the other files"
     );
     Ok(())
@@ -57,39 +58,47 @@ pub fn check_name(file: &Path, names_beside: &HashSet<String>) -> Result<()> {
 
 /// Many tools keep the way back in the migration's own file, below a comment.
 pub fn check_text(text: &str) -> Result<()> {
-    // Where the comments before the next statement begin.
-    let mut gap = Some(0);
+    let (mut end, mut last, mut has_gone_up, mut mark) = (0, ";", false, None);
     for token in tokens(text) {
         let at = token.as_ptr().addr() - text.as_ptr().addr();
-        if token == ";" {
-            gap = gap.or(Some(at + 1));
-        } else if let Some(from) = gap.take() {
-            // A comment on a statement's last line is about that statement.
-            let mut lines = text[from..at].lines().skip(usize::from(from > 0));
-            if let Some(mark) = lines.find(|line| is_mark(line)) {
-                bail!(
-                    "the statements below `{}` would take the migration back; remove them, or \
-                     that comment if they are meant to run",
-                    mark.trim()
-                );
+        // Comments within a statement, or at the end of its line, are about that statement.
+        let gap = if last == ";" || token == ";" { &text[end..at] } else { "" };
+        for line in gap.lines().skip(usize::from(end > 0)) {
+            if is_mark(line, has_gone_up && end > 0) {
+                mark = Some(line.trim());
+            } else if end == 0 && line.trim_end().ends_with(';') {
+                // The header has the way back as a comment.
+                mark = None;
             }
+            has_gone_up |= words(line).first().is_some_and(|it| FORTH.contains(&it.as_str()));
         }
+        if let Some(mark) = mark.filter(|_| token != ";") {
+            bail!(
+                "the statements below `{mark}` would take the migration back; remove them, or that \
+                 comment if they are meant to run"
+            );
+        }
+        (end, last) = (at + token.len(), token);
     }
     Ok(())
 }
 
-fn is_mark(comment: &str) -> bool {
-    let comment = comment.to_lowercase();
-    let words =
-        Vec::from_iter(comment.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty()));
+/// After its twin, a mark may go on with a description.
+fn is_mark(comment: &str, has_twin: bool) -> bool {
+    let words = words(comment);
+    let words = Vec::from_iter(words.iter().map(String::as_str));
     let telling = Vec::from_iter(words.iter().copied().filter(|word| !FILLERS.contains(word)));
     match words[..] {
         // These tools take options after their marks.
         ["goose" | "migrate", "down", _, ..] if comment.contains(['+', ':']) => true,
         ["create", "above", "drop", "below"] => true,
-        _ => {
-            BACK.contains(&telling.concat().as_str())
-                || telling.len() > 1 && telling.iter().all(|it| BACK.contains(it))
-        }
+        [first, ..] if has_twin && BACK.contains(&first) => true,
+        _ if BACK.contains(&telling.concat().as_str()) => true,
+        _ => telling.len() > 1 && telling.iter().all(|word| BACK.contains(word)),
     }
+}
+
+fn words(comment: &str) -> Vec<String> {
+    let all = comment.split(|c: char| !c.is_alphabetic());
+    all.filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
 }
