@@ -236,3 +236,53 @@ def test_a_script_is_not_parsed_again_at_each_semicolon_in_its_texts(connect, mo
     )
     assert len(parsed) == 2
     assert db.execute("SELECT n FROM stock").fetchall() == [(10,), ("a;';",)]
+
+
+@pytest.mark.parametrize("definition", ["CREATE TABLE orders(x)", "ALTER TABLE stock ADD n"])
+@pytest.mark.parametrize("begin", ["", "SAVEPOINT work"])
+def test_a_definition_that_cannot_run_gives_its_own_error(connect, elsewhere, definition, begin):
+    db = connect()
+    stock(db)
+    elsewhere("CREATE TABLE orders(x)")
+    db.execute(begin)
+    with pytest.raises(sqlite3.OperationalError, match=r"already exists|duplicate column"):
+        db.execute(definition)
+    assert db.in_transaction == bool(begin)
+    with refused():
+        db.execute("DROP TABLE orders")
+
+
+def test_a_definition_that_a_cursor_rewrites_is_checked(connect, elsewhere):
+    class Formats(sqlite3.Cursor):
+        def execute(self, sql, name):
+            return super().execute(sql % name)
+
+    db = connect()
+    stock(db)
+    elsewhere()
+    with refused():
+        db.cursor(Formats).execute("DROP TABLE %s", "stock")
+
+
+@pytest.mark.parametrize(
+    ("read", "write"),
+    [("SELECT n FROM stock", "DROP TABLE stock"), ("PRAGMA user_version", "PRAGMA user_version=1")],
+)
+def test_nor_does_a_step_vouch_for_a_later_drop_or_number(connect, elsewhere, read, write):
+    db = connect()
+    db.execute(read).fetchall()
+    db.execute("CREATE TABLE step(x)")
+    elsewhere("UPDATE stock SET n = 0; PRAGMA user_version = 5")
+    with refused():
+        db.execute(write)
+
+
+def test_a_script_whose_first_commit_failed_does_not_succeed_when_tried_again(connect, elsewhere):
+    db = connect(turn=0.01)
+    db.execute("UPDATE stock SET n = 0")
+    elsewhere()
+    with refused():
+        db.executescript("DELETE FROM stock")
+    for again in lambda: db.executescript("DELETE FROM stock"), db.commit:
+        with pytest.raises(sqlite3.OperationalError, match="another commit saves nothing"):
+            again()

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Thread
+from types import SimpleNamespace
 
 import pytest
 
@@ -16,39 +17,46 @@ BYTES_A_SECOND = 100_000
 WRITES = [fencepost.Write(page, os.urandom(4096)) for page in range(170)]
 
 
-def pump(source, sink):
+def pump(source, sink, forgotten):
     with suppress(OSError), sink:
         while data := source.recv(5000):
+            if source in forgotten:
+                source.shutdown(socket.SHUT_RDWR)
+            if {source, sink} & forgotten:
+                continue
             time.sleep(len(data) / BYTES_A_SECOND)
             sink.sendall(data)
 
 
 @pytest.fixture
-def slow_url(cluster):
+def slow_link(cluster):
     """Each connection through it has that speed, in each direction."""
 
     def accept():
         with suppress(OSError):
             while True:
                 ends = [server.accept()[0], socket.create_connection(node)]
+                clients.append(ends[0])
                 for way in ends, ends[::-1]:
-                    Thread(target=pump, args=way, daemon=True).start()
+                    Thread(target=pump, args=[*way, forgotten], daemon=True).start()
 
+    clients, forgotten = [], set()
     node = ("127.0.0.1", cluster.nodes[0].port)
     with socket.create_server(("127.0.0.1", 0)) as server:
         Thread(target=accept, daemon=True).start()
-        yield f"http://127.0.0.1:{server.getsockname()[1]}"
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        # As a router that restarts: it passes nothing more, and resets a client that sends.
+        yield SimpleNamespace(url=url, forget=lambda: forgotten.update(clients))
         server.shutdown(socket.SHUT_RDWR)
 
 
-def test_each_kind_of_transfer_passes_at_its_first_try(client, volume, slow_url, tmp_path):
+def test_each_kind_of_transfer_passes_at_its_second_try(client, volume, slow_link, tmp_path):
     client.commit(volume, 0, WRITES)
     client.snapshot(volume).export(tmp_path / "pages")
     pages = range(len(WRITES))
 
     def follow(distant):
         with distant.follow({volume: 0}) as feed:
-            feed._nodes.leave = lambda _, why: pytest.fail(str(why))
             next(feed)
 
     transfers = {
@@ -61,7 +69,12 @@ def test_each_kind_of_transfer_passes_at_its_first_try(client, volume, slow_url,
     }
 
     def run(transfer):
-        with fencepost.Client(slow_url, timeout=0) as distant:
+        def leave(_, why):
+            failures.append(why)
+            assert len(failures) == 1, failures
+
+        with fencepost.Client(slow_link.url) as distant:
+            failures, distant._nodes.leave = [], leave
             transfer(distant)
 
     with ThreadPoolExecutor(len(transfers)) as pool:
@@ -85,3 +98,14 @@ def test_a_frozen_node_is_left_long_before_a_slow_link_would_be(start_cluster, m
         with pytest.raises(fencepost.Unavailable):
             client.transact("shop", freeze)
         assert time.monotonic() - began < 12
+
+
+def test_a_connection_that_is_dead_does_not_pass_for_slow(client, volume, slow_link, monkeypatch):
+    monkeypatch.setattr(fencepost._nodes, "_ANSWER_TIME_MAX_S", 40)
+    client.commit(volume, 0)
+    with fencepost.Client(slow_link.url) as distant, distant.follow(volume) as feed:
+        for base in 1, 2:
+            began = time.monotonic()
+            slow_link.forget()
+            assert client.commit(volume, base) == next(feed).lsn
+            assert time.monotonic() - began < 20

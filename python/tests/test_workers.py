@@ -1,11 +1,12 @@
 """Workers that share a consumer, and consumers that start at the head."""
 
 import json
+import sqlite3
 import subprocess
 import threading
 import time
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
@@ -245,3 +246,21 @@ def test_lag_in_seconds_is_the_age_of_the_first_commit_that_waits(own_cluster):
     [shown] = json.loads(own_cluster.run("consumers", "audit", "--json"))["consumers"]
     assert [at["lag_seconds"] >= 3 for at in shown["positions"]] == [True, False]
     until(lambda: any(seconds >= 3 for seconds in metric()))
+
+
+def test_a_worker_goes_on_after_a_skip_of_its_snapshot(cluster, client, volume, tmp_path):
+    def mend(_):
+        cluster.run("sql", volume, "DELETE FROM t")
+        cluster.run("sql", volume, "INSERT INTO t VALUES (7)")
+        cluster.run("skip", volume, "1-3", "--consumer", volume)
+        patience.start()
+
+    with closing(sqlite3.connect(tmp_path / "large.db")) as db:
+        db.executescript("CREATE TABLE t AS SELECT zeroblob(17000000) n")
+    cluster.run("import", volume, tmp_path / "large.db")
+    options = {"consumer": volume, "worker": True, "snapshot": True, "on_trouble": mend}
+    with client.follow(prefix=volume, **options) as feed:
+        patience = threading.Timer(40, feed.close)
+        event = next(event for event in feed if not event.more)
+        patience.cancel()
+    assert (event.lsn, [row.after for row in event.rows]) == (3, [{"n": 7}])

@@ -30,8 +30,8 @@ class Effects(NamedTuple):
     # Which of the application's own numbers in the header, such as `user_version`.
     gets: str | None = None
     sets: str | None = None
-    # A cursor's class may yet rewrite a text that SQLite refuses.
     is_known: bool = True
+    is_invalid: bool = False
 
     @property
     def volumes(self) -> frozenset[str]:
@@ -41,7 +41,9 @@ class Effects(NamedTuple):
 class Statement:
     """One run of a statement. SQLite is asked for its effects only if they matter."""
 
-    def __init__(self, db: "Asking", sql: str) -> None:
+    def __init__(self, db: "Asking", sql: str, *, may_change: bool = False) -> None:
+        # A cursor's class may yet rewrite a text that SQLite refuses.
+        self.may_change = may_change
         self._db, self.sql, self.verb = db, sql, verb(sql)
         self.changes_rows = self.verb in CHANGES_ROWS
         self._effects: Effects | None = None
@@ -88,7 +90,7 @@ class Asking(sqlite3.Connection):
         volumes = self._volumes()
         if answer in ([], [(b"unknown",)]):
             every = frozenset(volumes.values())
-            return Effects(reads=every, writes=every, is_known=False)
+            return Effects(reads=every, writes=every, is_known=False, is_invalid=bool(answer))
         words = [word.split(":") for word in answer[0][0].decode().split()]
         reads, writes = ({int(n) for how, n in words if how == it} for it in ("read", "write"))
         # A temporary table may hold what was read from the volume.

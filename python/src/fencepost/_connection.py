@@ -64,6 +64,8 @@ class Connection(Guard):
         self._is_undone = False
         # The error of a commit that ended its transaction, until the program starts afresh.
         self._failed_commit: sqlite3.Error | None = None
+        # The script that began with that commit.
+        self._failed_script: str | None = None
 
     def __setattr__(self, name: str, value: Any) -> None:
         if (name, value) not in _COMMITTING_SETTINGS or not self.in_transaction:
@@ -172,8 +174,7 @@ class Connection(Guard):
 
     def commit(self) -> None:
         had_transaction = self.in_transaction
-        if self._failed_commit and not had_transaction and not self._blocks:
-            raise _not_again(self._failed_commit)
+        self._refuse_repeat()
         self._call(self._commit, Statement(self, "COMMIT"))
         # With `autocommit=False`, the next one has begun already.
         if had_transaction:
@@ -314,12 +315,23 @@ class Connection(Guard):
         elif self.in_transaction:
             self._run(how.upper())
 
+    def _refuse_repeat(self, script: str | None = None) -> None:
+        """With no transaction left, a commit that has failed would succeed the second time."""
+        is_repeat = script in (None, self._failed_script) and not self.in_transaction
+        if self._failed_commit and is_repeat and not self._blocks:
+            raise _not_again(self._failed_commit)
+
     def _start_script(self, script: str) -> bool:
         """Commits, if `executescript` would. Returns whether it has reads to check or remember."""
         if getattr(self, "autocommit", None) is False:
             self._resume()
         else:
-            self._commit()
+            try:
+                self._commit()
+            except sqlite3.DatabaseError as error:
+                if not self.in_transaction:
+                    self._failed_commit, self._failed_script = error, script
+                raise
             self._end_reads(goes_on=True)
         self._catch_up()
         return bool(self._pending() or _TEMP.search(script))
@@ -371,7 +383,7 @@ class Connection(Guard):
         except sqlite3.DatabaseError as error:
             has_ended = statement.verb in _COMMITS and had_transaction and not self.in_transaction
             if has_ended and not isinstance(error, sqlite3.IntegrityError):
-                self._failed_commit = error
+                self._failed_commit, self._failed_script = error, None
             self._explain(error)
             # An error gets out only if the commits that it rests on are saved.
             self._confirm()

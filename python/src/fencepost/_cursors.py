@@ -4,6 +4,7 @@ import functools
 import sqlite3
 from collections.abc import Callable
 from contextlib import suppress
+from inspect import isbuiltin
 from typing import Any, cast
 
 from ._asking import Statement
@@ -15,13 +16,14 @@ class Statements(sqlite3.Cursor):
 
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        statement, run = Statement(db, sql), functools.partial(super().execute, sql, *more, **named)
+        run = functools.partial(super().execute, sql, *more, **named)
+        statement = Statement(db, sql, may_change=not isbuiltin(run.func))
         with db._lock:
             return db._call(lambda: self._execute_guarded(statement, run), statement)
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        statement = Statement(db, sql)
+        statement = Statement(db, sql, may_change=True)
         run = functools.partial(super().executemany, sql, *more, **named)
         return db._call(lambda: db._apply(statement, run), statement)
 
@@ -35,6 +37,7 @@ class Statements(sqlite3.Cursor):
             return self
 
         with db._lock:
+            db._refuse_repeat(script)
             return db._call(work)
 
     def _execute_guarded(self, statement: Statement, run: Callable[[], Any]) -> Any:

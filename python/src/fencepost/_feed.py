@@ -100,11 +100,13 @@ class Feed:
         self._troubles: dict[str, Trouble] = {}
         # The volumes whose snapshots are due: at this LSN, or at the head if it is 0.
         self._snapshots: dict[str, int] = {}
+        # The LSNs at which the consumer's workers get their snapshots, as of the last stream.
+        self._fixed: dict[str, int] = {}
         self._closed = False
         self._saver: Saver | None = None
         self._stream = nodes.insist(lambda node: self._begin(_open(node, request), request))
         if request.HasField("share"):
-            self._saver = Lease(nodes, request.consumer, hung_after_s)
+            self._saver = Lease(nodes, request, hung_after_s)
         elif request.consumer:
             # From here on, retention spares what this consumer has yet to handle.
             # In a feed of rows, a volume whose history is gone gets a snapshot, or is reported.
@@ -229,6 +231,7 @@ class Feed:
             }
         if isinstance(self._saver, Lease):
             self._opened_share = request.share
+            self._fixed = {at.volume: at.snapshot for at in first.started if at.snapshot}
             self._cursors = {at.volume: self._cursors[at.volume] for at in first.started}
             self._troubles = {v: t for v, t in self._troubles.items() if v in self._cursors}
             # A cursor at 0 moves nothing, but holds retention back in a volume that had none.
@@ -381,7 +384,9 @@ class Feed:
                 self._cursors[volume] = Cursor(lsn, "")
                 del self._troubles[volume]
                 self._snapshots.pop(volume, None)
-            if self._share != before or skipped:
+            latest, stuck = self._saver.snapshots, self._troubles.keys() & self._fixed.keys()
+            has_moved = any(latest.get(volume, 0) > self._fixed[volume] for volume in stuck)
+            if self._share != before or skipped or has_moved:
                 raise _Outdated
 
     def _part_of_a_commit(self, part: pb.Event) -> _Due:

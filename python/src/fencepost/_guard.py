@@ -41,7 +41,7 @@ class Guard(Asking):
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
         self._unchecked: set[Fact] = set()
-        # Those that a definition has passed. A migration's later steps need not, but rows do.
+        # Those that a definition has passed. A migration's later steps need not, except for DROP.
         self._defined_on: set[Fact] = set()
         # The open transaction's own reads, which SQLite keeps true until it ends.
         self._inside: set[Fact] = set()
@@ -59,14 +59,15 @@ class Guard(Asking):
             self._unchecked |= facts
             self._defined_on -= facts
 
-    def _check(self, written: Iterable[str], *, defines: bool = False) -> None:
+    def _check(self, written: Iterable[str], definition: Statement | None = None) -> None:
         """Raises `StaleError`. An attached volume counts only for a write to it."""
         volumes = {"main", *written}
-        due = {fact for fact in self._pending(defines=defines) if fact.volume in volumes}
+        builds = definition is not None and definition.verb != "DROP"
+        due = {fact for fact in self._pending(builds=builds) if fact.volume in volumes}
         if any(self._look(fact.volume, fact.pragma) != fact for fact in due):
             raise StaleError
-        if defines:
-            self._defined_on |= due
+        if definition:
+            self._defined_on |= {fact for fact in due if fact.pragma == _VERSION}
         else:
             self._unchecked -= due
 
@@ -79,9 +80,9 @@ class Guard(Asking):
         void = set(filter(is_void, self._unchecked | self._inside))
         self._unchecked, self._inside = self._unchecked - void, self._inside - void
 
-    def _pending(self, *, defines: bool = False) -> set[Fact]:
+    def _pending(self, *, builds: bool = False) -> set[Fact]:
         with self._lock:
-            own = self._unchecked - self._defined_on if defines else self._unchecked
+            own = self._unchecked - self._defined_on if builds else self._unchecked
             return own.union(*(rows._facts for rows in self._overtaken if rows._aside))
 
     def _apply(self, statement: Statement, run: Callable[[], T], *, in_script: bool = False) -> T:
@@ -128,7 +129,14 @@ class Guard(Asking):
             # This is the one statement that takes the turn and needs no table.
             for volume in effects.writes:
                 self._ask(f"PRAGMA {quoted(volume)}.incremental_vacuum(1)")
-        self._check(effects.writes, defines=statement.defines)
+        try:
+            self._check(effects.writes, statement if statement.defines else None)
+        except StaleError:
+            # Programs try a definition, and look for an error such as "already exists".
+            if statement.changes_rows or statement.may_change:
+                raise
+            if not self._with_current_schema(statement).effects.is_invalid:
+                raise
         self._forget(lambda it: it.pragma == effects.sets and it.volume in effects.writes)
 
     def _write_first(self, statement: Statement, run: Callable[[], T]) -> T:
@@ -153,9 +161,7 @@ class Guard(Asking):
                 statement.effects.writes or statement.effects.writes_other
             ):
                 # `IF EXISTS` has found nothing to do, but by a schema that may be out of date.
-                for volume in statement.effects.reads:
-                    self._ask(f"SELECT 1 FROM {quoted(volume)}.sqlite_master LIMIT 1")
-                statement = Statement(self, statement.sql)
+                statement = self._with_current_schema(statement)
             if statement.changes_rows or statement.effects.writes:
                 self._check_write(statement)
             try:
@@ -170,6 +176,12 @@ class Guard(Asking):
             if self.in_transaction:
                 self._ask("ROLLBACK")
             raise
+
+    def _with_current_schema(self, statement: Statement) -> Statement:
+        """The open transaction then keeps to that schema."""
+        for volume in statement.effects.volumes:
+            self._ask(f"SELECT 1 FROM {quoted(volume)}.sqlite_master LIMIT 1")
+        return Statement(self, statement.sql, may_change=statement.may_change)
 
     def _begin(self) -> None:
         self._catch_up()

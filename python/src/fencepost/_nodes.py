@@ -26,22 +26,23 @@ _BACKOFF_MAX_S = 1.0
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     # Despite its name, this is how long one attempt to connect may take.
     ("grpc.min_reconnect_backoff_ms", 4000),
 ]
-# Short calls have a connection of their own, on which pings find a frozen or cut-off node.
-_SHORT_OPTIONS = [
+_PING_LIMITS = ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
+# Pings find a frozen or cut-off node sooner than its silence does.
+_MAIN_OPTIONS = [*_CHANNEL_OPTIONS, *((limit, 4000) for limit in _PING_LIMITS)]
+# But on a slow link they wait behind the data. So after a break, transfers get a connection on
+# which both ends wait longer. A call that is quiet there asks on the main one if its node lives.
+_BULK_OPTIONS = [
     *_CHANNEL_OPTIONS,
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 4000),
-    ("grpc.http2.ping_timeout_ms", 4000),
-    ("grpc.http2.max_pings_without_data", 0),
+    *((limit, 120_000) for limit in _PING_LIMITS),
+    ("grpc.use_local_subchannel_pool", 1),
 ]
-# On the other, a ping would wait behind the data. So a call that is quiet there asks on the first
-# whether its node lives, and tells the node to wait longer for the answers to its own pings.
-_BULK_OPTIONS = [*_CHANNEL_OPTIONS, ("grpc.use_local_subchannel_pool", 1)]
 _BULK_HEADER = ("fencepost-bulk", "1")
 _PROBE_TIME_MAX_S = 3.5
 _SHORT_PAGES_MAX = 16
@@ -79,11 +80,11 @@ class Node:
 
     def __init__(self, url: str, token: str | None, authorities: bytes | None) -> None:
         self.url = url
-        self._short = _open_channel(url, authorities, _SHORT_OPTIONS)
+        self._main = _open_channel(url, authorities, _MAIN_OPTIONS)
         self._open_bulk: Callable[[], grpc.Channel] = lambda: _open_channel(
             url, authorities, _BULK_OPTIONS
         )
-        self._bulk = self._open_bulk()
+        self._bulk, self._bulk_until = self._open_bulk(), 0.0
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
@@ -95,7 +96,7 @@ class Node:
         if max(pages, wanted) > _SHORT_PAGES_MAX or method in _LONG_ANSWERS:
             # It has as long as its parts would have in a stream.
             return self.transfer(method, [request], reply, parts=1 + pages // MESSAGE_PAGES_MAX)
-        call = self._short.unary_unary(_path(method), _encode, reply.FromString)
+        call = self._main.unary_unary(_path(method), _encode, reply.FromString)
         try:
             answer = call(request, timeout=_ANSWER_TIME_MAX_S, metadata=self._metadata)
         except grpc.RpcError as status:
@@ -116,10 +117,13 @@ class Node:
     def stream(
         self, method: str, requests: Iterable[Message], reply: type[M], parts: int = 1
     ) -> Stream[M]:
-        call = self._bulk.stream_stream(_path(method), _encode, reply.FromString)
+        channel, headers = self._main, []
+        if time.monotonic() < self._bulk_until:
+            channel, headers = self._bulk, [_BULK_HEADER]
+        call = channel.stream_stream(_path(method), _encode, reply.FromString)
         self._silences = [at for at in self._silences if time.monotonic() - at < _SLOW_LINK_S]
         limit_s = _ANSWER_TIME_MAX_S * parts * 2 ** len(self._silences)
-        metadata = (*self._metadata, _BULK_HEADER)
+        metadata = (*self._metadata, *headers)
         return Stream(self, lambda sent: call(sent, metadata=metadata), requests, limit_s)
 
     def reach(self, volume: str) -> None:
@@ -136,22 +140,25 @@ class Node:
         now = time.monotonic()
         if quiet_s >= limit_s and all(now - at > limit_s / 2 for at in self._silences):
             self._silences.append(now)
-        # No ping would tell if the connection is dead. It ends with the last of its calls.
+        # No ping would soon tell if that connection is dead. It ends with the last of its calls.
         self._answered, self._bulk = False, self._open_bulk()
+        self._bulk_until = now + _SLOW_LINK_S
         raise Unreachable(f"{self.url} was silent for over {quiet_s:.0f} s")
 
     def error_of(self, status: grpc.RpcError) -> Error:
         error = from_status(self.url, status)
         self._answered &= not isinstance(error, Unavailable)
+        if isinstance(error, Unreachable):
+            self._bulk_until = time.monotonic() + _SLOW_LINK_S
         return error
 
     def close(self) -> None:
-        self._short.close()
+        self._main.close()
         self._bulk.close()
 
     def _lives(self) -> bool:
         """A node refuses a call that names no volume at once, and needs no bucket for that."""
-        call = self._short.unary_unary(_path("Head"), _encode, pb.VolumeState.FromString)
+        call = self._main.unary_unary(_path("Head"), _encode, pb.VolumeState.FromString)
         try:
             call(pb.HeadRequest(), _PROBE_TIME_MAX_S, self._metadata, wait_for_ready=True)
         except grpc.RpcError as status:

@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import closing, suppress
+from typing import Any
 
 from ._errors import Damaged, Error, Unavailable
 from ._nodes import Nodes, log
@@ -80,7 +81,8 @@ class Lease(Saver):
     Heartbeats show only that the process lives, so the worker must also come back for work.
     """
 
-    def __init__(self, nodes: Nodes, consumer: str, hung_after_s: float) -> None:
+    def __init__(self, nodes: Nodes, request: pb.FollowRequest, hung_after_s: float) -> None:
+        self._rows = request.rows
         self._hung_after_s = hung_after_s
         self._progress_at = time.monotonic()
         self._is_waiting = False
@@ -92,7 +94,9 @@ class Lease(Saver):
         self._beating = threading.Lock()
         self._saved: dict[str, int] = {}
         self._look: threading.Timer | None = None
-        super().__init__(nodes, consumer)
+        # The LSNs of waiting volumes' snapshots. A skip moves those, and not their cursors.
+        self.snapshots: dict[str, int] = {}
+        super().__init__(nodes, request.consumer)
 
     def start(self) -> None:
         super().start()
@@ -131,15 +135,21 @@ class Lease(Saver):
     def skips(self, waiting: Mapping[str, int]) -> dict[str, int]:
         """The saved cursors that are ahead of these, as far as that is known. It does not wait."""
         if waiting and not (self._look and self._look.is_alive()):
-            self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved, [list(waiting)])
+            self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved, [dict(waiting)])
             self._look.daemon = True
             self._look.start()
         saved = self._saved
         return {v: saved[v] for v, lsn in waiting.items() if saved.get(v, 0) > lsn}
 
-    def _load_saved(self, waiting: Iterable[str]) -> None:
+    def _load_saved(self, waiting: Mapping[str, int]) -> None:
         if self._is_closed:
             return
+        self.snapshots = {
+            at.volume: at.snapshot
+            for volume, lsn in waiting.items()
+            if self._rows.snapshot and lsn == 0
+            for at in self._start_of(volume, rows=self._rows, share=self._following)
+        }
         try:
             request = pb.ConsumersRequest(consumer=self._consumer)
             found = self._nodes.call("Consumers", request, pb.ConsumersReply).consumers
@@ -150,9 +160,11 @@ class Lease(Saver):
         except Error as error:
             log.warning("the cursors of %s could not be read: %s", self._consumer, error)
 
-    def _start_of(self, volume: str) -> Iterable[pb.Cursor]:
+    def _start_of(self, volume: str, **more: Any) -> Iterable[pb.Cursor]:
         """Where the consumer's feed of this volume would start, if it can."""
-        request = pb.FollowRequest(consumer=self._consumer, cursors=[pb.Cursor(volume=volume)])
+        request = pb.FollowRequest(
+            consumer=self._consumer, cursors=[pb.Cursor(volume=volume)], **more
+        )
         if not self._is_closed:
             with (
                 suppress(Error),
