@@ -1,0 +1,28 @@
+"""A node judges each index at the cost of its own statement, and not of its table's."""
+
+import pytest
+
+LONG = "x" * 300_000
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [f"a TEXT DEFAULT '{LONG}'", f"b, a TEXT AS (CAST(b AS {LONG}))"],
+    ids=["default", "name"],
+)
+def test_many_indexes_take_no_copies_of_a_long_column(start_cluster, file, columns):
+    cluster = start_cluster(nodes=1)
+    cluster.run("sql", "first", "CREATE TABLE t(a)")
+    at_rest = cluster.nodes[0].peak_bytes()
+    indexes = "".join(f"CREATE INDEX i{n} ON t(substr(a, {n}));" for n in range(600))
+    cluster.run("import", "shop", str(file(f"BEGIN; CREATE TABLE t({columns}); {indexes} COMMIT")))
+    cluster.run("sql", "shop", "SELECT count(*) FROM t")
+    assert cluster.nodes[0].peak_bytes() - at_rest < 60 << 20
+
+
+def test_an_index_may_name_a_generated_column_many_times(commands, file):
+    among = ", ".join(["1"] * 20_000 + ["g"] * 20_000)
+    indexes = "".join(f"CREATE INDEX i{n} ON t(a) WHERE a IN ({among});" for n in range(5))
+    path = file(f"CREATE TABLE t(a INTEGER, g AS (a + 1)); {indexes}")
+    assert commands.run("import", commands.volume, path)[0] == 0
+    assert commands.values("SELECT count(*) FROM t") == [0]
