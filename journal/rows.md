@@ -106,7 +106,7 @@ The work depends on the size of the commit and not of the database, for a new su
 - For a subscriber that is behind, the node reads the inner pages of all tables and indexes once, about 1% of the volume. It can then skip the leaves of indexes.
 - If a long row keeps its length, SQLite may overwrite only a page at its end, and nothing in that page says which row it belongs to. The first such
   commit that a feed meets makes the node read the whole volume.
-- A table whose last column was cut off with `writable_schema` before release 0.5 is compared whole when it gains a column, if its first 8 pages show the cut.
+- A table that gains a column is searched for one that was cut off with `writable_schema`: in its first 8 pages, and [since 0.6](bugs/cut-column-passes-unseen.md) in all.
 - A table `WITHOUT ROWID` whose key has an application's own collation is compared whole at every commit. Past about 400,000 rows it is `too_large`.
   If the collation changes, the keys that move come as deletes and inserts.
 - If such a table's key has `NOCASE` or `RTRIM`, which an application may replace, the node goes through its inner pages when a commit writes a page of an index that it has not seen.

@@ -20,6 +20,6 @@ After `DROP COLUMN` or `CREATE TABLE` those pages are in the draft anyway. An im
 
 One transaction that adds a column, fills it and cuts it again leaves the statement as it was. A changed leaf does not tell its table, so once a connection has set `writable_schema`, each commit that changes both schema and rows walks every table.
 
-**Not caught.** SQLite tells only the main database of that pragma, so this misses an attached volume unless the pragma names it. Nor is a commit of plain pages looked into.
+**Not caught.** SQLite tells only the main database of that pragma, so this misses an attached volume unless the pragma names it. Nor is a commit of plain pages looked into. Both are [fixed since](cut-column-passes-unseen.md).
 
 **Tests.** `tests/sqlites/test_records.py`, and for old history `a_column_that_was_cut_from_a_statement_comes_back_with_its_values` in `crates/rows/tests/rows/writers.rs`.

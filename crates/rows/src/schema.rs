@@ -14,10 +14,7 @@ use crate::pages::{Format, Pages, Side};
 use crate::reader::Tables;
 use crate::record::{Encoding, Fields};
 use crate::spelling::as_latin_1;
-use crate::walk::{Next, Walk};
-
-/// So many pages at the start of an altered table are searched for a column that was cut off.
-const PROBED_PAGES: usize = 8;
+use crate::walk::Walk;
 
 #[derive(Clone)]
 pub struct Table {
@@ -25,7 +22,7 @@ pub struct Table {
     pub sql: Arc<str>,
     pub root: PageNo,
     pub layout: Arc<Layout>,
-    /// Whether this commit changed its statement, and found records longer than the old one.
+    /// Whether this commit added a column, and found records longer than the old statement.
     pub was_cut: bool,
 }
 
@@ -126,7 +123,7 @@ impl Schema {
                 };
                 let former = || old.tables.values().find(|table| table.root == root);
                 let was_cut = match old.tables.get(&name).or_else(former) {
-                    Some(former) if former.sql != sql => {
+                    Some(former) if former.layout.fields < layout.fields => {
                         match has_long_records(pages, former).await {
                             // The commit may have nothing to do with those pages.
                             Err(Error::MalformedDatabase(_)) => false,
@@ -180,26 +177,17 @@ impl Schema {
 }
 
 /// `writable_schema` can cut a column from a statement. Its values stay in the records, and SQLite
-/// shows them in the next column that is added. Only a table's start is read, where its oldest rows are.
+/// shows them in the next column that is added. Any row may be the only one that has such a value.
 async fn has_long_records(pages: &mut Pages<'_>, old: &Table) -> Result<bool> {
     let mut walk = Walk::new(Side::Old, Some(old.root), old.layout.order == Order::Rowid);
-    let mut pages_left = PROBED_PAGES;
-    loop {
-        match walk.peek(pages)? {
-            Next::Page(page) if pages_left > 0 => {
-                pages_left -= 1;
-                walk.descend(pages, page, |_| false).await?;
-            }
-            Next::Page(_) | Next::End => return Ok(false),
-            Next::Row => {
-                let fields = Fields::of(walk.cell(pages)?.local);
-                if fields.is_some_and(|fields| fields.listed() > old.layout.fields) {
-                    return Ok(true);
-                }
-                walk.advance();
-            }
+    while walk.reach_row(pages, drop).await? {
+        let fields = Fields::of(walk.cell(pages)?.local);
+        if fields.is_some_and(|fields| fields.listed() > old.layout.fields) {
+            return Ok(true);
         }
+        walk.advance();
     }
+    Ok(false)
 }
 
 fn text(value: &Value) -> Option<&[u8]> {

@@ -179,7 +179,7 @@ fn a_commit_that_alters_or_drops_a_table_is_a_migration() {
 }
 
 #[test]
-fn a_change_of_schema_gives_no_rows_and_reads_none_unless_sqlite_rewrote_them() {
+fn a_change_of_schema_gives_no_rows_and_reads_none_unless_it_adds_or_drops_a_column() {
     for table in [
         "(id INTEGER PRIMARY KEY, x, y)",
         "(id TEXT PRIMARY KEY, x, y) WITHOUT ROWID",
@@ -202,7 +202,10 @@ fn a_change_of_schema_gives_no_rows_and_reads_none_unless_sqlite_rewrote_them() 
             let commit = rig.commit(sql);
             rig.volume.pages_read.store(0, Relaxed);
             assert_eq!(rig.check(&commit)[0].rows.len(), rows, "{table}: {sql}");
-            assert!(rewrites || rig.volume.pages_read.load(Relaxed) < 20, "{table}: {sql}");
+            // Each of the rig's two readers looks once for a column that was cut off.
+            let looks = 2 * commit.page_count_before * u32::from(sql.contains(" ADD "));
+            let read = rig.volume.pages_read.load(Relaxed);
+            assert!(rewrites || read < 20 + looks as usize, "{table}: {sql}");
         }
     }
 }

@@ -61,6 +61,22 @@ fn a_table_that_is_renamed_into_the_wanted_ones_is_a_migration() {
     }
 }
 
+#[test]
+fn replace_gives_a_delete_and_an_insert_where_an_upsert_gives_an_update() {
+    let mut rig = Rig::new("");
+    rig.run("CREATE TABLE t(k TEXT PRIMARY KEY, v); INSERT INTO t VALUES ('a', 1), ('b', 1)");
+    let mut sides = |sql| {
+        let commit = rig.commit(sql);
+        let parts = rig.check(&commit);
+        Vec::from_iter(parts[0].rows.iter().map(|it| (it.before.is_some(), it.after.is_some())))
+    };
+    assert_eq!(sides("REPLACE INTO t VALUES ('a', 2)"), [(true, false), (false, true)]);
+    assert_eq!(
+        sides("INSERT INTO t VALUES ('a', 3) ON CONFLICT DO UPDATE SET v = 3"),
+        [(true, true)]
+    );
+}
+
 /// Cuts the last column off a table with these rows, adds the rows 1 to 3,000, and alters it.
 fn cut(tail: &str, rows: &str, change: &str) {
     let mut rig = Rig::new("");
@@ -84,6 +100,13 @@ fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
     }
 }
 
+#[test]
+fn so_does_one_that_only_the_last_row_has() {
+    for tail in ["", " WITHOUT ROWID"] {
+        cut(tail, "VALUES (9000, 1, 3)", "ALTER TABLE t ADD z DEFAULT 0");
+    }
+}
+
 fn origin_with_the_note_of_an_import(sql: &str, is_uploaded: bool) -> Option<Origin> {
     let mut rig = Rig::new("");
     rig.run("CREATE TABLE t(x); CREATE TABLE u(x)");
@@ -100,4 +123,12 @@ fn an_old_sale_may_have_the_note_of_an_import() {
     for (sql, is_uploaded) in [(EVERY_PAGE, false), (large, false), (large, true)] {
         assert_eq!(origin_with_the_note_of_an_import(sql, is_uploaded), None, "{sql}");
     }
+}
+
+/// Formats 1 and 2 store the same for an import of the file that the sale leaves.
+#[test]
+#[should_panic(expected = "a sale passes for an import")]
+fn so_may_an_old_sale_that_writes_every_page() {
+    let origin = origin_with_the_note_of_an_import(EVERY_PAGE, true);
+    assert!(origin.is_none(), "a sale passes for an import");
 }
