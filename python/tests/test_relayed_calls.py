@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import grpc
 import pytest
@@ -46,13 +47,16 @@ def relay(cluster):
         server.stop(0).wait()
 
 
-def test_a_large_commit_has_time_for_a_slow_link(relay, client, volume):
+def test_a_large_commit_has_time_for_a_slow_link(relay, client, volume, monkeypatch):
     client.transact(volume, lambda tx: tx.write(0, b"a"))
     writes = [fencepost.Write(page=page, data=b"b" * 4096, offset=0) for page in range(7000)]
+    monkeypatch.setattr(_nodes, "Stream", streams := Mock(wraps=_nodes.Stream))
     with fencepost.Client(relay.url) as distant:
         assert distant.commit(volume, base=1, writes=writes) == 2
     # Its 29 MB may come at 250 kB/s.
     assert relay.time_allowed_s["Commit"] > 116
+    *_, silence_allowed_s = streams.call_args.args
+    assert silence_allowed_s > 116
 
 
 def test_forked_children_wait_for_turns_under_numbers_of_their_own(
