@@ -3,6 +3,7 @@
 //! Its task reads without a pause, and queues each event for the feeds that deliver it, undecoded.
 //! A feed gives the node credit as it takes from its queue, which bounds the queue.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::{collections::VecDeque, future::poll_fn, mem, sync::Arc, time::Duration};
 
@@ -176,11 +177,14 @@ struct Router {
 impl Router {
     async fn run(mut self, to: Arc<Address>, outbox: Arc<Outbox>) {
         self.fault = match Connection::open(&to, &FEEDS, outbox).await {
-            Ok(connection) => tokio::select! {
-                biased;
-                fault = connection.run(|message| self.route(message)) => fault,
-                never = self.end_silent_feeds(&to.url) => never,
-            },
+            Ok(connection) => {
+                let is_arriving = connection.is_arriving.clone();
+                tokio::select! {
+                    biased;
+                    fault = connection.run(|message| self.route(message)) => fault,
+                    never = self.end_silent_feeds(&to.url, &is_arriving) => never,
+                }
+            }
             Err(fault) => fault,
         };
     }
@@ -202,9 +206,13 @@ impl Router {
     }
 
     /// It counts its own pauses, so time in which this process stood still is not held against a node.
-    async fn end_silent_feeds(&self, url: &str) -> Fault {
+    async fn end_silent_feeds(&self, url: &str, is_arriving: &AtomicBool) -> Fault {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
+            // On a slow link, heartbeats wait behind a large message.
+            if is_arriving.swap(false, Relaxed) {
+                continue;
+            }
             let Queues { open, is_suspect, .. } = &mut *self.queues.lock();
             // One that is not read may have no credit for a heartbeat.
             for queue in open.values_mut().filter(|it| it.steps.is_empty() && it.end.is_none()) {

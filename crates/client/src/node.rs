@@ -121,6 +121,14 @@ impl Address {
         self.bearer.0.as_ref().map(AsciiMetadataValue::as_bytes)
     }
 
+    /// A channel for a caller that times silence itself. On a slow link a ping waits behind all that
+    /// the node has sent, and only small frames show that bytes arrive.
+    pub fn patient_channel(&self, window_bytes: u32) -> InterceptedService<Channel, Bearer> {
+        let endpoint = self.endpoint.clone().initial_stream_window_size(window_bytes);
+        let endpoint = endpoint.max_frame_size(None).keep_alive_timeout(Duration::from_secs(120));
+        InterceptedService::new(endpoint.connect_lazy(), self.bearer.clone())
+    }
+
     /// A connection for gRPC, which is made on first use.
     pub fn channel(
         &self,

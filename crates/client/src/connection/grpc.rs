@@ -1,14 +1,17 @@
 //! The same messages over gRPC, for a proxy that passes no frames.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::{convert::Infallible, sync::Arc};
 
 use bytes::{Buf, BufMut, BytesMut};
 use fencepost_proto::frames::{self, Frame};
 use futures::{StreamExt, channel::oneshot};
+use http_body_util::BodyExt;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::codegen::http::uri::PathAndQuery;
+use tonic::codegen::http::{Response, uri::PathAndQuery};
 use tonic::{Request, Status, Streaming, client::Grpc};
+use tower::util::MapResponse;
 
 use super::{Outbox, Purpose};
 use crate::node::{Address, fault_of, no_answer};
@@ -21,7 +24,12 @@ pub struct Stream {
     _hang_up: oneshot::Sender<()>,
 }
 
-pub async fn open(to: &Address, purpose: &Purpose, outbox: Arc<Outbox>) -> Result<Stream, Fault> {
+pub async fn open(
+    to: &Address,
+    purpose: &Purpose,
+    outbox: Arc<Outbox>,
+    is_arriving: Arc<AtomicBool>,
+) -> Result<Stream, Fault> {
     let mut taken = BytesMut::new();
     let messages = futures::stream::poll_fn(move |cx| {
         if taken.is_empty() {
@@ -38,11 +46,27 @@ pub async fn open(to: &Address, purpose: &Purpose, outbox: Arc<Outbox>) -> Resul
     // HTTP/2 keeps a stream, and so its connection, for as long as either side may send.
     let (hang_up, hung_up) = oneshot::channel::<()>();
     let messages = messages.take_until(hung_up);
-    let mut grpc = Grpc::new(to.channel(WINDOW_BYTES, purpose.silence_max))
-        .max_decoding_message_size(frames::ANSWER_BYTES_MAX);
+    let watch = move |response: Response<_>| {
+        let is_arriving = is_arriving.clone();
+        response.map(|body| {
+            BodyExt::map_frame(body, move |frame| {
+                is_arriving.store(true, Relaxed);
+                frame
+            })
+        })
+    };
+    let mut request = Request::new(messages);
+    let channel = if purpose.is_bulk {
+        request.metadata_mut().insert("fencepost-bulk", 1.into());
+        to.patient_channel(WINDOW_BYTES)
+    } else {
+        to.channel(WINDOW_BYTES, purpose.silence_max)
+    };
+    let channel = MapResponse::new(channel, watch);
+    let mut grpc = Grpc::new(channel).max_decoding_message_size(frames::ANSWER_BYTES_MAX);
     grpc.ready().await.map_err(|error| no_answer(&to.url, error))?;
     let path = PathAndQuery::from_static(purpose.route.grpc_path);
-    let response = grpc.streaming(Request::new(messages), path, Encoded).await;
+    let response = grpc.streaming(request, path, Encoded).await;
     let messages = response.map_err(|status| fault_of(&to.url, &status))?.into_inner();
     Ok(Stream { messages, _hang_up: hang_up })
 }

@@ -7,6 +7,7 @@
 mod grpc;
 mod upgrade;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::{convert::Infallible, future::poll_fn, sync::Arc, time::Duration};
 
@@ -27,12 +28,15 @@ pub struct Purpose {
     route: frames::Route,
     /// A node that sends nothing for this long is frozen or cut off.
     silence_max: Duration,
+    /// Whether its messages may take longer than that, so that pings cannot tell.
+    is_bulk: bool,
 }
 
 pub const SESSION: Purpose =
-    Purpose { route: frames::SESSION, silence_max: Duration::from_secs(3) };
+    Purpose { route: frames::SESSION, silence_max: Duration::from_secs(3), is_bulk: false };
 
-pub const FEEDS: Purpose = Purpose { route: frames::FEEDS, silence_max: Duration::from_secs(6) };
+pub const FEEDS: Purpose =
+    Purpose { route: frames::FEEDS, silence_max: Duration::from_secs(6), is_bulk: true };
 
 /// Frames that wait for their connection's task.
 #[derive(Default)]
@@ -61,6 +65,8 @@ impl Outbox {
 pub struct Connection {
     url: Arc<str>,
     transport: Transport,
+    /// Set whenever bytes arrive that leave a message unfinished, and cleared at its end.
+    pub is_arriving: Arc<AtomicBool>,
 }
 
 enum Transport {
@@ -71,14 +77,17 @@ enum Transport {
 impl Connection {
     /// It returns once the node has accepted the token.
     pub async fn open(to: &Address, purpose: &Purpose, outbox: Arc<Outbox>) -> Result<Self, Fault> {
+        let is_arriving = Arc::<AtomicBool>::default();
         let transport = match upgrade::request(to, purpose).await? {
             Some(stream) => {
                 Transport::Frames(Socket::new(stream, READ_BYTES_MAX, purpose.silence_max), outbox)
             }
             // If it was the node that refused, as for a wrong token, it now says why.
-            None => Transport::Grpc(Box::new(grpc::open(to, purpose, outbox).await?)),
+            None => Transport::Grpc(Box::new(
+                grpc::open(to, purpose, outbox, is_arriving.clone()).await?,
+            )),
         };
-        Ok(Self { url: to.url.clone(), transport })
+        Ok(Self { url: to.url.clone(), transport, is_arriving })
     }
 
     /// Whether the node is known to read packed writes. One of 0.4 would take them for none.
@@ -90,9 +99,25 @@ impl Connection {
     pub async fn run(self, mut receive: impl FnMut(Bytes) -> Result<(), Fault>) -> Fault {
         let Err(fault) = match self.transport {
             Transport::Frames(mut socket, outbox) => {
-                poll_fn(|cx| poll_frames(&self.url, &mut socket, &outbox, &mut receive, cx)).await
+                poll_fn(|cx| {
+                    poll_frames(
+                        &self.url,
+                        &mut socket,
+                        &outbox,
+                        &self.is_arriving,
+                        &mut receive,
+                        cx,
+                    )
+                })
+                .await
             }
-            Transport::Grpc(stream) => grpc::run(&self.url, *stream, receive).await,
+            Transport::Grpc(stream) => {
+                let whole = |message| {
+                    self.is_arriving.store(false, Relaxed);
+                    receive(message)
+                };
+                grpc::run(&self.url, *stream, whole).await
+            }
         };
         fault
     }
@@ -102,6 +127,7 @@ fn poll_frames(
     url: &str,
     socket: &mut Socket<TokioIo<Upgraded>>,
     outbox: &Outbox,
+    is_arriving: &AtomicBool,
     receive: &mut impl FnMut(Bytes) -> Result<(), Fault>,
     cx: &mut Context<'_>,
 ) -> Poll<Result<Infallible, Fault>> {
@@ -117,6 +143,7 @@ fn poll_frames(
                 Frame::End(why) => return Poll::Ready(Err(Fault::Answered(why))),
             }
         }
+        is_arriving.store(!socket.input.is_empty(), Relaxed);
         if !is_first {
             cx.waker().wake_by_ref();
         }

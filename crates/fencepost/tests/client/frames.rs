@@ -29,3 +29,24 @@ async fn sales_and_feeds_are_the_same_in_frames_and_behind_a_proxy_that_refuses_
         assert_eq!((upgrades, wire.connections()), (2, if refusal.is_some() { 4 } else { 2 }));
     }
 }
+
+#[tokio::test]
+async fn a_feed_is_not_silent_while_a_slow_link_carries_one_of_its_messages() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let follow = async |shop: &str, refusal| {
+        let wire = Wire::refusing(cluster.node(0), refusal).await;
+        let far = Client::new(&wire.url).unwrap();
+        let mut feed = far.follow(Follow::new().prefix(shop).rows()).await.unwrap();
+        let connections = wire.connections();
+        wire.set(wire::State::Slow);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let fill = "CREATE TABLE t AS SELECT randomblob(400000)";
+        rusqlite::Connection::open(file.path()).unwrap().execute_batch(fill).unwrap();
+        let content = std::fs::read(file.path()).unwrap();
+        let count = (content.len() / PAGE_BYTES) as u32;
+        client(&cluster, 0).import(shop, count, &content[..]).await.unwrap();
+        while next(&mut feed).await.more {}
+        assert_eq!(wire.connections(), connections);
+    };
+    tokio::join!(follow("in-frames", None), follow("over-grpc", Some(b"")));
+}

@@ -12,6 +12,8 @@ use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 #[derive(Clone, Copy, PartialEq)]
 pub enum State {
     Open,
+    /// Bytes pass at 40 KiB a second, at most.
+    Slow,
     /// Requests arrive, and answers wait.
     Deaf,
     /// Nothing arrives, and nobody is told.
@@ -101,8 +103,9 @@ async fn relay(
     let ((from_client, to_client), (from_node, to_node)) = (client.split(), node.split());
     let from_node =
         InspectReader::new(from_node, |bytes| _ = answered.fetch_add(bytes.len(), Relaxed));
-    let requests = pump(from_client, to_node, state.clone(), &[State::Open, State::Deaf]);
-    let answers = pump(from_node, to_client, state.clone(), &[State::Open]);
+    let requests =
+        pump(from_client, to_node, state.clone(), &[State::Open, State::Slow, State::Deaf]);
+    let answers = pump(from_node, to_client, state.clone(), &[State::Open, State::Slow]);
     tokio::select! {
         _ = requests => {}
         _ = answers => {}
@@ -118,7 +121,12 @@ async fn pump(
 ) -> Option<()> {
     let mut buffer = vec![0; 1 << 16];
     loop {
-        let size = from.read(&mut buffer).await.ok().filter(|size| *size > 0)?;
+        let is_slow = *state.borrow() == State::Slow;
+        if is_slow {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        let room = if is_slow { 4 << 10 } else { buffer.len() };
+        let size = from.read(&mut buffer[..room]).await.ok().filter(|size| *size > 0)?;
         drop(state.wait_for(|state| passing.contains(state)).await.ok()?);
         to.write_all(&buffer[..size]).await.ok()?;
     }
