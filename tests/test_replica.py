@@ -45,8 +45,10 @@ class Site(ExitStack):
         with fencepost.Client(self.cluster.urls) as client:
             client.import_file(self.volume, path, replace=True)
 
-    def start(self):
-        process = subprocess.Popen(self.command, env=self.cluster.env, stdout=subprocess.PIPE)
+    def start(self, stderr=None):
+        process = subprocess.Popen(
+            self.command, env=self.cluster.env, stdout=subprocess.PIPE, stderr=stderr
+        )
         self.enter_context(process)
         self.callback(process.kill)
         return process

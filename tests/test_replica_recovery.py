@@ -5,9 +5,11 @@ import shutil
 import sqlite3
 import subprocess
 from contextlib import closing
+from itertools import count
 from pathlib import Path
 
 import pytest
+from independent.proxy import Proxy
 from test_replica import Site, until
 
 import fencepost
@@ -61,6 +63,28 @@ def test_it_passes_a_broken_header_once_that_is_mended(site, offset):
     site.cluster.run("restore", site.volume, "--lsn", "1")
     set_price(site, "tea", 2)
     assert site.once().stderr == "" and prices(site.file) == (2, 1)
+
+
+def test_it_stops_at_a_state_that_stays_unfit_though_the_head_always_moves(site):
+    # A round trip is long enough for another commit.
+    site.command[-1] = Proxy(site.cluster.nodes[0].port, delay_s=0.3).address
+    replica = site.start()
+    replica.stdout.readline()
+    with fencepost.Client(site.cluster.urls) as client:
+        bases = count(1)
+        spoil = [Write(0, b"oops", 0)]
+        until(lambda: client.commit(site.volume, next(bases), spoil) and replica.poll() == 1)
+
+
+def test_it_warns_when_its_volume_is_emptied(site):
+    replica = site.start(stderr=subprocess.STDOUT)
+    replica.stdout.readline()
+    (site.folder / "empty").touch()
+    site.cluster.run("import", site.volume, site.folder / "empty")
+    site.load(PRICES.replace("1", "2"))
+    until(lambda: prices(site.file) == (2, 2))
+    replica.kill()
+    assert b"has no pages at LSN 2" in replica.stdout.read()
 
 
 @pytest.mark.parametrize("page_size", [1024, 8192])

@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import sqlite3
 import subprocess
 import threading
 import time
@@ -262,3 +263,21 @@ def test_a_worker_whose_bucket_hangs_gives_up_its_volumes_and_repeats_no_row(
         sell(sink, volume, 4)
         until(lambda: 4 in sold(sink), hung)
     assert sold(sink) == [1, 2, 3, 4]
+
+
+def test_a_worker_whose_large_steps_count_as_hung_finishes_a_large_commit(
+    start_cluster, binary, tmp_path
+):
+    cluster, slow = start_cluster(1, "0"), start_cluster(0, "200")
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as db, db:
+        # More than the sink holds in memory, in files that take it 4 s.
+        for number in range(24):
+            db.execute(f"CREATE TABLE scans_{number} AS SELECT zeroblob(3 << 20) image")
+    cluster.run("import", "shop", tmp_path / "shop.db")
+    command = [binary, "sink", "s3://lake/shop", "shop", "--node", cluster.urls[0]]
+    command += ["--consumer", "lake", "--worker", "--hung-after", "2"]
+    with subprocess.Popen(command, env=slow.env, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "Rows written: 24.\n"
+        finally:
+            process.kill()

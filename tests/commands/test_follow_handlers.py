@@ -95,6 +95,16 @@ def test_follow_waits_for_its_handler_after_sigterm_though_it_has_no_consumer(sh
     assert len(shop.events()) == 1
 
 
+@pytest.mark.parametrize("recipient", [["--json"], ["--exec", "cat"]])
+def test_all_parts_but_the_first_have_a_number(shop, recipient):
+    for base in range(2):
+        shop.client.commit(shop.name, base, whole_pages(1500))
+    options = ["--after", "0", "--detail", "pages", "--limit", "2", *recipient]
+    lines = map(json.loads, shop.commands.run("follow", shop.name, *options)[1].splitlines())
+    parts = [line.get("part") for line in lines]
+    assert len(parts) > 4 and parts == [None, *range(1, len(parts) // 2)] * 2
+
+
 def test_a_batch_has_no_half_of_a_commit_that_a_reconnection_has_split(commands, start_cluster):
     cluster = start_cluster(nodes=1)
     others, folder = [f"shop-{number}" for number in range(8)], commands.folder

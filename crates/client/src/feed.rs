@@ -246,6 +246,11 @@ impl Feed {
         self.cursors.is_inside_commit()
     }
 
+    /// The volumes in which one has, each with the LSN before that commit.
+    pub fn unfinished(&self) -> impl Iterator<Item = (&VolumeName, Lsn)> {
+        self.cursors.unfinished()
+    }
+
     /// Saves the cursors under the feed's consumer name. Call it once the commits returned so far
     /// have been handled.
     pub fn save(&self) -> impl Future<Output = Result<()>> + Send + use<> {

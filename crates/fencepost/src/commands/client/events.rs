@@ -11,16 +11,14 @@ use crate::commands::output::{Output, json_text, printable};
 /// A commit's line names this many runs of pages at most. Its JSON has them all.
 const RUNS_SHOWN_MAX: usize = 8;
 
-pub fn print(event: &Event, out: &mut Output) -> std::io::Result<()> {
-    out.result(|| to_json(event, false), Line(event))
-}
-
-pub fn print_with_rows(event: &Event, out: &mut Output) -> std::io::Result<()> {
-    out.result(|| to_json(event, true), format_args!("{}{}", Line(event), RowLines(&event.rows)))
+/// `part` counts the commit's earlier lines.
+pub fn print(event: &Event, part: u64, has_rows: bool, out: &mut Output) -> std::io::Result<()> {
+    let text = format_args!("{}{}", Line(event), RowLines(&event.rows));
+    out.result(|| to_json(event, part, has_rows), text)
 }
 
 /// The fields of the HTTP feed.
-pub fn to_json(event: &Event, has_rows: bool) -> Value {
+pub fn to_json(event: &Event, part: u64, has_rows: bool) -> Value {
     let numbers = event.pages.iter().map(|page| json!({"page": page}));
     let writes = event.writes.iter().map(|write| {
         let mut entry = json!({"page": write.page, "data": BASE64_STANDARD.encode(&write.data)});
@@ -40,6 +38,9 @@ pub fn to_json(event: &Event, has_rows: bool) -> Value {
     });
     if let Some(author) = &event.author {
         json["author"] = json!(author);
+    }
+    if part > 0 {
+        json["part"] = part.into();
     }
     json["pages"] = numbers.chain(writes).collect();
     for (flag, _) in [("deleted", event.head.deleted), ("more", event.more)].iter().filter(|f| f.1)

@@ -117,7 +117,7 @@ impl Run for Log {
             let Some(last) = events.last() else { break };
             (after, left) = (last.head.lsn, left.saturating_sub(events.len() as u64));
             may_skip_expired = false;
-            events.iter().try_for_each(|event| events::print(event, out))?;
+            events.iter().try_for_each(|event| events::print(event, 0, false, out))?;
         }
         Ok(())
     }

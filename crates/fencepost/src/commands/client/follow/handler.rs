@@ -22,8 +22,8 @@ pub struct Handler {
     /// The next batch: whole commits, as JSON lines.
     batch: BufWriter<File>,
     batch_bytes: u64,
-    /// The commits that have come in part. Other volumes' commits may pass them.
-    unfinished: HashMap<VolumeName, File>,
+    /// The commits that have come in part, with the count of parts. Other volumes' may pass them.
+    unfinished: HashMap<VolumeName, (File, u64)>,
 }
 
 impl Handler {
@@ -33,12 +33,13 @@ impl Handler {
     }
 
     pub fn add(&mut self, event: &Event) -> Result<()> {
-        let line = json_text(&events::to_json(event, self.has_rows)) + "\n";
-        let earlier = self.unfinished.remove(&event.volume);
+        let (earlier, part) = self.unfinished.remove(&event.volume).unzip();
+        let part = part.unwrap_or(0);
+        let line = json_text(&events::to_json(event, part, self.has_rows)) + "\n";
         if event.more {
             let mut parts = earlier.map_or_else(spool, Ok)?;
             parts.write_all(line.as_bytes())?;
-            self.unfinished.insert(event.volume.clone(), parts);
+            self.unfinished.insert(event.volume.clone(), (parts, part + 1));
             return Ok(());
         }
         let mut bytes = line.len() as u64;

@@ -58,11 +58,8 @@ impl<'a> Recipient<'a> {
     pub fn add(&mut self, mut event: Event) -> Result<()> {
         match self {
             Self::Printer(Printer { out, has_rows, repeats, .. }) => {
-                match (repeats.trim(&mut event), has_rows) {
-                    (false, _) => Ok(()),
-                    (true, true) => Ok(events::print_with_rows(&event, out)?),
-                    (true, false) => Ok(events::print(&event, out)?),
-                }
+                let Some(part) = repeats.trim(&mut event) else { return Ok(()) };
+                Ok(events::print(&event, part, *has_rows, out)?)
             }
             Self::Handler(handler) => handler.add(&event),
         }

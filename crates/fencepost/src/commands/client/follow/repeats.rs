@@ -11,6 +11,7 @@ pub struct Repeats(HashMap<VolumeName, Begun>);
 
 struct Begun {
     commit: Cursor,
+    parts_printed: u64,
     rows_printed: usize,
     /// Since the last trouble.
     rows_received: usize,
@@ -23,24 +24,27 @@ impl Repeats {
         }
     }
 
-    /// Takes out of an event what has been printed, and tells whether anything is left to print.
-    pub fn trim(&mut self, event: &mut Event) -> bool {
+    /// Takes out of an event what has been printed, and numbers the part unless nothing is left.
+    pub fn trim(&mut self, event: &mut Event) -> Option<u64> {
         let (commit, count) = (Cursor::from(event.head), event.rows.rows.len());
         let mut begun = match self.0.remove(&event.volume).filter(|it| it.commit == commit) {
             Some(begun) => {
                 event.rows.schema.clear();
                 begun
             }
-            None => Begun { commit, rows_printed: 0, rows_received: 0 },
+            None => Begun { commit, parts_printed: 0, rows_printed: 0, rows_received: 0 },
         };
         let repeated = count.min(begun.rows_printed - begun.rows_received);
         event.rows.rows.drain(..repeated);
         begun.rows_printed += count - repeated;
         begun.rows_received += count;
+        let is_spent = repeated > 0 && repeated == count;
+        let is_void = is_spent && event.more && event.pages.is_empty() && event.writes.is_empty();
+        let part = (!is_void).then_some(begun.parts_printed);
+        begun.parts_printed += u64::from(!is_void);
         if event.more {
             self.0.insert(event.volume.clone(), begun);
         }
-        let is_spent = repeated > 0 && repeated == count;
-        !(is_spent && event.more && event.pages.is_empty() && event.writes.is_empty())
+        part
     }
 }

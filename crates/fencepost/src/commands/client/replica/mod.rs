@@ -109,7 +109,8 @@ impl Args {
             client.follow(Follow::new().resume(volume, cursor).detail(Detail::Changes)).await?;
         let (mut writable_at, mut is_inside_commit) = (Instant::now(), false);
         let (mut has_ended, mut has_reported) = (false, false);
-        let mut write_from = Lsn::EMPTY;
+        // After a state that is unfit, the head by which a commit must have mended it.
+        let (mut mended_by, mut had_pages) = (None, true);
         loop {
             let lsn = replica.cursor().map_or(Lsn::EMPTY, |cursor| cursor.lsn);
             if !has_reported && lsn >= start.lsn() {
@@ -127,7 +128,7 @@ impl Args {
                 match replica.apply(&mut staged, self.any_index)? {
                     Applied::Done => {
                         writable_at = Instant::now() + REST_MIN.max(3 * began.elapsed());
-                        due = None;
+                        (due, mended_by) = (None, None);
                     }
                     Applied::Blocked(why) => {
                         remark(format_args!(
@@ -139,8 +140,12 @@ impl Args {
                     // A later commit may have mended it.
                     Applied::Unfit(why) => {
                         let broken = staged.head().lsn;
-                        (write_from, due) = (client.head(volume).await?.lsn, None);
-                        ensure!(write_from > broken, "at LSN {broken} {why}");
+                        let head = match mended_by {
+                            Some(head) => head,
+                            None => client.head(volume).await?.lsn,
+                        };
+                        ensure!(head > broken, "at LSN {broken} {why}");
+                        (due, mended_by) = (None, Some(head));
                     }
                 }
                 continue;
@@ -160,7 +165,14 @@ impl Args {
             }
             is_inside_commit = event.more;
             // A volume without pages is of no use to readers, who keep its last state.
-            let is_of_use = event.head.page_count > 0 && event.head.lsn >= write_from;
+            let has_pages = event.head.page_count > 0;
+            if std::mem::replace(&mut had_pages, has_pages) && !has_pages && !event.head.deleted {
+                let at = event.head.lsn;
+                remark(format_args!(
+                    "Warning: {volume} has no pages at LSN {at}; the file stays as it is until it has some"
+                ));
+            }
+            let is_of_use = has_pages && Some(event.head.lsn) >= mended_by;
             due = is_of_use.then(|| due.unwrap_or(writable_at));
         }
     }

@@ -42,6 +42,8 @@ pub struct Notes {
     goal: Goal,
     /// The volumes that start with a snapshot, as their first commits have expired.
     expired: BTreeSet<VolumeName>,
+    /// The commits that a new share has cut short, each by the LSN before it.
+    cut: BTreeMap<VolumeName, Lsn>,
     /// Why volumes could not get the snapshots of added tables.
     pub unfilled: BTreeMap<VolumeName, String>,
 }
@@ -157,8 +159,11 @@ impl Sink<'_> {
     async fn pump(&mut self, pass: &mut Pass) -> Result<bool> {
         let mut alarm = pin!(sleep(Duration::ZERO));
         let mut interrupted = pin!(self.interrupted.clone().cancelled_owned());
-        let mut has_ended = false;
+        let (mut has_ended, mut has_new_share) = (false, false);
         loop {
+            if has_new_share && self.notes.cuts_short(&pass.feed) {
+                return self.step(pass).await.map(|_| false);
+            }
             has_ended |= self.notes.goal.is_done();
             if pass.look_at.take_if(|at| *at <= Instant::now()).is_some() {
                 self.look_for_skips(pass).await?;
@@ -182,8 +187,9 @@ impl Sink<'_> {
             let next = tokio::select! {
                 biased;
                 () = &mut interrupted => Ok(None),
-                Some(()) = OptionFuture::from(self.lease.map(Lease::changed)) => {
-                    return self.step(pass).await.map(|_| false);
+                Some(()) = OptionFuture::from(self.lease.map(Lease::changed)), if !has_new_share => {
+                    has_new_share = true;
+                    continue;
                 }
                 next = pass.feed.next() => next,
                 () = &mut alarm, if wake_at.is_some() => continue,
@@ -315,6 +321,16 @@ impl Sink<'_> {
 }
 
 impl Notes {
+    /// No commit is cut short twice, or a worker whose steps make it count as hung would never
+    /// finish one that takes several.
+    fn cuts_short(&mut self, feed: &Feed) -> bool {
+        let cuts = feed.unfinished().all(|(volume, after)| self.cut.get(volume) != Some(&after));
+        if cuts {
+            self.cut.extend(feed.unfinished().map(|(volume, after)| (volume.clone(), after)));
+        }
+        cuts
+    }
+
     /// The files have nothing of a volume at 0, so a snapshot makes them right.
     fn chooses_snapshot(&mut self, Trouble { volume, after, cause }: &Trouble) -> bool {
         let helps = *after == Lsn::EMPTY && matches!(cause, ErrorKind::Expired { .. });
