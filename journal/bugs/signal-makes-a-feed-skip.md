@@ -7,4 +7,4 @@
 - **Test:** `python/tests/test_signals.py` raises at each step in turn, in a consumer, a worker, their savers and `transact`. All but the test of `transact` failed without the fix.
 - **Attempts and wrong guesses:** The first fix spared no stream that was still starting, so under a timer of 1 ms a feed gave only 539 commits in 90 s. It now gives all 3,000. And 2,500 signals in `transact` left 400 threads waiting for sessions that were never closed; a session now ends when it is dropped.
   A handler can still run in the consumer's own frame, just after `next(feed)` has returned. That event counts as delivered, like one whose handling is cut short. `for event in feed` has no such step before its body.
-- **Cost:** Two more threads for each stream, and so for each `transact`. That took 3.8-4.0 ms of CPU for 2.7-3.1, in two runs on a busy machine.
+- **Cost:** Three more threads start for each stream, and so for each `transact`. That took 6.4-6.6 ms of CPU for 3.7, in two runs on a busy machine.
