@@ -70,6 +70,14 @@ void fencepost_trim_cache(sqlite3 *db, int pages){
 }
 ";
 
+/// Lets `changes()` and `total_changes()` belong to a client, and not to the connection.
+const SET_CHANGES: &str = "
+void fencepost_set_changes(sqlite3 *db, sqlite3_int64 last, sqlite3_int64 total){
+  db->nChange = last;
+  db->nTotalChange = total;
+}
+";
+
 /// For a function that stands in for one of SQLite's own, under the same name in lower case.
 const CALL_BUILT_IN: &str = "
 void fencepost_call_built_in(sqlite3_context *context, int count, sqlite3_value **arguments){
@@ -118,7 +126,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         source = source.replace(old, &new.replace('@', old));
     }
     let edited = PathBuf::from(env::var("OUT_DIR")?).join("sqlite3.c");
-    fs::write(&edited, [IS_STOPPED, &source, TRIM_CACHE, CALL_BUILT_IN].concat())?;
+    fs::write(&edited, [IS_STOPPED, &source, TRIM_CACHE, SET_CHANGES, CALL_BUILT_IN].concat())?;
     let mut build = cc::Build::new();
     for option in OPTIONS {
         build.define(option, "1");

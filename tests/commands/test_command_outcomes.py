@@ -58,6 +58,16 @@ def test_a_gateways_own_answer_is_no_verdict(commands, gateway, answer):
     assert (code, commands.values(CENTS)) == (0, [110]), printed
 
 
+def test_a_script_is_not_run_again_after_it_was_called_saved(commands, gateway):
+    """A node says so of the request itself, if its home died and its results are lost."""
+    commands.values(SHOP)
+    saved = 409, b'{"error": "already_saved", "message": "it was saved"}'
+    node = gateway(lambda body: saved if b"fencepost_id" in body else None)
+    script = f"{RAISE} BEGIN; SELECT fencepost_id('0-{'ab' * 16}'); COMMIT;"
+    code, printed = commands.run("sql", commands.volume, script, "--node", node)
+    assert (code, commands.values(CENTS)) == (1, [105]) and "first statement committed" in printed
+
+
 def test_a_node_that_uses_up_the_timeout_does_not_fail_a_migration(commands, gateway, cluster):
     def stall(_):
         time.sleep(3.5)

@@ -7,6 +7,7 @@ import socket
 import threading
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import pytest
 
@@ -33,7 +34,7 @@ def test_a_script_keeps_all_before_its_first_error(commands, earlier, mistake):
     commands.values(SHOP)
     code, errors = run_file(commands, RAISE.encode() * earlier + mistake + b"\n" + RAISE.encode())
     assert code == 1 and f"stopped at line {earlier + 1}:" in errors
-    assert f"first {earlier} statements stay saved" in errors and "nothing was" not in errors
+    assert f"first {earlier} statements committed" in errors and "nothing was" not in errors
     assert commands.values(CENTS) == [100 + earlier]
 
 
@@ -41,7 +42,7 @@ def test_an_error_names_the_start_of_the_transaction_that_it_undoes(commands):
     commands.values(SHOP)
     script = f"{RAISE}-- A sale\nSAVEPOINT a;\n{RAISE * 9000}SELECT 9e999;\nRELEASE a;"
     _, errors = run_file(commands, script.encode())
-    assert "in the transaction from line 3" in errors and "first statement stays" in errors
+    assert "in the transaction from line 3" in errors and "first statement committed" in errors
     assert commands.values(CENTS) == [101]
 
 
@@ -51,6 +52,12 @@ def test_transactions_do_not_share_a_limit(commands):
     # A request may commit only one id.
     assert commands.run("sql", commands.volume, "".join(map(sale.format, range(3))))[0] == 0
     assert commands.values("SELECT n FROM ids") == [0, 1, 2]
+
+
+def test_nor_do_their_answers(commands):
+    query = "SELECT zeroblob(3000000);"
+    with Path(os.devnull).open("w") as nowhere:
+        assert commands.run("sql", commands.volume, query * 9, stdout=nowhere) == (0, "")
 
 
 def test_a_table_is_not_rebuilt_in_pieces(commands):
@@ -69,7 +76,7 @@ def test_the_prompt_knows_that_a_release_has_committed(commands):
         _, errors = shell.communicate(timeout=60)
     os.close(keys)
     os.close(terminal)
-    assert "first 3 statements stay saved" in errors and "has failed" not in errors
+    assert "first 3 statements committed" in errors and "has failed" not in errors
     assert commands.values(CENTS) == [102]
 
 

@@ -13,12 +13,18 @@ const WORDS_MAX: usize = 6;
 pub struct Nesting {
     has_begun: bool,
     savepoints: Vec<String>,
+    has_work: bool,
 }
 
 impl Nesting {
     /// Whether the statements so far leave a transaction open.
     pub fn is_open(&self) -> bool {
         self.has_begun || !self.savepoints.is_empty()
+    }
+
+    /// Whether that has had any statement but the one that began it.
+    pub fn has_work(&self) -> bool {
+        self.has_work && self.is_open()
     }
 
     /// Takes one or more whole statements.
@@ -30,6 +36,9 @@ impl Nesting {
                 if words.len() < WORDS_MAX {
                     words.push(token.to_ascii_lowercase());
                 }
+            }
+            if !words.is_empty() {
+                self.has_work = self.is_open();
             }
             match &Vec::from_iter(words.iter().map(String::as_str))[..] {
                 words if is_in_trigger => is_in_trigger = words != ["end"],

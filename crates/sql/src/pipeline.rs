@@ -44,7 +44,7 @@ impl Pipeline<'_> {
         let connection = &mut self.session.connection;
         connection.foreign_keys(Some(self.stream.settings.foreign_keys));
         connection.set_last_insert_rowid(self.stream.settings.last_insert_rowid);
-        connection.set_total_changes(self.stream.settings.total_changes);
+        connection.set_changes(self.stream.settings.changes);
         if self.stream.expired.is_some() {
             connection.begin()?;
         }
@@ -65,7 +65,7 @@ impl Pipeline<'_> {
         let had_keys = self.stream.settings.foreign_keys;
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
         self.stream.settings.last_insert_rowid = self.session.connection.last_insert_rowid();
-        self.stream.settings.total_changes = self.session.connection.total_changes();
+        self.stream.settings.changes = self.session.connection.changes();
         self.stream.settings.defers_keys =
             self.session.connection.is_autocommit() && self.session.connection.tidy()?;
         self.stream.settings.has_had_writer |= self.may_write.is_ok();
@@ -139,7 +139,7 @@ impl Pipeline<'_> {
                 StreamResponse::CloseSql(hrana::CloseSqlStreamResp {})
             }
             StreamRequest::GetAutocommit(_) => {
-                let is_autocommit = self.session.connection.is_autocommit();
+                let is_autocommit = self.shows_autocommit();
                 StreamResponse::GetAutocommit(hrana::GetAutocommitStreamResp { is_autocommit })
             }
             StreamRequest::Close(_) | StreamRequest::None => {
@@ -197,6 +197,11 @@ impl Pipeline<'_> {
         Ok(done)
     }
 
+    /// Drivers go by this to send a ROLLBACK, and to leave out a BEGIN of their own.
+    fn shows_autocommit(&self) -> bool {
+        self.session.connection.is_autocommit() && !self.stream.settings.lacks_begin
+    }
+
     fn holds(&self, condition: &BatchCond, done: &hrana::BatchResult) -> bool {
         match condition {
             BatchCond::Ok { step } => {
@@ -208,7 +213,7 @@ impl Pipeline<'_> {
             BatchCond::Not { cond } => !self.holds(cond, done),
             BatchCond::And(list) => list.conds.iter().all(|cond| self.holds(cond, done)),
             BatchCond::Or(list) => list.conds.iter().any(|cond| self.holds(cond, done)),
-            BatchCond::IsAutocommit {} => self.session.connection.is_autocommit(),
+            BatchCond::IsAutocommit {} => self.shows_autocommit(),
             BatchCond::None => true,
         }
     }
@@ -359,18 +364,20 @@ impl Pipeline<'_> {
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
     }
 
-    /// Lets nothing commit until the client has given up the transaction that never began. A new
-    /// BEGIN shows that too, as drivers do not roll back after one that failed.
+    /// Lets nothing commit until the client has given up the transaction that never began. A request
+    /// that begins another and goes on shows that too. A lone BEGIN may be its driver's own.
     fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Failure> {
-        let sql = statement.sql();
-        if is_rollback(&sql) {
-            self.session.connection.begin()?;
-        } else if !starts(&sql, &["BEGIN"]) {
+        let (sql, is_open) = (statement.sql(), !self.session.connection.is_autocommit());
+        if !is_rollback(&sql) && (!is_open || self.session.goes_on) {
             let frames = ["COMMIT", "END", "SAVEPOINT"].iter().any(|word| starts(&sql, &[word]));
-            return if frames || statement.writes() { Err(Failure::never_began()) } else { Ok(()) };
+            return if frames || (statement.writes() && !starts(&sql, &["BEGIN"])) {
+                Err(Failure::never_began())
+            } else {
+                Ok(())
+            };
         }
         self.stream.settings.lacks_begin = false;
-        Ok(())
+        if is_open { Ok(()) } else { self.session.connection.begin() }
     }
 
     fn step_to_end(

@@ -55,10 +55,10 @@ impl Default for Baton {
 }
 
 impl Baton {
-    /// The rows that its stream has changed. A sealed baton has this last, as older ones lack it.
-    pub fn total_changes(&mut self) -> &mut i64 {
+    /// The rows that its stream has changed last, and in all. Older sealed batons end before these.
+    pub fn changes(&mut self) -> &mut (u64, u64) {
         let (Self::Free(settings) | Self::Held { settings, .. }) = self;
-        &mut settings.total_changes
+        &mut settings.changes
     }
 
     /// A baton of the same transaction, under which that cannot go on. If its stream is free, the
@@ -119,8 +119,8 @@ pub struct Settings {
     /// Whether its client may believe in a transaction, as the request that began one was refused.
     pub(crate) lacks_begin: bool,
     pub(crate) last_insert_rowid: i64,
-    /// It is not serialized with the rest. See [`Baton::total_changes`].
-    pub(crate) total_changes: i64,
+    /// It is not serialized with the rest. See [`Baton::changes`].
+    pub(crate) changes: (u64, u64),
 }
 
 impl Settings {
@@ -130,7 +130,7 @@ impl Settings {
         has_had_writer: false,
         lacks_begin: false,
         last_insert_rowid: 0,
-        total_changes: 0,
+        changes: (0, 0),
     };
 }
 
@@ -142,7 +142,7 @@ impl From<(u8, i64)> for Settings {
             has_had_writer: flags & 4 != 0,
             lacks_begin: flags & 8 != 0,
             last_insert_rowid,
-            total_changes: 0,
+            changes: (0, 0),
         }
     }
 }

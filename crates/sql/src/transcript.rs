@@ -30,6 +30,7 @@ pub struct Transcript {
     pub steps: Vec<(Step, u64)>,
     /// The stream's, before the transaction.
     pub last_insert_rowid: i64,
+    pub changes: (u64, u64),
     pub defers_keys: bool,
     /// Random, so that no writer can choose values whose digests are equal.
     keys: RandomState,
@@ -39,9 +40,9 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    pub fn new(last_insert_rowid: i64, defers_keys: bool) -> Self {
+    pub fn new(last_insert_rowid: i64, changes: (u64, u64), defers_keys: bool) -> Self {
         let (steps, keys, bytes, work, charge) = Default::default();
-        Self { steps, last_insert_rowid, defers_keys, keys, bytes, work, charge }
+        Self { steps, last_insert_rowid, changes, defers_keys, keys, bytes, work, charge }
     }
 
     /// `None` once it is too long to keep, or to run again while other writers wait.

@@ -123,3 +123,9 @@ def test_the_own_writes_of_a_virtual_table_are_no_statements_rows(till):
     statements = "CREATE VIRTUAL TABLE f USING fts5(a)", "BEGIN", "INSERT INTO f VALUES (1)", "END"
     results = till.send(*({"type": "execute", "stmt": {"sql": sql}} for sql in statements))
     assert [result["affected_row_count"] for result in results] == [0, 0, 1, 0]
+
+
+def test_changes_belongs_to_its_stream(till, stream):
+    till.run("DELETE FROM stock WHERE 0")
+    (other := stream()).run(SELL)
+    assert [it.one(f"{SELL} RETURNING changes()") for it in (till, stream(), other)] == [0, 0, 1]

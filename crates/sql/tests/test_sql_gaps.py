@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from urllib.parse import urlsplit
 
+import libsql
 import pytest
 import turso_serverless
 from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError
@@ -67,21 +68,31 @@ def test_nothing_commits_by_itself_after_a_refused_begin(till, first, way_out):
     for sql in RICE, "SAVEPOINT b", "COMMIT":
         assert till.one(TEA) == 10
         refuse(till, execute(sql), match="STREAM_EXPIRED")
-    for sql in way_out:
-        till.run(sql)
+    till.run(*way_out)
     assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]
 
 
 @pytest.mark.parametrize("last", [execute(INFINITE), {"type": "?"}], ids=["run", "undecoded"])
-def test_nor_on_a_new_stream(till, stream, last):
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_nor_on_a_new_stream(till, stream, last, begin):
     refuse(new := stream(1), execute("BEGIN IMMEDIATE"), execute(SELL), last)
-    for _ in range(2):
+    for sql in begin, "ROLLBACK":
         refuse(new, execute(RICE), match="STREAM_EXPIRED")
-    new.run("ROLLBACK", RICE)
+        new.run(sql)
+    new.run(RICE)
 
 
-def test_a_refused_batch_needs_no_rollback(till):
-    refuse(till, *map(execute, ["BEGIN", INFINITE, "COMMIT"]))
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [execute("BEGIN"), execute(INFINITE), execute("COMMIT")],
+        [execute("BEGIN IMMEDIATE;"), {"type": "?"}],
+        [execute("SELECT 'begin'" + " " * (17 << 20))],
+    ],
+    ids=["a batch", "a lone BEGIN", "the word"],
+)
+def test_a_refusal_that_cuts_no_transaction_needs_no_rollback(till, requests):
+    refuse(till, *requests)
     assert till.one(f"{SELL} RETURNING count") == 9
 
 
@@ -128,3 +139,17 @@ def test_a_serverless_driver_saves_no_half_of_a_sale_after_a_broken_connection(
         db.execute(RICE)
         db.commit()
     assert till.run(ITEMS) == [[("tea",)]]
+
+
+@pytest.mark.parametrize("driver", [libsql, turso_serverless])
+def test_a_drivers_own_begin_does_not_save_the_rest_of_a_refused_script(cluster, till, driver):
+    db = driver.connect(f"{cluster.urls[0]}/v1/volumes/{till.volume}/sql/")
+    with pytest.raises(Exception, match="INVALID"):
+        db.cursor().executescript(f"BEGIN; {SELL}; SELECT fencepost_id(1);")
+    with pytest.raises(Exception, match="STREAM_EXPIRED"):
+        db.execute(RICE)
+        db.commit()
+    db.rollback()
+    db.execute(SELL)
+    db.commit()
+    assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]

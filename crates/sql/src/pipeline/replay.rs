@@ -10,7 +10,7 @@ use crate::transcript::{Step, Told, Transcript};
 pub struct Before {
     is_autocommit: bool,
     work: u64,
-    total_changes: i64,
+    changes: (u64, u64),
     counts: Counts,
 }
 
@@ -22,7 +22,7 @@ impl Pipeline<'_> {
         Ok(Before {
             is_autocommit: connection.is_autocommit(),
             work,
-            total_changes: connection.total_changes(),
+            changes: connection.changes(),
             counts: connection.disk().counts(),
         })
     }
@@ -37,7 +37,7 @@ impl Pipeline<'_> {
     ) -> Result<(), Failure> {
         let (work, session) = (self.work() - before.work, &mut *self.session);
         let connection = &mut session.connection;
-        let changed = connection.total_changes().wrapping_sub(before.total_changes) as u64;
+        let changed = connection.changes().1.wrapping_sub(before.changes.1);
         session.mixing.note_statement(sql, changed > 0);
         if connection.is_autocommit() {
             let has_triggered = changed > connection.changes().0;
@@ -46,10 +46,14 @@ impl Pipeline<'_> {
         let is_first = !std::mem::replace(&mut session.has_run, true);
         let transcript = match session.transcript.take() {
             _ if session.connection.is_autocommit() || session.is_read_only => None,
-            // Earlier statements would leave it things that a rollback clears, such as `changes()`.
+            // Earlier statements would leave it things that a rollback clears.
             _ if before.is_autocommit && is_first && !self.stands_alone => {
                 let defers_keys = self.stream.settings.defers_keys;
-                Some(Transcript::new(session.connection.last_insert_rowid(), defers_keys))
+                Some(Transcript::new(
+                    session.connection.last_insert_rowid(),
+                    before.changes,
+                    defers_keys,
+                ))
             }
             transcript => transcript,
         };
@@ -93,9 +97,9 @@ impl Pipeline<'_> {
     /// Runs the open transaction again, if it was rolled back in order to move to a later state.
     pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
         let Some(transcript) = self.session.owed.take() else { return Ok(()) };
-        let (total_changes, has_told) =
-            (self.session.connection.total_changes(), self.session.has_told);
+        let (changes, has_told) = (self.session.connection.changes(), self.session.has_told);
         self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
+        self.session.connection.set_changes(transcript.changes);
         if transcript.defers_keys {
             self.session.connection.defer_keys()?;
         }
@@ -115,7 +119,7 @@ impl Pipeline<'_> {
             }
             self.track_functions()?;
         }
-        self.session.connection.set_total_changes(total_changes);
+        self.session.connection.set_changes(changes);
         self.session.has_told = has_told;
         METERS.count_replay("same");
         self.session.transcript = Some(transcript);

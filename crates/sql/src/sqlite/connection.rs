@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::guard::{self, Guard};
 use super::naming::{self, Naming};
-use super::{Statement, codes, lengths, memory, searches, text, totals, vfs, watchdog::Watchdog};
+use super::{Statement, codes, lengths, memory, searches, text, vfs, watchdog::Watchdog};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
@@ -35,6 +35,8 @@ const RESTING_PAGES: c_int = 64;
 unsafe extern "C" {
     /// Frees all but the last used `pages`. `account` adds this to SQLite.
     fn fencepost_trim_cache(db: *mut sys::sqlite3, pages: c_int);
+    /// So it does this.
+    fn fencepost_set_changes(db: *mut sys::sqlite3, last: i64, total: i64);
 }
 
 pub struct Connection {
@@ -76,10 +78,7 @@ impl Connection {
             sys::sqlite3_set_authorizer(db, Some(guard::authorize), guard);
             sys::sqlite3_progress_handler(db, INSTRUCTIONS_PER_LOOK, Some(guard::is_late), guard);
             let naming = naming::install(db, &this.guard.naming);
-            if searches::install(db)
-                .chain([naming, totals::install(db, &this.guard.changes_shift)])
-                .any(|code| code != sys::SQLITE_OK)
-            {
+            if searches::install(db).chain([naming]).any(|code| code != sys::SQLITE_OK) {
                 return Err(out_of_memory());
             }
         }
@@ -130,13 +129,8 @@ impl Connection {
         }
     }
 
-    /// What `total_changes()` gives.
-    pub fn total_changes(&self) -> i64 {
-        (self.changes().1 as i64).wrapping_add(self.guard.changes_shift.get())
-    }
-
-    pub fn set_total_changes(&mut self, total: i64) {
-        self.guard.changes_shift.set(total.wrapping_sub(self.changes().1 as i64));
+    pub fn set_changes(&mut self, (last, total): (u64, u64)) {
+        unsafe { fencepost_set_changes(self.db, last as i64, total as i64) }
     }
 
     /// Roughly how many it has run.

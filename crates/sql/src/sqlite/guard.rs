@@ -74,8 +74,6 @@ pub struct Guard {
     pub refusal: Cell<Option<&'static str>>,
     /// How often SQLite has asked whether it is late.
     pub looks: Cell<u64>,
-    /// What makes the connection's count of changed rows that of the stream.
-    pub changes_shift: Cell<i64>,
     pub drops: Drops,
     pub naming: Naming,
 }
@@ -90,7 +88,6 @@ impl Guard {
             traits: RefCell::default(),
             refusal,
             looks: Cell::new(0),
-            changes_shift: Cell::new(0),
             drops,
             naming: Naming::default(),
         }

@@ -14,7 +14,6 @@ mod noting;
 mod savepoints;
 mod searches;
 mod statement;
-mod totals;
 mod vfs;
 mod watchdog;
 

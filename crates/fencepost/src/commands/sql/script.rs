@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use fencepost_dbfile::words::starts_with;
+use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::Nesting;
 
 use super::print::print;
@@ -54,12 +54,18 @@ impl Script {
     /// Runs statements up to the first error.
     pub async fn run(&mut self, statements: &[Statement]) -> Result<(), Stop> {
         let (cuts, ends_open) = cuts(statements, self.nesting.clone());
+        let has_id = |sql| tokens(sql).any(|word| word.eq_ignore_ascii_case("fencepost_id"));
+        let with_id =
+            Vec::from_iter((0..statements.len()).filter(|at| has_id(&statements[*at].sql)));
         let (mut start, mut cuts, mut tries) = (0, &cuts[..], self.stream.tries());
         while !cuts.is_empty() {
             // A transaction that spans requests cannot be sent again, and so shares none.
             let was_open = self.stream.is_in_transaction;
             let most = if was_open { 1 } else { self.together_max };
-            let count = most.min(cuts.len() - usize::from(ends_open)).max(1);
+            // Nor does one with an id, as `ALREADY_SAVED` would not say what became of the others.
+            let next_id = with_id.get(with_id.partition_point(|at| *at < start));
+            let plain = cuts.partition_point(|cut| next_id.is_none_or(|at| cut <= at));
+            let count = most.min(plain).min(cuts.len() - usize::from(ends_open)).max(1);
             let (batch, began) = (&statements[start..cuts[count - 1]], Instant::now());
             match self.stream.batch(batch.iter().map(|it| it.sql.as_str())).await {
                 Ok((results, error)) => {
@@ -81,7 +87,7 @@ impl Script {
                     }
                     let goes_again = match code {
                         _ if was_open => false,
-                        "outcome_unknown" => false,
+                        "outcome_unknown" | "already_saved" => false,
                         _ if may_pass(code) => tries.pause(code).await,
                         _ => count > 1,
                     };
@@ -120,12 +126,15 @@ impl Script {
     fn with_earlier(&self, error: anyhow::Error) -> anyhow::Error {
         let earlier = match self.ended {
             0 => return error,
-            1 => "The first statement stays".into(),
-            count => format!("The first {count} statements stay"),
+            1 => "statement".into(),
+            count => format!("{count} statements"),
         };
         let cause = format!("{error:#}").replace("nothing was saved", "this part was not saved");
-        Refusal { code: error_code(&error).into(), message: format!("{cause}. {earlier} saved") }
-            .into()
+        Refusal {
+            code: error_code(&error).into(),
+            message: format!("{cause}. What the first {earlier} committed stays saved"),
+        }
+        .into()
     }
 
     /// Runs what a person has entered at once. They may go on after an error.

@@ -16,9 +16,9 @@ const IN_DOUBT: char = '?';
 
 /// `holder` is the address of the node that holds the stream, if one does.
 pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
-    let total_changes = *baton.total_changes();
+    let (last, total) = *baton.changes();
     let content =
-        postcard::to_stdvec(&(baton, holder, total_changes)).expect("a baton is plain data");
+        postcard::to_stdvec(&(baton, holder, total as i64, last)).expect("a baton is plain data");
     BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
 }
 
@@ -90,7 +90,8 @@ pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
     let decode = |content| {
         let ((mut baton, holder), rest): ((Baton, _), _) =
             postcard::take_from_bytes(content).ok()?;
-        *baton.total_changes() = postcard::from_bytes(rest).unwrap_or_default();
+        let (total, rest) = postcard::take_from_bytes::<i64>(rest).unwrap_or_default();
+        *baton.changes() = (postcard::from_bytes(rest).unwrap_or_default(), total as u64);
         Some((baton, holder))
     };
     keys.unseal(&sealed).and_then(decode).ok_or_else(|| {

@@ -59,7 +59,7 @@ impl Outline {
         }
         let count = |it: Parts| it.batch.map_or(it.requests, |batch| batch.requests).len();
         let baton = searched.clone().baton().await;
-        let begins = if body.is_empty() { searched.has_seen(b"BEGIN") } else { begins(body).await };
+        let begins = if body.is_empty() { searched.seems_to_begin() } else { begins(body).await };
         // With no baton at all, its client's next statement would start a new stream.
         let stays = || !body.is_empty() && memchr::memmem::find(body, b"\"close\"").is_none();
         let baton = baton.or_else(|| (begins && stays()).then(String::new));
@@ -134,12 +134,16 @@ impl Outline {
     }
 }
 
-/// Whether a body's SQL would leave a new transaction open. The body need not be valid.
+/// Whether a body's SQL would leave a new transaction open, with work in it. The body need not be valid.
+///
+/// After a lone BEGIN has failed, drivers know of no transaction, and their `rollback` sends nothing.
 pub async fn begins(body: &Bytes) -> bool {
     let (body, mut nesting) = (body.clone(), Nesting::default());
     off_thread_if(body.len() > SMALL_BYTES_MAX, move || {
-        fields(&body, SQL_KEY).flatten().for_each(|sql| nesting.follow(&sql));
-        nesting.is_open()
+        // Turso's drivers add that query to each cursor.
+        let texts = fields(&body, SQL_KEY).flatten().filter(|sql| sql != "SELECT 1");
+        texts.for_each(|sql| nesting.follow(&sql));
+        nesting.has_work()
     })
     .await
 }

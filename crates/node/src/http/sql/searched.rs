@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::{future::poll_fn, pin::Pin, sync::Arc, time::Duration};
 
 use axum::body::{Body, Bytes, HttpBody};
+use fencepost_dbfile::words::starts_with;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -40,10 +41,15 @@ impl Searched {
         baton.clone()
     }
 
-    /// Whether this word, in any letter case, came together with the baton.
-    pub fn has_seen(&self, word: &[u8]) -> bool {
+    /// Whether the SQL that came together with the baton starts with BEGIN. A batch that does so is
+    /// taken to have its COMMIT too.
+    pub fn seems_to_begin(&self) -> bool {
         let Search::Done(_, seen) = &self.0.lock().1 else { return false };
-        seen.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word))
+        let seen = String::from_utf8_lossy(seen).replace("\\n", "\n").replace("\\r", " ");
+        seen.split_once("\"sql\"").is_some_and(|(before, after)| {
+            let sql = after.split_once('"').unwrap_or_default().1;
+            !before.contains("\"steps\"") && starts_with(sql, &["BEGIN"])
+        })
     }
 
     /// Reads on until it knows the request's baton.
