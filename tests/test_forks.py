@@ -72,7 +72,8 @@ def test_a_fork_over_http_applies_once_and_its_feed_has_whole_pages(cluster, vol
         client.commit(volume, 1, [fencepost.Write(0, page)])
         assert fork(to=child, id="a") == 1
         assert fork(to=child, id="b") == fork(to=child) == fork(to=volume) == "conflict"
-        assert fork(to=child, id="a", lsn=2) == fork(to=child, base=1) == "invalid"
+        assert fork(to=child, base=1) == "conflict"
+        assert fork(to=child, id="a", lsn=2) == "invalid"
         assert fork(to=f"{volume}-b", lsn=3) == "no_such_lsn"
         assert fork(to=f"{volume}-b", lsn=0) == fork(to="a/b") == "invalid"
         assert fork(to=f"{volume}-b", checksum="0" * 32) == "diverged"

@@ -9,7 +9,7 @@ import grpc
 import pytest
 
 import fencepost
-from fencepost import _nodes
+from fencepost import _commit, _nodes
 from fencepost.v1 import fencepost_pb2 as pb
 
 
@@ -57,6 +57,18 @@ def test_a_large_commit_has_time_for_a_slow_link(relay, client, volume, monkeypa
     assert relay.time_allowed_s["Commit"] > 116
     *_, silence_allowed_s = streams.call_args.args
     assert silence_allowed_s > 116
+
+
+def test_an_import_that_cannot_be_sent_conflicts_with_the_current_head(client, volume, tmp_path):
+    (path := tmp_path / "pages").write_bytes(b"a" * 4096)
+    request = pb.CommitRequest(volume=volume, id="import", base=0, page_count=1)
+    outgoing = _commit.from_file(request, path)
+    path.write_bytes(b"b" * 8192)
+    for base in range(2):
+        client.commit(volume, base, [fencepost.Write(0, b"s" * 4096)])
+    with pytest.raises(fencepost.Conflict) as refusal:
+        outgoing.send(client._nodes, in_doubt=True)
+    assert refusal.value.head == 2
 
 
 def test_forked_children_wait_for_turns_under_numbers_of_their_own(

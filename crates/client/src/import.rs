@@ -115,8 +115,8 @@ impl Client {
             let log = self.log(commit.volume.as_str(), commit.base.lsn, 1).await;
             match log.as_deref() {
                 Ok([next, ..]) if next.id == commit.id.as_str() => return Some(Ok(next.head.lsn)),
-                Ok([next, ..]) => {
-                    return Some(Err(ErrorKind::Conflict { head: next.head.lsn }.into()));
+                Ok([_, ..]) if let Ok(head) = self.latest(commit.volume.as_str()).await => {
+                    return Some(Err(ErrorKind::Conflict { head: head.lsn }.into()));
                 }
                 _ => {
                     let unknown = ErrorKind::OutcomeUnknown { id: commit.id.clone() };

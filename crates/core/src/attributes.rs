@@ -8,6 +8,7 @@ use crate::{Author, CommitId};
 /// Starts each attribute after the note. UTF-8 never has this byte.
 const SEPARATOR: u8 = 0xFF;
 const AUTHOR: u8 = b'a';
+const FORKED_AT: u8 = b'f';
 const ORIGIN: u8 = b'o';
 const TRANSACTION: u8 = b't';
 
@@ -43,6 +44,17 @@ impl Attributes {
     #[must_use]
     pub fn and_transaction(self, id: &CommitId) -> Self {
         self.and(TRANSACTION, id.as_str())
+    }
+
+    /// Records how a fork's request named its parent's state.
+    #[must_use]
+    pub fn and_forked_at(self, at: &str) -> Self {
+        self.and(FORKED_AT, at)
+    }
+
+    /// How a fork's request named its parent's state. Release 0.5 did not record that.
+    pub fn forked_at(&self) -> Option<&str> {
+        self.get(FORKED_AT)
     }
 
     /// Records the subject of the token that made the commit. Only a node calls this.

@@ -8,9 +8,10 @@ use fencepost_core::rows::Origin;
 use fencepost_core::{Attributes, Changes, Error, Fork, Head, Lsn, Proposal, Resize, Result};
 use fencepost_history::Pin;
 use fencepost_service::{At, ForkRequest};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use crate::{deadline::in_time, edge::Transactions, env::Env, reads::Reads};
+use crate::deadline::{in_time, out_of_time};
+use crate::{edge::Transactions, env::Env, reads::Reads};
 
 enum Prepared {
     /// By an earlier sending.
@@ -23,9 +24,22 @@ pub async fn fork(
     request: ForkRequest,
 ) -> Result<Lsn> {
     let deadline = Instant::now() + REQUEST_TIME_MAX;
-    match in_time(prepare(env, reads, request)).await? {
-        Prepared::Saved(lsn) => Ok(lsn),
-        Prepared::Pinned(proposal) => transactions.commit(*proposal, deadline).await,
+    let proposal = match in_time(prepare(env, reads, request.clone())).await? {
+        Prepared::Saved(lsn) => return Ok(lsn),
+        Prepared::Pinned(proposal) => proposal,
+    };
+    match transactions.commit(*proposal, deadline).await {
+        // Another sending may have been saved meanwhile, which found the parent at another head.
+        Err(invalid @ Error::Invalid(_)) => {
+            let settled = timeout_at(deadline, async {
+                match reads.fresh_head(&request.volume).await? {
+                    head if head.lsn > request.base => earlier_sending(reads, &request, head).await,
+                    _ => Err(invalid),
+                }
+            });
+            settled.await.map_err(|_| out_of_time())?
+        }
+        outcome => outcome,
     }
 }
 
@@ -39,7 +53,7 @@ async fn prepare(env: &Env, reads: &Arc<Reads>, request: ForkRequest) -> Result<
         return Err(Error::NoSuchLsn { lsn: base, head: head.lsn });
     }
     if head.exists() {
-        return Err(Error::Invalid(format!("{volume} exists; a fork needs a new or deleted name")));
+        return Err(Error::Conflict { head: head.lsn });
     }
     let state = reads.head(&parent, at).await?;
     if checksum.is_some_and(|checksum| checksum != state.checksum) {
@@ -56,7 +70,8 @@ async fn prepare(env: &Env, reads: &Arc<Reads>, request: ForkRequest) -> Result<
         // The pin stays, as another sending may have been in time.
         return Err(Error::Expired { oldest });
     }
-    let mut attributes = Attributes::with_note(note).and_origin(Some(Origin::Import));
+    let mut attributes =
+        Attributes::with_note(note).and_origin(Some(Origin::Import)).and_forked_at(&named(at));
     attributes.set_author(author.as_ref());
     let (changes, resize) = (Changes::Fork(fork.into()), Resize::To(state.page_count));
     let (base, reads) = (head.into(), None);
@@ -74,10 +89,27 @@ async fn earlier_sending(reads: &Arc<Reads>, request: &ForkRequest, head: Head) 
         return Err(Error::Conflict { head: head.lsn });
     };
     let is_same = |fork: &Fork| {
-        fork.parent == request.parent && !matches!(request.at, At::Lsn(at) if at != fork.state.lsn)
+        let names_its_state = match (request.at, next.attributes.forked_at()) {
+            (At::Lsn(lsn), _) => lsn == fork.state.lsn,
+            (at, Some(first)) => named(at) == first,
+            (At::Time(time), None) => fork.state.time <= time,
+            (At::Head, None) => true,
+        };
+        let has_its_checksum = request.checksum.is_none_or(|sum| sum == fork.state.checksum);
+        fork.parent == request.parent && names_its_state && has_its_checksum
     };
     match next.changes.fork().is_some_and(is_same) {
         true => Ok(next.lsn()),
         false => Err(Error::Invalid("that id names another commit".into())),
+    }
+}
+
+/// The head moves, and so does the state at a time in the future. So only this tells whether a later
+/// sending asks for the same.
+fn named(at: At) -> String {
+    match at {
+        At::Head => "head".into(),
+        At::Lsn(_) => "lsn".into(),
+        At::Time(time) => time.0.to_string(),
     }
 }

@@ -110,11 +110,18 @@ def from_file(request: pb.CommitRequest, path: Path) -> Outgoing:
                     if event.id == request.id:
                         return pb.CommitReply(lsn=event.state.lsn)
                     conflict = Conflict(f"another commit to {request.volume} got in first")
-                    conflict.head = event.state.lsn
+                    conflict.head = _head(node, request.volume)
                     raise conflict from None
             raise
 
     return Outgoing(request.volume, request.id, send_once)
+
+
+def _head(node: Node, volume: str) -> int:
+    try:
+        return node.call("Head", pb.HeadRequest(volume=volume), pb.VolumeState).lsn
+    except NoSuchVolume as deleted:
+        return deleted.head
 
 
 class _Unreadable(Error):

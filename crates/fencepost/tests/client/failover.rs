@@ -141,6 +141,28 @@ async fn an_import_whose_answer_is_lost_finds_its_lsn() {
 }
 
 #[tokio::test]
+async fn an_import_whose_refusal_is_lost_conflicts_with_the_current_head() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let direct = client(&cluster, 0);
+    let before = direct.latest("v").await.unwrap();
+    bump(&direct, "v", 1).await;
+    let head = bump(&direct, "v", 1).await;
+    let wire = Wire::to(cluster.node(0)).await;
+    let importer = Client::new(&format!("{},{}", wire.url, cluster.node(0).url())).unwrap();
+    let page = futures::stream::repeat_with(|| {
+        wire.set(State::Deaf);
+        std::io::Result::Ok(filled(5))
+    });
+    let import = importer.import_on("v", before, 2, tokio_util::io::StreamReader::new(page));
+    let cut = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        wire.set(State::Cut);
+    };
+    let refusal = tokio::join!(import, cut).0.unwrap_err();
+    assert_eq!(refusal.kind(), &fencepost::ErrorKind::Conflict { head });
+}
+
+#[tokio::test]
 async fn a_client_leaves_a_frozen_node_and_returns_to_it() {
     let cluster = start(StoreKind::Memory, 2).await;
     let (early, urls) = (client(&cluster, 0), cluster.urls());

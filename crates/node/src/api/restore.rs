@@ -14,7 +14,7 @@ use fencepost_core::{
     Proposal, Resize, Result, Tip, VolumeName, Write, zero_page,
 };
 use fencepost_service::{At, Outcome, Service, Transaction};
-use futures::{StreamExt, TryStreamExt, future::try_join, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, future::join, stream::BoxStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::compare::{changed, with_altered};
@@ -92,7 +92,12 @@ async fn restore(
         let state = service.head(volume, At::Lsn(cursor.lsn)).await?;
         cursor.check(volume, &state).map(|()| state).map_err(|_| Error::Conflict { head })
     };
-    let (from, to) = try_join(state(base), state(target)).await?;
+    let (from, to) = match join(state(base), state(target)).await {
+        (Ok(_), Err(expired @ Error::Expired { .. })) => {
+            return request.earlier_sending(&*service, head).await?.ok_or(expired);
+        }
+        (from, to) => (from?, to?),
+    };
     if to.deleted {
         let lsn = to.lsn;
         let why =
@@ -116,6 +121,20 @@ async fn fresh_lsn(service: &dyn Service, volume: &VolumeName) -> Result<Lsn> {
 impl Restore {
     fn note(&self) -> String {
         format!("{}{}", Origin::RESTORE_NOTE, self.target.lsn)
+    }
+
+    /// Where one was saved, if that was by `head`.
+    async fn earlier_sending(&self, service: &dyn Service, head: Lsn) -> Result<Option<Lsn>> {
+        let mut after = self.base.lsn;
+        while after < head {
+            for commit in persist(|| service.commits(&self.volume, after, ENTRIES_MAX)).await? {
+                if self.is_saved_as(&commit)? {
+                    return Ok(Some(commit.lsn()));
+                }
+                after = commit.lsn();
+            }
+        }
+        Ok(None)
     }
 
     /// Whether an earlier sending made this commit.

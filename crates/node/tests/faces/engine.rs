@@ -6,6 +6,7 @@
 //! | `slow` | A commit waits for [`Scripted::release`]. |
 //! | `expired`, `damaged`, `overloaded` | Every call fails so. |
 //! | `put-back` | Its head has another checksum than the same LSN has when it is read by number. |
+//! | `restored` | Its LSN 1 has expired since the commit `undo` restored it, as LSN 4. |
 //! | `torn` | Its feed has one commit of 1,000 pages, of which the last cannot be read. |
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
@@ -141,6 +142,14 @@ fn commit(lsn: u64, writes: Vec<Write>) -> Arc<Commit> {
     })
 }
 
+fn restore() -> Arc<Commit> {
+    let plain = Commit::clone(&commit(4, Vec::new()));
+    let base = Head { lsn: Lsn(3), ..Head::default() };
+    let head = base.next(plain.changes.content(), 0, false, base.time);
+    let attributes = fencepost_core::Attributes::with_note("restore of LSN 1");
+    Arc::new(Commit { head, id: "undo".parse().unwrap(), attributes, ..plain })
+}
+
 #[async_trait]
 impl Service for Scripted {
     async fn list(&self, _: &str, _: &str, _: usize) -> Result<Vec<(VolumeName, Head)>> {
@@ -156,6 +165,12 @@ impl Service for Scripted {
     }
 
     async fn head(&self, volume: &VolumeName, at: At) -> Result<Head> {
+        match (volume.as_str(), at) {
+            ("restored", At::Lsn(Lsn(1))) => return Err(Error::Expired { oldest: Lsn(2) }),
+            ("restored", At::Lsn(lsn)) => return Ok(Head { lsn, ..Head::default() }),
+            ("restored", _) => return Ok(restore().head),
+            _ => {}
+        }
         if let ("flaky", At::Lsn(lsn)) = (volume.as_str(), at) {
             return Ok(Head { lsn, page_count: 1000, ..Head::default() });
         }
@@ -182,7 +197,8 @@ impl Service for Scripted {
     }
 
     async fn commits(&self, volume: &VolumeName, _: Lsn, _: usize) -> Result<Vec<Arc<Commit>>> {
-        behave(volume).await.map(|()| Vec::new())
+        behave(volume).await?;
+        Ok(Vec::from_iter((volume.as_str() == "restored").then(restore)))
     }
 
     async fn bulk_writes(

@@ -201,3 +201,13 @@ async fn a_job_reads_only_the_batch_again_that_failed() {
     assert!(node.engine.release.is_cancelled(), "no batch failed");
     assert_eq!(node.engine.pages_given.load(std::sync::atomic::Ordering::SeqCst), 2 * 1000);
 }
+
+#[tokio::test]
+async fn a_restore_that_is_sent_again_gets_its_lsn_although_its_target_has_expired() {
+    let node = Node::start("");
+    for (id, status) in [("undo", 200), ("another", 410)] {
+        let body = format!(r#"{{"id": "{id}", "base": 3, "lsn": 1, "undo_later": true}}"#);
+        let answer = node.http(reqwest::Method::POST, "restored/restore").body(body).send().await;
+        assert_eq!(answer.unwrap().status(), status);
+    }
+}

@@ -26,6 +26,7 @@ mod recovery;
 mod relays;
 mod removals;
 mod resends;
+mod resent_forks;
 mod retention;
 mod roots;
 mod seeds;
