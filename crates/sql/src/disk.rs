@@ -20,6 +20,7 @@ use tokio::{runtime::Handle, task::unconstrained};
 use crate::Failure;
 use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
 use crate::mixing::Counts;
+use crate::read_ahead::ReadAhead;
 use crate::source::{Remote, Source, are_same};
 use crate::sqlite::{memory, memory::Charge, out_of_memory};
 use crate::unsaved::Reads;
@@ -57,9 +58,10 @@ pub struct Disk {
     /// Whether the state came with many unsaved commits. Such a volume is worth more memory.
     pub is_busy: bool,
     /// Pages that it has written since it became busy. The node would have to apply every unsaved
-    /// commit to make them again.
+    /// commit to make them again. In a past state, those that it has last read ahead.
     known: FxHashMap<PageNo, Page>,
     known_charge: Charge,
+    read_ahead: ReadAhead,
     /// Why a call from SQLite failed.
     pub failure: Option<Failure>,
 }
@@ -98,6 +100,7 @@ impl Disk {
             is_busy: false,
             known: FxHashMap::default(),
             known_charge: Charge::default(),
+            read_ahead: ReadAhead::default(),
             failure: None,
         }
     }
@@ -138,7 +141,7 @@ impl Disk {
         if is_same {
             return Ok(Holds::Schema);
         }
-        self.is_stale = true;
+        (self.is_stale, self.read_ahead) = (true, ReadAhead::default());
         self.forget();
         self.first = self.fetch(0)?;
         self.first.as_deref().map_or(Ok(()), check_header)?;
@@ -274,7 +277,16 @@ impl Disk {
         if page >= self.shown.page_count || self.known.contains_key(&page) {
             return Ok(self.known.get(&page).cloned());
         }
-        Ok(self.fetch_all(&[page])?.pop())
+        let around =
+            self.remote.past.and_then(|_| self.read_ahead.around(page, self.shown.page_count));
+        let Some(around) = around else { return Ok(self.fetch_all(&[page])?.pop()) };
+        let contents = self.fetch_all(&Vec::from_iter(around.clone()))?;
+        let wanted = contents[(page - around.start) as usize].clone();
+        self.forget();
+        if !self.learn(around.zip(contents).collect()) {
+            self.forget();
+        }
+        Ok(Some(wanted))
     }
 
     fn fetch_all(&self, pages: &[PageNo]) -> Result<Vec<Page>, Failure> {

@@ -37,6 +37,7 @@ mod nesting;
 mod patience;
 mod pauses;
 mod pipeline;
+mod read_ahead;
 mod recovery;
 mod runner;
 mod session;

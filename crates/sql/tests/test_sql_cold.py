@@ -120,3 +120,13 @@ def test_a_writer_that_wants_other_pages_at_each_run_is_saved(cold, stream):
     anywhere = f"(SELECT 1 + abs(random() % {SALES}))"
     assert stream(on=cold).one(OLD_SALE.format(anywhere)) == 1
     assert stream(on=cold).one("SELECT sum(returns) FROM sales") == 1
+
+
+def test_a_scan_of_a_cold_shops_past_reads_ahead(cold, stream):
+    stream(on=cold).run(SELL)
+    cold.nodes[0].stop()
+    cold.nodes[0].start()
+    past, before = stream(on=cold), segment_reads(cold)
+    past.volume += "/at/1"
+    assert past.one("SELECT count(*) FROM sales WHERE returns = 0") == SALES
+    assert segment_reads(cold) - before < 100
