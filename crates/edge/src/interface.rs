@@ -116,7 +116,8 @@ pub enum Output {
     Expect(VolumeName, Lsn),
     /// Keep the volume's pages readable as of this LSN, or stop doing so.
     Pin(VolumeName, Option<Lsn>),
-    /// These are the provisional commits of the volume's latest tip, for those who wait.
+    /// These are the provisional commits of the volume's latest tip, for those who wait. There are
+    /// none once nobody does.
     Preview(VolumeName, Vec<Arc<Commit>>),
     /// A transaction waits for a turn. If others do too, each miss holds up all of them.
     Queued {

@@ -269,6 +269,7 @@ impl Turns {
         let first = self.waiters.iter().take(RUNNERS_MAX);
         self.pages = first.flat_map(|waiter| waiter.request.pages.runs()).cloned().collect();
         if self.waiters.is_empty() {
+            step.output(Output::Preview(self.volume.clone(), Vec::new()));
             return self.phase = Phase::Idle;
         }
         let (replica, owner) =

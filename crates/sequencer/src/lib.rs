@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod effort;
 mod excerpts;
 pub mod flow;
 mod freshness;

@@ -80,6 +80,9 @@ impl Borrowed {
 
     /// Puts back what the sequencer left out. Every reply must pass through here, in order.
     pub fn complete(&mut self, reply: &mut Reply) {
+        if let Reply::Answer(number, _) = reply {
+            self.proposed.remove(number);
+        }
         match reply {
             Reply::Answer(_, Ok(Answer::Turn(grant))) if grant.excerpt.is_none() => {
                 let mut held = self.queued.remove(&grant.volume).unwrap_or_default();
@@ -87,7 +90,6 @@ impl Borrowed {
                 grant.queued.extend(held.iter().cloned());
                 self.queued.extend((!held.is_empty()).then(|| (grant.volume.clone(), held)));
             }
-            Reply::Answer(number, _) => drop(self.proposed.remove(number)),
             Reply::Stamped { question, head, page_count_before } => {
                 if let Some(proposal) = self.proposed.remove(question).map(Arc::unwrap_or_clone) {
                     let volume = proposal.volume.clone();

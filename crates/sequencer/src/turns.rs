@@ -14,6 +14,9 @@ use crate::{Excerpt, LinkId, TurnTerms};
 /// any turn over HTTP, and leaves time to answer.
 const PARKED_MAX: Duration = Duration::from_secs(6);
 
+/// With this many in the queue, no further commit waits. Each change looks at all of them.
+const QUEUE_MAX: usize = 2048;
+
 /// After this it goes ahead of all who wait for turns. Each try at the end of a long queue would fail.
 const PARKED_IN_LINE_MAX: Duration = Duration::from_secs(3);
 
@@ -59,10 +62,17 @@ impl Turns {
         self.queue.push_back((pages, waiter));
     }
 
+    pub fn is_full(&self) -> bool {
+        self.queue.len() >= QUEUE_MAX
+    }
+
     /// Takes a commit that has waited for too long.
-    pub fn pop_late(&mut self, now: Duration) -> Option<Asker> {
+    pub fn pop_late(&mut self, now: Duration) -> Option<Submission> {
         let is_late = |(_, waiter): &(PageSet, Waiter)| waiter.is_parked_for(PARKED_MAX, now);
-        Some(self.queue.remove(self.queue.iter().position(is_late)?)?.1.asker())
+        match self.queue.remove(self.queue.iter().position(is_late)?)? {
+            (_, Waiter::Commit(late)) => Some(late),
+            (_, Waiter::Node(..)) => unreachable!("only commits are parked"),
+        }
     }
 
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that

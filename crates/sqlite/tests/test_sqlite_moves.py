@@ -75,3 +75,18 @@ def writes_if_free(db):
         assert error.sqlite_errorname == "SQLITE_BUSY"
         return False
     return True
+
+
+def test_a_commit_that_waits_behind_the_next_turn_is_not_in_doubt(start_cluster, connect):
+    cluster = start_cluster(nodes=1, latency="0")
+    cluster.add_node("--no-lanes")
+    till = connect(1, "shop", cluster, turn=120, timeout=3)
+    till.executescript("CREATE TABLE sales(x); BEGIN IMMEDIATE; INSERT INTO sales VALUES (1)")
+    cluster.nodes[0].kill()
+    cluster.nodes[0].start()
+    rival = connect(1, "shop", cluster, turn=120)
+    in_another_thread(rival.execute, "BEGIN IMMEDIATE")
+    with fails("SQLITE_BUSY_SNAPSHOT"):
+        till.commit()
+    rival.commit()
+    assert one(rival, "SELECT count(*) FROM sales") == 0

@@ -5,8 +5,8 @@ mod saved;
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_cache::{self as cache, Held};
+use fencepost_core::Proposal;
 use fencepost_core::limits::{PAGES_MAX, READ_PAGES_MAX, REQUEST_TIME_MAX};
-use fencepost_core::{Proposal, Resize};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
@@ -24,6 +24,8 @@ use crate::{VolumeName, deadline::Deadline, error::Fault, retries::Tries, settle
 /// A waiter's cache may fill while other writers commit. However empty it is at first, it is worth
 /// this many of their commits.
 const WAITER_BEHIND_MIN: u64 = 256;
+/// A turn in which a commit is only sent again. It ends sooner, unless that is a large upload.
+const RESEND_TURN: Duration = Duration::from_secs(30);
 
 /// A view of a volume to build one commit on. Dropping it gives up its turn.
 ///
@@ -277,26 +279,25 @@ impl Attempt {
     /// Commits only if nothing else has been since the attempt began, whatever it read, and gives
     /// the state that the commit made. It does so also if its turn has ended with its sequencer's
     /// tenure, as when the volume moves to another lane.
-    pub async fn commit_alone(self, mut commit: Commit) -> Result<View> {
+    pub async fn commit_alone(self, commit: Commit) -> Result<View> {
+        let (Place { client, volume, .. }, state) = (self.place.clone(), self.head());
+        let conflict = match self.commit_next(commit.clone()).await {
+            Err(error) if *error.kind() == (ErrorKind::Conflict { head: state.lsn }) => error,
+            outcome => return outcome,
+        };
+        // A commit that waited for the next writer's turn would be in doubt for all that time.
+        let again = client.begin_on(&volume, &[], Some(RESEND_TURN), true, client.nodes.deadline());
+        match Box::pin(again).await {
+            Ok(again) if again.head().is_same(&state) => Box::pin(again.commit_next(commit)).await,
+            _ => Err(conflict),
+        }
+    }
+
+    async fn commit_next(self, mut commit: Commit) -> Result<View> {
         let Self { place, ticket, base, mut pages, .. } = self;
         let (client, volume, id) = (place.client.clone(), place.volume.clone(), commit.id.clone());
         commit.reads = None;
-        let outcome = place.commit(ticket, base, &mut pages, commit.clone(), None).await;
-        let outcome = match (outcome, &mut pages) {
-            (Err(error), Pages::Cached(view)) if matches!(error.kind(), ErrorKind::Conflict { head } if *head == view.head().lsn) =>
-            {
-                // A tip is good for one tenure, and a checksum names the state in any.
-                (commit.volume, commit.base) = (volume.clone(), view.head().into());
-                // A new size demands the head by itself, and with no reads it looks like an old import.
-                commit.reads = (commit.resize != Resize::Fit).then(PageSet::default);
-                let proposal = commit.proposal()?;
-                let lsn = Box::pin(client.commit(commit)).await?;
-                view.done(lsn, Some(proposal));
-                Outcome::Done(lsn)
-            }
-            (outcome, _) => outcome?,
-        };
-        match (outcome, pages) {
+        match (place.commit(ticket, base, &mut pages, commit, None).await?, pages) {
             (Outcome::Done(lsn), Pages::Cached(view)) if lsn == view.head().lsn => {
                 Ok(client.view_of(volume, view))
             }

@@ -3,7 +3,8 @@
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Changes, CommitId, Head, PageNo, Proposal, Resize, Result, Shard, Tenure, VolumeName, Write,
+    Base, Changes, Commit, CommitId, Head, PageNo, Proposal, Resize, Result, Shard, Tenure,
+    VolumeName, Write,
 };
 use fencepost_edge::*;
 use fencepost_wire::peers::Path;
@@ -28,17 +29,28 @@ pub fn granted() -> Option<Result<Answer>> {
     Some(Ok(Answer::Turn(grant)))
 }
 
+/// The same while its first commit is on its way to the bucket.
+pub fn granted_on_a_sale() -> Option<Result<Answer>> {
+    let Some(Ok(Answer::Turn(grant))) = granted() else { unreachable!() };
+    let commit = sale_on(grant.head.into(), 0).into_commit(&grant.head, grant.head.time);
+    Some(Ok(Answer::Turn(Grant { tip: commit.head, queued: vec![commit.into()], ..grant })))
+}
+
 /// A commit on `view` that reads and writes one page.
 pub fn sale(view: &View, page: PageNo) -> Arc<Proposal> {
-    Arc::new(Proposal {
+    Arc::new(sale_on(view.base, page))
+}
+
+fn sale_on(base: Base, page: PageNo) -> Proposal {
+    Proposal {
         volume: shop(),
         id: CommitId::from_random(page.into()),
-        base: view.base,
+        base,
         reads: Some([page].into_iter().collect()),
         changes: Changes::of(vec![Write { page, offset: 0, data: "sold".into() }]).unwrap(),
         resize: Resize::Fit,
         attributes: Default::default(),
-    })
+    }
 }
 
 pub struct Node {
@@ -89,6 +101,8 @@ impl World for Node {
 pub struct Rig {
     pub edge: Edge,
     pub node: Node,
+    /// What the node would keep to show to waiting clients.
+    pub preview: Vec<Arc<Commit>>,
     now: Duration,
     /// The last view of each transaction.
     views: [Option<View>; 4],
@@ -98,8 +112,8 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Self {
-        let (edge, now, views, questions) = Default::default();
-        Self { edge, node: Node::new(), now, views, questions }
+        let (edge, preview, now, views, questions) = Default::default();
+        Self { edge, node: Node::new(), preview, now, views, questions }
     }
 
     pub fn call(&mut self, attempt: u64, call: Call) -> String {
@@ -151,6 +165,7 @@ impl Rig {
         match output {
             Output::Ask(id, _) | Output::AwaitLink(id, _) => self.questions.push(id),
             Output::Forget(id) => self.questions.retain(|open| *open != id),
+            Output::Preview(_, ref commits) => self.preview = commits.clone(),
             _ => {}
         }
         Some(match output {

@@ -131,3 +131,13 @@ fn a_full_queue_refuses_new_transactions_until_one_leaves() {
     rig.abandon(100);
     assert_eq!(rig.begin(1, Start::Durable), "1 runs");
 }
+
+#[test]
+fn a_volume_on_which_nobody_waits_keeps_no_commit_of_its_last_grant() {
+    let mut rig = Rig::new();
+    rig.begin(0, Start::Turn(ms(100)));
+    rig.answer(granted_on_a_sale());
+    assert_eq!(rig.preview.len(), 1);
+    assert_eq!(rig.abandon(0), "release");
+    assert!(rig.preview.is_empty());
+}

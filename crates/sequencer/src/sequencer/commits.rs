@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Changes, Error, Lsn, Proposal, VolumeCommit};
+use fencepost_core::{Changes, Error, Lsn, Proposal, Result, VolumeCommit, VolumeName};
 use fencepost_wire::segments::check_upload;
 
 use super::{Asker, Deferred, Sequencer, Submission};
@@ -36,6 +36,9 @@ impl Sequencer {
         let Submission { asker, only_copy, scan, yields, .. } = submission;
         let proposal = submission.proposal.clone();
         let name = &proposal.volume;
+        if let Err(refusal) = self.spend_on_scan(name, scan.through) {
+            return self.answer(asker, Err(refusal));
+        }
         let shard = match self.open_shard(name.shard()) {
             Ok(shard) => shard,
             Err(refusal) => return self.refuse(asker, refusal),
@@ -90,6 +93,9 @@ impl Sequencer {
             }
             Verdict::Clear if uploaded_for < tenure => (0, Deferred::Fixed(Ok(Answer::Stale))),
             Verdict::Clear if blocked && only_copy => return self.refuse_as_stale(submission),
+            Verdict::Clear if blocked && volume.turns.is_full() => {
+                return self.refuse_as_blocked(submission);
+            }
             Verdict::Clear if blocked => {
                 return self.enqueue(name, proposal.footprint(), Waiter::Commit(submission));
             }
@@ -99,6 +105,12 @@ impl Sequencer {
             }
         };
         self.defer(asker, slots, answer);
+    }
+
+    fn spend_on_scan(&mut self, name: &VolumeName, after: Lsn) -> Result<()> {
+        let in_memory = self.volume_mut(name).filter(|volume| after >= volume.recent.start());
+        let commits = in_memory.map_or(0, |volume| volume.tip().lsn.since(after));
+        self.effort.spend(name, commits)
     }
 
     fn accept(&mut self, Submission { asker, proposal, place, .. }: Submission) {
@@ -158,6 +170,9 @@ impl Sequencer {
     }
 
     pub(super) fn confirm(&mut self, asker: Asker, proposal: &Proposal) {
+        if let Err(refusal) = self.spend_on_scan(&proposal.volume, proposal.base.lsn) {
+            return self.answer(asker, Err(refusal));
+        }
         let Ok(shard) = self.open_shard(proposal.volume.shard()) else { return };
         let tenure = shard.tenure;
         let volume = shard.volume(&proposal.volume);

@@ -52,6 +52,7 @@ impl Sequencer {
     /// Ends turns that have lapsed, and sets the terms for new transactions. Call it once in
     /// each [`TICK`].
     pub fn tick(&mut self) {
+        self.effort = Default::default();
         self.lapse_turns();
         self.release_locates();
         self.expire_parked();

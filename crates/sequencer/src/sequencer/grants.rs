@@ -31,8 +31,7 @@ impl Sequencer {
     pub(super) fn serve_queue(&mut self, name: &VolumeName) {
         let now = self.now;
         while let Some(late) = self.volume_mut(name).and_then(|volume| volume.turns.pop_late(now)) {
-            let why = "other writers hold turns on these pages; nothing was committed";
-            self.answer(late, Err(Error::Overloaded(why.into())));
+            self.refuse_as_blocked(late);
         }
         let is_closing = self.shards.get(&name.shard()).is_some_and(|it| it.is_closing);
         while let Some(volume) = self.volume_mut(name).filter(|_| !is_closing)
@@ -48,6 +47,23 @@ impl Sequencer {
             Some(at) => self.lapse_at = Some(self.lapse_at.map_or(at, |earlier| earlier.min(at))),
             None => drop(self.contended.remove(name)),
         }
+    }
+
+    /// Refuses a commit that cannot wait for other writers' turns, or no longer.
+    ///
+    /// Only a conflict ends a writer's doubt, so it gets one where that can hold for every copy: a
+    /// tip is good for this tenure alone, and a strict commit only until the next.
+    pub(super) fn refuse_as_blocked(&mut self, submission: Submission) {
+        let Submission { asker, proposal, .. } = &submission;
+        if proposal.base.tip.is_some()
+            && proposal.is_strict()
+            && let Some(volume) = self.volume_mut(&proposal.volume)
+        {
+            volume.recalls.add(proposal.id.clone(), Lsn::EMPTY, volume.tip().lsn);
+            return self.submit(Submission { yields: false, ..submission });
+        }
+        let why = "other writers hold turns on these pages; nothing was committed";
+        self.answer(*asker, Err(Error::Overloaded(why.into())));
     }
 
     /// Ends the turns that were not renewed.

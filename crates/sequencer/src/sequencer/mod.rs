@@ -20,6 +20,7 @@ use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, Vo
 use fencepost_wire::segments::ShardHistory;
 
 use crate::FanOut;
+use crate::effort::Effort;
 use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
 use crate::freshness::{Freshness, Serial};
 use crate::load::{LaneCounts, ShardCounts};
@@ -103,6 +104,7 @@ pub struct Sequencer {
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,
     scans: Scans,
+    effort: Effort,
     locates: Locates,
     admission: Admission,
     shaper: Shaper,

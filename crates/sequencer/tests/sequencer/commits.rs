@@ -177,3 +177,19 @@ fn attached_rows_count_towards_the_memory_that_awaits_compaction() {
     };
     assert!(held(Some(&[7; 100])) >= held(None) + 100);
 }
+
+#[test]
+fn a_burst_on_one_base_gets_only_so_much_of_each_tick() {
+    let mut rig = Rig::new();
+    let send = |rig: &mut Rig, page: u32, base| {
+        let blind =
+            Proposal { reads: Some(Default::default()), ..sale(&page.to_string(), base, page) };
+        rig.commit(blind)
+    };
+    let burst = Vec::from_iter((0..3000).map(|page| send(&mut rig, page, Lsn(1))));
+    rig.store();
+    assert_eq!(rig.answers([burst[500], burst[2999]]), ["saved 502", "overloaded"]);
+    let resent = send(&mut rig, 2999, Lsn(1));
+    rig.store();
+    assert!(rig.answers([resent])[0].starts_with("saved"));
+}

@@ -1,7 +1,9 @@
 //! Commits that reach a node in grants.
 
-use fencepost_core::Lsn;
-use fencepost_sequencer::{Answer, Borrowed, LinkId, Reply, Request};
+use std::sync::Arc;
+
+use fencepost_core::{Head, Lsn};
+use fencepost_sequencer::{Answer, Borrowed, LinkId, Question, Reply, Request};
 
 use crate::rig::{Rig, sale, shop};
 
@@ -83,4 +85,19 @@ fn a_proposer_that_was_lent_its_commit_gets_no_stamp_as_well() {
 
     let replies: Vec<_> = rig.sequencer.poll_replies().map(|(_, reply)| reply).collect();
     assert!(matches!(replies[..], [Reply::Durable(_), Reply::Answer(..)]), "{replies:?}");
+}
+
+#[test]
+fn a_node_keeps_no_proposal_that_was_refused_with_a_peek() {
+    let (mut rig, mut borrowed) = (Rig::new(), Borrowed::default());
+    rig.commit(sale("rival", Lsn(1), 0));
+    let lost = Arc::new(sale("lost", Lsn(1), 0));
+    let (proposal, peek) = (lost.clone(), Some(Head::default()));
+    let question = Question::Commit { proposal, only_copy: true, place: None, peek };
+    borrowed.asked(rig.ask(question.clone()), &question);
+    drop(question);
+    let (_, mut refusal) = rig.sequencer.poll_replies().last().unwrap();
+    assert!(matches!(refusal, Reply::Answer(_, Ok(Answer::Turn(_)))), "{refusal:?}");
+    borrowed.complete(&mut refusal);
+    assert_eq!(Arc::strong_count(&lost), 1);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fencepost_core::{Head, Lsn};
+use fencepost_core::{Head, Lsn, Proposal};
 use fencepost_sequencer::{Excerpt, Request};
 
 use crate::rig::*;
@@ -125,4 +125,29 @@ fn a_plain_commit_is_saved_behind_a_queue_that_is_longer_than_its_wait() {
         }
     }
     assert_eq!(rig.answers([plain, turns[30], turns[31]]), ["saved 2", "turn", "waits"]);
+}
+
+#[test]
+fn the_commit_of_a_lapsed_turn_is_refused_for_good_if_the_next_turn_lasts() {
+    let mut rig = Rig::new();
+    let late = Proposal { reads: None, ..sale("a", in_turn(1, 7, 0), 0) };
+    rig.turn(8, &[0]);
+    let resent = rig.commit(late.clone());
+    for _ in 0..24 {
+        rig.wait(LAPSE / 2);
+        rig.request(Request::Renew(shop(), 8));
+    }
+    rig.request(Request::Release(shop(), 8));
+    let overtaken = rig.attempt(late, None);
+    let probe = rig.sequencer.poll_probe().unwrap();
+    rig.sequencer.probe_found_nothing(probe);
+    assert_eq!(rig.answers([resent, overtaken]), ["conflict", "Stale"]);
+}
+
+#[test]
+fn only_so_many_commits_wait_for_a_turn() {
+    let mut rig = Rig::new();
+    rig.turn(1, &[0]);
+    let sent = Vec::from_iter((0..2049).map(|id| rig.commit(sale(&id.to_string(), Lsn(1), 0))));
+    assert_eq!(rig.answers([sent[2047], sent[2048]]), ["waits", "overloaded"]);
 }
