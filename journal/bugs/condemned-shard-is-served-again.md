@@ -7,3 +7,5 @@
 - **Test:** `nodes_call_a_manifest_damaged_that_is_older_than_one_of_the_same_epoch`, `a_shard_that_a_sweep_has_refused_stays_so_while_the_lost_commits_are_there`.
 - **What is left:** An heir that has been cut off from the lane since that manifest was written still serves the shard until its sweep.
 - **Cost:** A few bytes in each report. Format 4 gains the doubt.
+
+What was left is [fixed](old-manifest-is-served.md).

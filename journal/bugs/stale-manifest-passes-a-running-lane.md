@@ -8,3 +8,5 @@
 - **Test:** `a_manifest_from_before_a_move_is_not_served_while_the_receivers_hangs` in `sim`, which failed before. The last three in `log/tests/log/audit.rs`. One of those was the expected failure, and now makes its move with a notice, as a lane does.
 - **What is left:** A copy that lacks the notice, as a copy of a live bucket may, has only the earlier checks. A notice proves no move, so it is not used against a manifest that can be read. If both manifests are put back under a running receiver, nothing shows it until that one writes its own.
 - **Cost:** A move takes one more put for each receiver, before its shards close, and a listing and a delete in the background. One small object stays for each pair of lanes. At the first start after an upgrade, a manifest that hangs or is lost keeps all lanes away. The path of a commit is unchanged.
+
+Two manifests that are put back are [now refused](old-manifest-is-served.md).

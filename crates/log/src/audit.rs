@@ -15,12 +15,15 @@ use std::{collections::BTreeMap, time::Duration};
 use fencepost_bucket::{Listed, Store, any_data};
 use fencepost_core::{Error, Lane, Result, Shard, VolumeCommit};
 use fencepost_history::{History, MIXED_TIMES, ShardHistory};
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join, try_join_all};
 use tokio::time::timeout;
 
 use crate::giving::may_have_given;
 use crate::passing::{check_no_earlier_holder, may_have_commits, notes, pass_by};
-use crate::{Epoch, Manifest, Position, Slot, walk::Walk};
+use crate::{Epoch, Manifest, Position, Slot, Watermark, walk::Walk};
+
+/// A watermark whose key hangs keeps no lane away for longer.
+const WATERMARK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What the bucket holds beside one lane's manifest and log.
 pub(crate) struct Audit<'a> {
@@ -30,6 +33,8 @@ pub(crate) struct Audit<'a> {
     manifests: Vec<Manifest>,
     /// The lanes whose manifests are damaged, or missing beside their epochs. Each fails by itself.
     lost: Vec<(Lane, Error)>,
+    /// Those of them whose manifests are from before they adopted shards.
+    outdated: BTreeMap<Lane, Error>,
     /// The lanes whose manifests could not be read.
     pub unread: Vec<(Lane, Error)>,
 }
@@ -50,17 +55,28 @@ pub(crate) type Unchecked = BTreeMap<Shard, Error>;
 impl<'a> Audit<'a> {
     pub async fn begin(store: &'a Store, history: &'a History) -> Result<Self> {
         let lanes = store.list_soon("lanes/").await?;
-        let (manifests, lost, unread) = Default::default();
-        let mut this = Self { store, history, lanes, manifests, lost, unread };
-        let is_used = |lane: &Lane| {
-            let key = Manifest::key(*lane);
-            this.lanes.binary_search_by(|object| object.key.cmp(&key)).is_ok()
-                || this.epochs(*lane).next().is_some()
+        let (manifests, lost, outdated, unread) = Default::default();
+        let mut this = Self { store, history, lanes, manifests, lost, outdated, unread };
+        let has = |key: String| this.lanes.binary_search_by(|object| object.key.cmp(&key)).is_ok();
+        let is_used =
+            |lane: &Lane| has(Manifest::key(*lane)) || this.epochs(*lane).next().is_some();
+        let load = |lane| {
+            let mark = timeout(WATERMARK_PATIENCE, Watermark::load(store, lane));
+            let mark = OptionFuture::from(has(Watermark::key(lane)).then_some(mark));
+            // A running lane writes the two in the other order.
+            async move { (lane, mark.await.and_then(Result::ok), Manifest::load(store, lane).await) }
         };
-        let load = |lane| async move { (lane, Manifest::load(store, lane).await) };
-        for (lane, loaded) in join_all(Vec::from_iter(Lane::all().filter(is_used).map(load))).await
+        for (lane, mark, loaded) in
+            join_all(Vec::from_iter(Lane::all().filter(is_used).map(load))).await
         {
             match loaded {
+                Ok(manifest) if mark.is_some_and(|mark| manifest.counter < mark.adopted) => {
+                    let later = Watermark::key(lane);
+                    let reason = format!("it lacks shards that it has by {later}, {MIXED_TIMES}");
+                    let damage = Error::damaged(Manifest::key(lane), reason);
+                    this.outdated.insert(lane, damage.clone());
+                    this.lost.push((lane, damage));
+                }
                 Ok(manifest) if manifest.is_stored() => this.manifests.push(manifest),
                 Ok(_) => {
                     this.lost.push((lane, Error::damaged(Manifest::key(lane), "it is missing")))
@@ -111,6 +127,10 @@ impl<'a> Audit<'a> {
         self.check_stored(manifest).await?;
         let shards = self.check_claims(manifest)?;
         check_no_earlier_holder(manifest, &self.manifests)?;
+        self.outdated.get(&manifest.lane).cloned().map_or(Ok(()), Err)?;
+        walk.commits().try_for_each(|(slot, (volume, _))| {
+            walk.manifest.check_carries(volume.shard(), slot)
+        })?;
         Ok(try_join(self.check_log(walk), self.check_segments(shards, folders, walk)).await?.1)
     }
 

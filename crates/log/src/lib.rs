@@ -18,6 +18,7 @@ mod survey;
 mod takeover;
 mod verify;
 mod walk;
+mod watermark;
 
 pub use batch::PackedBatch;
 pub use collect::collect_epoch;
@@ -30,3 +31,4 @@ pub use slot::{Content, Fence, FenceKind, Slot};
 pub use survey::{Depth, ShardState, read_histories, read_shards};
 pub use takeover::{Taken, Takeover};
 pub use verify::{Report, verify};
+pub use watermark::Watermark;

@@ -155,6 +155,15 @@ impl Manifest {
         claims.filter_map(|(&shard, claim)| Some((shard, claim.moves, claim.history.as_ref()?)))
     }
 
+    /// Fails unless the lane carries a shard of which `slot` has a commit above the floor.
+    pub fn check_carries(&self, shard: Shard, slot: Position) -> Result<()> {
+        if self.shards.get(&shard).is_some_and(|claim| claim.lane == self.lane) {
+            return Ok(());
+        }
+        let reason = format!("it has a commit of shard {shard}, which the lane does not carry");
+        Err(Error::damaged(slot.key(self.lane), reason))
+    }
+
     /// Its claims, without their segments.
     pub fn placements(&self) -> Vec<Placement> {
         let place = |(&shard, &Claim { moves, lane, .. })| Placement { shard, moves, lane };

@@ -41,6 +41,8 @@ pub struct Takeover {
     walk: Walk,
     /// The epoch that the manifest named at the start.
     deposing: Epoch,
+    /// That manifest's counter. An older one that is put back meanwhile has had no check.
+    counter: u64,
     nonce: u64,
     /// The first slot that this attempt has tried to fence.
     fenced_from: Option<Position>,
@@ -76,6 +78,7 @@ impl Takeover {
         let (deposing, nonce) = (manifest.epoch, store.host().random().max(1));
         Self {
             store: store.clone(),
+            counter: manifest.counter,
             walk: Walk::new(manifest),
             deposing,
             nonce,
@@ -135,7 +138,7 @@ impl Takeover {
             let fenced_at = self.store.host().uptime();
             let epoch = self.walk.next.epoch;
             let mut manifest = self.walk.manifest.clone();
-            if manifest.epoch.number >= epoch.number {
+            if manifest.epoch.number >= epoch.number || manifest.counter < self.counter {
                 return Ok(None);
             }
             (manifest.epoch, manifest.inbox) = (epoch, 0);

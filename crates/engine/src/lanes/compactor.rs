@@ -285,6 +285,9 @@ impl Compactor {
                 }
             }
         });
+        if !self.garbage.is_empty() || !self.manifest.ended.is_empty() {
+            self.lane.env.host.detach(self.lane.raise_watermark(false));
+        }
         self.jobs.delete(mem::take(&mut self.garbage));
         self.jobs.collect_epochs(&self.manifest.ended);
         for shard in reached.into_keys() {

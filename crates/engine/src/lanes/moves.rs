@@ -120,6 +120,7 @@ impl Compactor {
         }
         homes.iter().for_each(|(to, home)| self.foretell(*to, home.clone(), &moves));
         self.save(reached).await?;
+        self.lane.env.host.detach(self.lane.raise_watermark(false));
         self.lane.with(|core| {
             moves.keys().for_each(|shard| core.sequencer.give_up(*shard));
             self.lane.announce(core);
@@ -167,6 +168,7 @@ impl Compactor {
             self.manifest.shards.insert(*shard, claim);
         }
         self.save(BTreeMap::new()).await?;
+        self.lane.env.host.detach(self.lane.raise_watermark(true));
         tracing::info!(lane = %here, shards = arrivals.len(), "adopted shards");
         let inherited = Vec::from_iter(arrivals.iter().filter_map(Arrival::reach));
         self.lane.with(|core| {

@@ -1,4 +1,5 @@
-//! Notices that the identity or a lane's manifest has gone from the bucket, and stops the lane.
+//! Notices that the identity or a lane's manifest has gone from the bucket, or that an older manifest
+//! was put back, and stops the lane.
 //!
 //! Slots need neither, so the lane would go on acknowledging commits that no later start could find.
 //! Only the store's own word counts. One that is slow or away is no sign of loss.
@@ -7,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Identity;
 use fencepost_core::Error;
-use fencepost_log::Manifest;
+use fencepost_log::{Manifest, Watermark};
 use tokio::time::sleep;
 
 use super::Running;
@@ -21,8 +22,15 @@ impl Running {
     pub(super) async fn watch_roots(self: Arc<Self>) {
         let key = Manifest::key(self.lane);
         let manifest_damage = || async {
-            let found = self.env.store.get_range(&key, 0..1).await.ok()?;
-            found.is_none().then(|| Error::damaged(&key, "it is missing"))
+            let known = self.core.lock().revision.clone();
+            let reason = match known.clone().renewed(&self.env.store, self.lane).await.ok()? {
+                None => "it is missing",
+                Some(found) if found.counter < known.counter => {
+                    "it is older than one that its sequencer has written"
+                }
+                Some(_) => return None,
+            };
+            Some(Error::damaged(&key, reason))
         };
         // Each has its own pace, as one key may hang.
         let damage = tokio::select! {
@@ -32,6 +40,19 @@ impl Running {
         };
         tracing::error!(lane = %self.lane, "the lane takes no more commits: {damage}");
         self.end(damage.into());
+    }
+
+    /// Records the stored manifest's counter, for a step that an older manifest would not know of.
+    /// It goes on after the lane has ended, and holds none of its memory.
+    pub(super) fn raise_watermark(&self, has_adopted: bool) -> impl Future<Output = ()> + use<> {
+        let (store, lane) = (self.env.store.clone(), self.lane);
+        let acted_on = self.core.lock().revision.counter;
+        let mark = Watermark { acted_on, adopted: if has_adopted { acted_on } else { 0 } };
+        async move {
+            if let Err(error) = mark.raise(&store, lane).await {
+                tracing::warn!(%lane, "{} is not up to date: {error}", Watermark::key(lane));
+            }
+        }
     }
 }
 

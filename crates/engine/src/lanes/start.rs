@@ -127,10 +127,7 @@ pub async fn start(
     unread.iter().for_each(|arrival| sequencer.close(arrival.shard));
     for (slot, commit) in commits {
         let shard = commit.0.shard();
-        if manifest.shards.get(&shard).is_none_or(|claim| claim.lane != lane) {
-            let reason = format!("it has a commit of shard {shard}, which the lane does not carry");
-            return Err(Error::damaged(slot.key(lane), reason));
-        }
+        manifest.check_carries(shard, slot)?;
         inherited.entry(shard).and_modify(|reach| reach.add(&commit));
         if !damaged.contains_key(&shard)
             && let Err(damage) = replay(&mut sequencer, &commit, || slot.key(lane))

@@ -8,9 +8,9 @@ use std::{pin::pin, time::Duration};
 
 use fencepost_bucket::{Identity, RequestKind};
 use fencepost_core::{Error, Lane, Result, limits::REQUEST_TIME_MAX};
-use fencepost_log::{Epoch, Manifest};
+use fencepost_log::{Epoch, Manifest, Watermark};
 use fencepost_service::OTHER_PROTOCOL;
-use futures::future::join;
+use futures::future::{join, join3};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -25,6 +25,8 @@ use crate::transport::{
 };
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
+/// An heir that has no watermark after the time of so many reads makes an audit.
+const WATERMARK_READS: u32 = 4;
 /// How long an heir waits for each one before it, which may only be late in answering.
 const RANK_LEAD: Duration = Duration::from_millis(300);
 /// How much longer nodes keep away from the bucket while a watcher hears the lane, or is taking it.
@@ -148,7 +150,11 @@ impl Search<'_> {
         let usual = self.env.store.usual_time(RequestKind::Get);
         let patience = if is_vouched_for { usual } else { REQUEST_TIME_MAX };
         let identity = timeout(patience, identity_damage(self.env));
-        let (identity, manifest) = join(identity, Manifest::load(&self.env.store, self.lane)).await;
+        let mark = timeout(usual * WATERMARK_READS, Watermark::load(&self.env.store, self.lane));
+        let manifest = Manifest::load(&self.env.store, self.lane);
+        let may_inherit = is_vouched_for && self.env.may_sequence();
+        let mark = async { if may_inherit { mark.await.ok() } else { None } };
+        let (identity, manifest, mark) = join3(identity, manifest, mark).await;
         let manifest = identity.ok().flatten().map_or(manifest, Err)?;
         if (manifest.epoch.number, manifest.counter) < (seen.number, counter) {
             let reason =
@@ -188,7 +194,8 @@ impl Search<'_> {
             }
         }
         self.env.twins.begins(self.lane, manifest.epoch.number + 1);
-        match is_vouched_for {
+        // This node may not have heard of the latest manifests, as when it was paused.
+        match mark.is_some_and(|mark| mark.acted_on <= manifest.counter) {
             true => self.linker.lanes.inherit(manifest).await?,
             false => self.linker.lanes.take(manifest).await?,
         }

@@ -10,12 +10,16 @@ use crate::{bump, client, filled, next, patiently, start, stock};
 
 /// Stops the nodes, replaces one of the cluster's folders with another, and starts everything.
 async fn copy(cluster: &mut Cluster, from: &str, to: &str) {
+    copy_with("-R", cluster, from, to).await;
+}
+
+async fn copy_with(option: &str, cluster: &mut Cluster, from: &str, to: &str) {
     cluster.stop_nodes().await;
     let (from, to) = (cluster.dir().join(from), cluster.dir().join(to));
     if to.exists() {
         fs::remove_dir_all(&to).unwrap();
     }
-    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+    assert!(Command::new("cp").arg(option).args([from, to]).status().unwrap().success());
     cluster.restart_store().await.unwrap();
     cluster.restart_all(Disk::Old).await.unwrap();
 }
@@ -93,4 +97,22 @@ async fn a_consumer_whose_saved_cursor_outlives_its_history_is_told() {
     let resumed = async { client.follow(Follow::new().consumer("audit")).await?.next().await };
     let diverged = ErrorKind::Diverged { volume: "shop".parse().unwrap(), lsn: Lsn(2) };
     assert_eq!(patiently(resumed).await.unwrap_err().into_kind(), diverged);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is given LSN 2 a second time")]
+async fn a_consumer_is_told_of_a_way_back_that_keeps_all_dates() {
+    let mut cluster = start(StoreKind::Disk, 1).await;
+    let client = client(&cluster, 0);
+    let handle_a_sale = async |amount| {
+        let lsn = bump(&client, "shop", amount).await;
+        client.save_cursors("audit", [("shop".parse().unwrap(), lsn)]).await.unwrap();
+    };
+    handle_a_sale(10).await;
+    copy_with("-a", &mut cluster, "store", "copy").await;
+    handle_a_sale(-7).await;
+    copy_with("-a", &mut cluster, "copy", "store").await;
+    bump(&client, "shop", 1).await;
+    let resumed = async { client.follow(Follow::new().consumer("audit")).await?.next().await };
+    assert!(patiently(resumed).await.is_err(), "it is given LSN 2 a second time");
 }

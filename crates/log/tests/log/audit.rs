@@ -239,3 +239,12 @@ async fn a_manifest_of_a_release_that_left_no_notices_passes_no_lane_by() {
     drop(store.put(&key, bytes.into(), Condition::Is(stored.version)).await.unwrap());
     assert!(audit_without(&bucket, LANE, OTHER).await.unwrap_err().is_transient());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_in_a_lane_that_does_not_carry_its_shard_is_damage() {
+    let (store, _) = lane_with([(0, 0)]).await;
+    let takeover = Takeover::begin(&store, Manifest::load(&store, Lane(1)).await.unwrap()).await;
+    let epoch = takeover.unwrap().finish("second").await.unwrap().unwrap().manifest.epoch;
+    assert!(slot(epoch, 0, 0).create(&store, Lane(1)).await.unwrap());
+    assert_damaged(&store, Lane(1), "which the lane does not carry").await;
+}

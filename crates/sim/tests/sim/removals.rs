@@ -8,7 +8,7 @@ use fencepost_core::{Changes, Error, Lane, Lsn, Proposal, Resize, Result, Volume
 use fencepost_log::Manifest;
 use fencepost_service::{At, Follow, Service};
 use fencepost_sim::world::ms;
-use fencepost_sim::{Clients, sale, script};
+use fencepost_sim::{Clients, outcomes, sale, script};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 
@@ -77,6 +77,18 @@ fn removed_slots_that_no_node_outlives_take_no_earlier_commit_along() {
 }
 
 #[test]
+#[should_panic(expected = "a shorter history passes for whole")]
+fn removed_slots_are_noticed_although_no_node_outlives_them() {
+    let heads = outcomes(three_nodes, async |clients| {
+        let node = lose_the_newest_slots(&clients).await;
+        clients.cluster.restart_cold().await;
+        head(&clients, node).await
+    });
+    assert!(!heads.contains(&Ok(Lsn(0))), "the commit before is lost too");
+    assert!(!heads.contains(&Ok(Lsn(1))), "a shorter history passes for whole");
+}
+
+#[test]
 fn nodes_call_a_manifest_damaged_that_is_older_than_an_epoch_they_have_seen() {
     script(three_nodes, async |clients| {
         let (cluster, (first, _)) = (&clients.cluster, open_shop(&clients).await);
@@ -135,6 +147,101 @@ fn nodes_call_a_manifest_damaged_that_is_older_than_one_of_the_same_epoch() {
         clients.cluster.store.tamper(&key, Some(last.seal()));
         sleep(ms(10_000)).await;
         assert_eq!(head(&clients, node).await, Ok(Lsn(3)));
+    });
+}
+
+/// A put that the store takes although its key has a fence is one whose fence was just removed.
+#[test]
+#[should_panic(expected = "two commits are acknowledged with one LSN")]
+fn one_ignored_condition_loses_no_commit() {
+    let answers = outcomes(three_nodes, async |clients| {
+        let (cluster, (old, others)) = (&clients.cluster, open_shop(&clients).await);
+        let sell = async |node| {
+            let node = cluster.node(node);
+            node.wait(node.engine.commit(sale(&ledger(), Lsn(0)))).await.unwrap()
+        };
+        let put = Trap::freeze(cluster, old, puts_commits);
+        let succeed = async {
+            let (key, sold) = (put.sprung().await, sell(others[0]).await);
+            let fence = cluster.store.read(&key);
+            cluster.store.tamper(&key, None);
+            put.release().await;
+            cluster.store.tamper(&key, fence);
+            cluster.process(old).resume();
+            sold
+        };
+        tokio::join!(sell(old), succeed)
+    });
+    let twice = (Ok(Lsn(1)), Ok(Lsn(1)));
+    assert!(!answers.contains(&twice), "two commits are acknowledged with one LSN");
+}
+
+#[test]
+fn an_heir_that_was_paused_serves_no_older_manifest() {
+    script(three_nodes, async |clients| {
+        let (cluster, (old, others)) = (&clients.cluster, open_shop(&clients).await);
+        sleep(ms(15_000)).await;
+        others.iter().for_each(|heir| cluster.process(*heir).pause());
+        let (older, node) = (manifest(cluster).await, cluster.node(old));
+        node.wait(node.engine.commit(sale(&ledger(), Lsn(0)))).await.unwrap().unwrap();
+        sleep(ms(40_000)).await;
+        let (key, last) = (Manifest::key(Lane::FIRST), manifest(cluster).await);
+        cluster.store.tamper(&key, Some(older.seal()));
+        cluster.kill(old);
+        others.iter().for_each(|heir| cluster.process(*heir).resume());
+        sleep(ms(5000)).await;
+        let answer = head(&clients, others[0]).await;
+        assert!(matches!(answer, Err(Error::Damaged { .. })), "{answer:?}");
+        cluster.store.tamper(&key, Some(last.seal()));
+        sleep(ms(10_000)).await;
+        assert_eq!(head(&clients, others[0]).await, Ok(Lsn(1)));
+    });
+}
+
+#[test]
+fn a_lane_stops_if_an_older_manifest_is_put_under_it() {
+    script(three_nodes, async |clients| {
+        let (cluster, older) = (&clients.cluster, outdate_a_manifest(&clients).await);
+        let (key, last) = (Manifest::key(Lane::FIRST), manifest(cluster).await);
+        cluster.store.tamper(&key, Some(older.seal()));
+        sleep(ms(1500)).await;
+        let node = cluster.node(sequencer(cluster).await);
+        let sold = node.wait(node.engine.commit(sale(&ledger(), Lsn(3)))).await.unwrap();
+        assert!(matches!(sold, Err(Error::Damaged { .. })), "{sold:?}");
+        cluster.store.tamper(&key, Some(last.seal()));
+        sleep(ms(10_000)).await;
+        assert_eq!(head(&clients, node.number()).await, Ok(Lsn(3)));
+    });
+}
+
+#[test]
+fn both_manifests_from_before_a_move_are_refused() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        open_shop(&clients).await;
+        sleep(ms(40_000)).await;
+        let notice = Trap::hold(cluster, |request| request.key.contains("/given/"));
+        set_min_lanes(cluster, 2).await;
+        notice.sprung().await;
+        let keys = [Lane::FIRST, Lane(1)].map(Manifest::key);
+        let read = || keys.clone().map(|key| (cluster.store.read(&key), key));
+        let older = read();
+        notice.release().await;
+        sleep(ms(3000)).await;
+
+        cluster.numbers().for_each(|node| cluster.kill(node));
+        let right = read();
+        older.into_iter().for_each(|(bytes, key)| _ = cluster.store.tamper(&key, bytes));
+        let verdict = fencepost_log::verify(&cluster.operator()).await;
+        assert!(matches!(verdict, Err(Error::Damaged { .. })), "{verdict:?}");
+        cluster.launch(0);
+        sleep(ms(15_000)).await;
+        assert!(head(&clients, 0).await.is_err_and(|error| error.code() == "damaged"));
+
+        right.into_iter().for_each(|(bytes, key)| _ = cluster.store.tamper(&key, bytes));
+        cluster.restart_cold().await;
+        sell(&clients, 0).await;
+        verify(cluster).await;
     });
 }
 
