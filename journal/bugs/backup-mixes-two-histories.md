@@ -8,3 +8,4 @@
 - **Test:** `crates/fencepost/tests/cli/backup/copies.rs`.
 - **Cost:** One more step after a recovery, and six small reads of the source in the first round, three in later ones. A lost commit in one shard stops the backup of all.
 - **Left:** A copy with the same name on another server that keeps objects' dates, such as a disk's snapshot, is refused only once it lacks a commit.
+- **A review of the fix,** by another model, found that a copy could claim a backup of 0.5, which names no feeder, even with a run that failed. Such a backup now takes only a cluster that is no known copy, and a round that lacks a commit names no feeder (`a_copy_must_take_a_backup_of_0_5_over_too`). It also found that `--confirm-all` on a node of 0.5 leaves no id, so the backup asks for one more take-over. That stays, since the original cluster looks just the same.

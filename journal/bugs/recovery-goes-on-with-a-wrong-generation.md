@@ -6,4 +6,4 @@
 - **Fix:** The marker has the generation's nonce too, and another backup is refused. While it is still copying, a recovery moves on to the same backup's newer generation, and deletes what only the older one needed. Once it has written settings, it refuses another generation.
 - **Options:** Emptying the prefix in that last case could delete what a second recovery has just finished.
 - **Test:** `a_recovery_that_is_run_again_takes_no_older_generation_and_no_other_backups`.
-- **Cost:** A recovery that 0.5 began must be finished by 0.5, or begun again.
+- **Cost:** A recovery that 0.5 left while it wrote settings must be finished by 0.5, or begun elsewhere.

@@ -3,9 +3,9 @@
 - **Found by:** reading, by a model. An independent test by another model then showed it in 0.5.
 - **How it showed:** A wrong copy put one shop's upload over another's. Nodes answered 200 with the wrong shop's pages, and `backup`, its check and `recover` exited with 0. The new test showed that small segments are often as long as each other too.
 - **Cause:** A frame's checksum covered nothing that names its object.
-- **Fix:** Every frame of an upload, and the index, heads and ledger of a segment, has a label with a checksum of its key. It is checked with the frame's checksum, so by reads, merges, `backup` and `verify` alike. To Zstandard it is a skippable frame. So 0.5 reads these objects, and the format's number stays.
-- **Options:** A checksum seeded with the key would cost no bytes, but could not be written before `upgrade --finish`. A segment's other blocks are copied unread by merges, and can be smaller than five labels.
-- **Test:** `an_object_with_the_bytes_of_another_as_long_is_named`.
-- **Cost:** 17 bytes for each such frame, and a checksum of the key when one is read. A backup seals the log's tail twice, since its name is a hash of its bytes.
-- **Left:** Bytes that 0.5 wrote have no label, so only `verify` finds them in a wrong place. The same holds for a segment that is replaced while a node has its index cached.
+- **Fix:** Every frame of an upload or a segment has a label with a checksum of its object's key. It is checked with the frame's checksum, so by reads, merges, `backup` and `verify` alike. To Zstandard it is a skippable frame. So 0.5 reads these objects, and the format's number stays.
+- **Options:** A checksum seeded with the key would cost no bytes, but could not be written before `upgrade --finish`. At first a segment had labels only on its index, heads and ledger. A node with those in its cache still served wrong pages.
+- **Test:** `an_object_with_the_bytes_of_another_as_long_is_named`, `a_segment_that_is_replaced_under_its_cached_index_gives_no_wrong_page`.
+- **Cost:** 17 bytes for each frame, a second checksum when it is written, and one of the key when it is read. A backup seals the log's tail twice, since its name is a hash of its bytes.
+- **Left:** Bytes that 0.5 wrote have no label, so only `verify` finds them in a wrong place. Nothing stored says what one such block should hold, and only the hash of a whole upload, of up to 2 GiB, would. `an_upload_of_0_5_with_the_bytes_of_another_gives_no_wrong_page` is expected to fail.
 - **On the way:** The longer frames reshuffled the simulator, and in 1 of 2,000 seeds with forks a subscriber missed its 15 s. It was [the known case](../forks.md): with caches of 20 KiB, it read each fork commit through a long line of forks, at up to 2.4 s each. Other changes then reshuffled that seed again. Nothing was fixed, so it can come back.

@@ -259,7 +259,8 @@ impl Backup {
     /// Which copy the source is, and whether it is about to take the backup over from another.
     async fn origin(&self, newest: &Generation) -> Result<(Origin, bool)> {
         let origin = Origin::of(&self.source, &self.options.place).await?;
-        match newest.making.0.origin.iter().try_for_each(|known| known.check(&origin)) {
+        match origin.check(newest.making.0.origin.as_ref()) {
+            _ if newest.number == 0 => Ok((origin, false)),
             Err(refusal) if !self.options.takes_over => Err(refusal),
             checked => Ok((origin, checked.is_err())),
         }
@@ -312,8 +313,9 @@ impl Backup {
             faults.extend(self.wait_for_parents(draft, earlier).await);
         }
         let making = &mut draft.generation.making.0;
-        draft.is_changed |= making.is_ahead != is_ahead || making.origin.as_ref() != Some(&origin);
-        (making.began, making.origin, making.is_ahead) = (Some(began), Some(origin), is_ahead);
+        let origin = if is_ahead { making.origin.clone() } else { Some(origin) };
+        draft.is_changed |= making.is_ahead != is_ahead || making.origin != origin;
+        (making.began, making.origin, making.is_ahead) = (Some(began), origin, is_ahead);
         for (shard, _) in draft.generation.shards.iter().filter(|(_, entry)| entry.as_of != began) {
             settings.keep_expiry(*shard, &draft.generation.settings, &mut versions);
         }

@@ -21,16 +21,19 @@ impl Origin {
         Ok(Self { place: place.into(), copyings: CopyId::all(source).await? })
     }
 
-    /// Fails unless `later` is the same copy. A node may have given a copying its id since.
-    pub fn check(&self, later: &Self) -> Result<()> {
-        let is_kept = |id: &Option<CopyId>| id.is_none() || later.copyings.contains(id);
-        let found = if self.place != later.place {
-            format!("the backup is fed by {}, another copy of this cluster", self.place)
-        } else if self.copyings.len() != later.copyings.len() || !self.copyings.iter().all(is_kept)
-        {
-            "the backup is fed by another copy of this cluster, or this one was put back".into()
-        } else {
-            return Ok(());
+    /// Fails unless this is the copy that has fed the backup. A node may have given a copying its id
+    /// since. Release 0.5 left that copy unknown, so then only a cluster that is no copy passes.
+    pub fn check(&self, known: Option<&Self>) -> Result<()> {
+        let is_kept = |id: &Option<CopyId>| id.is_none() || self.copyings.contains(id);
+        let are_ours = |ids: &[_]| ids.len() == self.copyings.len() && ids.iter().all(is_kept);
+        let found = match known {
+            None if self.copyings.is_empty() => return Ok(()),
+            None => "this cluster is a copy, and another may have fed the backup".into(),
+            Some(Self { place, .. }) if *place != self.place => {
+                format!("the backup is fed by {place}, another copy of this cluster")
+            }
+            Some(known) if are_ours(&known.copyings) => return Ok(()),
+            Some(_) => "another copy of this cluster feeds the backup, or it was put back".into(),
         };
         Err(Error::Invalid(format!(
             "{found}; back up to a new prefix, or if this copy has replaced that one for good, run \

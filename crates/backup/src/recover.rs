@@ -157,7 +157,7 @@ impl Source {
             None => None,
         };
         let is_another = (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
-            || namesake.is_some_and(|it| !names(&it));
+            || (marker.generation_nonce.0.is_some() && namesake.is_some_and(|it| !names(&it)));
         let refusal = if is_another && !is_abandoned {
             "a recovery from another backup or to another time has begun in the store; run that \
              one again, or recover to a new prefix"

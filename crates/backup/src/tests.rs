@@ -222,3 +222,17 @@ async fn large_generations_are_read_one_at_a_time_and_few_for_a_time() {
     site.nights(4, None).await;
     assert!(bucket.reads.lock().is_sorted_by(|a, b| *b - *a >= Duration::from_secs(1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_must_take_a_backup_of_0_5_over_too() {
+    let site = Site::new().await;
+    site.nights(1, None).await;
+    site.as_if_made_by_0_5().await;
+    fencepost_consumers::mark_copied(&site.cluster).await.unwrap();
+    for (takes_over, goes_on) in [(false, false), (true, true), (false, true)] {
+        let ends = (site.cluster.clone(), site.vault.clone());
+        let options = Options { place: "s3://shops/second".into(), keep: None, takes_over };
+        let run = async { Backup::open(ends, options, Arc::default(), |_| ()).await?.once().await };
+        assert_eq!(run.await.is_ok(), goes_on);
+    }
+}

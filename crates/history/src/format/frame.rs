@@ -22,6 +22,7 @@ use super::{Extent, ObjectId, zstandard};
 
 pub const HEADER_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
+const LABEL_BYTES: usize = 17;
 /// The magic number of a skippable frame, and the size of what follows it.
 const LABEL_START: [u8; 8] = [0x50, 0x2A, 0x4D, 0x18, 9, 0, 0, 0];
 
@@ -61,14 +62,28 @@ pub fn seal<'a, B: Block>(
     frame.into()
 }
 
-/// Ties a sealed frame to its object. If it `is_followed`, the object must not end with it.
-pub fn labelled(frame: &[u8], object: ObjectId, is_followed: bool) -> Vec<u8> {
+/// Adds a sealed frame to an object's bytes, with that object's label in place of any other. If it
+/// `is_followed`, the object must not end with it.
+pub fn append(bytes: &mut Vec<u8>, frame: &[u8], object: ObjectId, is_followed: bool) -> Extent {
+    let start = bytes.len();
+    bytes.put_slice(unlabelled(frame));
+    bytes.put_slice(&name(object));
+    bytes.put_u8(is_followed.into());
+    let len = (bytes.len() - start + CHECKSUM_BYTES) as u32;
+    (&mut bytes[start + 3..]).put_u32_le(len);
+    bytes.put_u64_le(checksum(&bytes[start..]));
+    Extent { object, offset: u32::try_from(start).expect("an object is far below 4 GiB"), len }
+}
+
+/// How many bytes [`append`] adds.
+pub fn stored_size(frame: &[u8]) -> usize {
+    unlabelled(frame).len() + LABEL_BYTES + CHECKSUM_BYTES
+}
+
+/// A frame without its label and its checksum.
+fn unlabelled(frame: &[u8]) -> &[u8] {
     let covered = &frame[..frame.len() - CHECKSUM_BYTES];
-    let mut frame = [covered, &name(object), &[is_followed.into()]].concat();
-    let len = (frame.len() + CHECKSUM_BYTES) as u32;
-    (&mut frame[3..]).put_u32_le(len);
-    frame.put_u64_le(checksum(&frame));
-    frame
+    &covered[..covered.len() - zstandard::after_frame(&covered[HEADER_BYTES..]).len()]
 }
 
 /// A label without its last byte.

@@ -29,10 +29,10 @@ enum Body {
 
 impl Body {
     /// What the part itself holds of the block.
-    fn bytes(&self) -> &[u8] {
+    fn stored_size(&self) -> usize {
         match self {
-            Self::Frame(frame) => frame,
-            Self::Elsewhere(_) => &[],
+            Self::Frame(frame) => frame::stored_size(frame),
+            Self::Elsewhere(_) => 0,
         }
     }
 }
@@ -139,11 +139,11 @@ impl PartWriter {
         let (mut parts, mut part, mut bytes) = (Vec::new(), first, 0);
         for Run { section, volume, blocks } in self.runs {
             for block in blocks {
-                if bytes > 0 && bytes + block.1.bytes().len() > bytes_max {
+                if bytes > 0 && bytes + block.1.stored_size() > bytes_max {
                     parts.push(mem::replace(&mut part, Self::new(self.tuning)));
                     bytes = 0;
                 }
-                bytes += block.1.bytes().len();
+                bytes += block.1.stored_size();
                 part.push(section, &volume, block);
             }
         }
@@ -157,22 +157,17 @@ impl PartWriter {
 
     /// The object's bytes, and the segment that ends with it. It adds the part to `draft`.
     pub fn finish(&self, object: ObjectId, draft: &mut Draft) -> (Bytes, Segment) {
-        // Every read starts at these frames. The others have no label, as merges copy them unread.
-        let own = |frame: Bytes| frame::labelled(&frame, object, false);
         let blocks = self.runs.iter().flat_map(|run| &run.blocks);
-        let blocks_bytes: usize = blocks.map(|(_, body)| body.bytes().len()).sum();
+        let blocks_bytes: usize = blocks.map(|(_, body)| body.stored_size()).sum();
         let mut bytes = Vec::with_capacity(blocks_bytes + blocks_bytes / 16);
-        let mut append = |frame: &[u8]| {
-            let offset = u32::try_from(bytes.len()).expect("an object is far below 4 GiB");
-            bytes.extend_from_slice(frame);
-            Extent { object, offset, len: frame.len() as u32 }
-        };
-        let leaf = append(&own(self.leaf(&draft.earlier_logs)));
+        let mut append = |frame: &[u8]| frame::append(&mut bytes, frame, object, false);
+        let leaf = append(&self.leaf(&draft.earlier_logs));
         for Run { section, volume, blocks } in &self.runs {
             draft.has_cuts |= *section == Section::Cuts;
             for (about, body) in blocks {
                 draft.weight_bytes += u64::from(about.weight_bytes);
-                let extent = append(body.bytes());
+                let Body::Frame(frame) = body else { continue };
+                let extent = append(frame);
                 if draft.level == 0 && *section == Section::Log {
                     draft.earlier_logs.insert(volume.clone(), extent);
                 }
@@ -190,10 +185,10 @@ impl PartWriter {
         ledger.forks.extend(self.forks.clone());
         let index = match root.leaves[..] {
             [only] => Index::Leaf(only),
-            _ => Index::Root(append(&own(frame::seal::<Root>(root, [])))),
+            _ => Index::Root(append(&frame::seal::<Root>(root, []))),
         };
-        let heads = append(&own(frame::seal::<Heads>(heads, [])));
-        let ledger = (!ledger.is_empty()).then(|| append(&own(frame::seal::<Ledger>(ledger, []))));
+        let heads = append(&frame::seal::<Heads>(heads, []));
+        let ledger = (!ledger.is_empty()).then(|| append(&frame::seal::<Ledger>(ledger, [])));
         (bytes.into(), Segment { level, time, weight_bytes, index, has_cuts, heads, ledger, trim })
     }
 
@@ -206,7 +201,7 @@ impl PartWriter {
                     Some(earlier_logs.get(volume).copied().map_or(place, Elsewhere::At))
                 }
             }));
-            let blocks = blocks.iter().map(|(about, body)| (about, body.bytes().len() as u32));
+            let blocks = blocks.iter().map(|(about, body)| (about, body.stored_size() as u32));
             runs.push(Run { section, volume: volume.clone(), blocks: blocks.collect() });
         }
         let none = Shortcuts::default();

@@ -168,14 +168,10 @@ fn seal(
             weight_bytes >= block_bytes && pair[0].page != pair[1].page
         });
         let (block, rest) = rows.split_at(last.map_or(rows.len(), |last| last + 1));
-        let frame = frame::labelled(&RowBlock::seal(&[], block).1, object, !rest.is_empty());
+        let frame =
+            frame::append(&mut part, &RowBlock::seal(&[], block).1, object, !rest.is_empty());
         let pages = block[block.len() - 1].page + 1 - end;
-        pieces.push(Piece {
-            pages,
-            len: frame.len() as u32,
-            whole: block.iter().all(Row::is_whole),
-        });
-        part.extend_from_slice(&frame);
+        pieces.push(Piece { pages, len: frame.len, whole: block.iter().all(Row::is_whole) });
         (rows, end) = (rest, end + pages);
     }
     part.shrink_to_fit();

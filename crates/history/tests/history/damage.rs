@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use fencepost_bucket::{Bucket, Condition, Listed, envelope::checksum};
-use fencepost_core::{Commit, Error, Lsn, PAGE_BYTES, Resize, Result, Write};
-use fencepost_history::{Priority, Tuning};
-use futures::future::try_join_all;
+use fencepost_core::{Changes, Commit, Error, Lsn, PAGE_BYTES, Resize, Result, Write};
+use fencepost_history::{History, Priority, Tuning};
+use fencepost_wire::segments::{Layout, Piece};
+use futures::{StreamExt, future::try_join_all, stream};
 use rand::RngExt;
 
 use crate::world::World;
@@ -119,8 +120,8 @@ async fn copy(world: &World) -> Result<()> {
 async fn an_object_with_the_bytes_of_another_as_long_is_named() {
     let mut world = World::new(4, 1, Tuning::default());
     for _ in 0..12 {
-        let noise = Vec::from_iter((0..PAGE_BYTES).map(|_| world.random.random()));
-        world.commit_uploaded(0, vec![Write::whole(0, noise.into())]).await;
+        let write = noise(&mut world, 0);
+        world.commit_uploaded(0, vec![write]).await;
         world.flush().await;
     }
     let (listed, mut kinds) = (world.bucket.listing().await, BTreeSet::new());
@@ -157,12 +158,86 @@ async fn a_copy_refuses_a_cut_upload_of_a_segment_with_too_many_shortcuts() {
     let key = world.keys().await.into_iter().find(|key| key.ends_with(".upload0")).unwrap();
     let sound = world.store.get(&key).await.unwrap().unwrap().bytes;
     let size = u32::from_le_bytes(sound[3..7].try_into().unwrap());
-    // Before 0.6 a frame had no label, which takes 17 bytes before the checksum's 8.
-    let mut unlabelled = sound[..size as usize - 25].to_vec();
-    unlabelled[3..7].copy_from_slice(&(size - 17).to_le_bytes());
-    unlabelled.extend(checksum(&unlabelled).to_le_bytes());
-    for first_frame in [sound.slice(..size as usize), unlabelled.into()] {
+    for first_frame in [sound.slice(..size as usize), unlabelled(&sound)] {
         replace(&world, &key, Some(first_frame)).await;
         assert!(matches!(copy(&world).await, Err(Error::Damaged { object, .. }) if object == key));
+    }
+}
+
+fn noise(world: &mut World, page: u32) -> Write {
+    Write::whole(page, (0..PAGE_BYTES).map(|_| world.random.random::<u8>()).collect())
+}
+
+/// Each state of a page is right, or fails.
+async fn assert_no_wrong_page(world: &World, node: &History, page: u32) {
+    for lsn in (1..=world.flushed(0).0).map(Lsn) {
+        let (name, pages) = (&world.names[0], [page]);
+        let read = node.pages(&world.state, name, lsn, &pages, Priority::Live).await;
+        assert!(
+            read.ok().is_none_or(|it| it == world.volumes[name].pages(lsn, &pages)),
+            "a wrong page"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_replaced_under_its_cached_index_gives_no_wrong_page() {
+    let mut world =
+        World::new(6, 1, Tuning { step_bytes: 64 << 20, part_bytes: 8 << 20, ..Tuning::tiny() });
+    // Nodes read old segments block by block. Each of these has four commits.
+    let mut old = Vec::new();
+    for _ in 0..12 {
+        for _ in 0..4 {
+            let writes = (0..40).map(|page| noise(&mut world, page)).collect();
+            world.commit(0, writes, Resize::Fit);
+            world.compact().await;
+        }
+        old.append(&mut world.state.segments);
+    }
+    world.state.segments = old;
+    let (node, keys) = (world.cold(), world.keys().await);
+    assert_no_wrong_page(&world, &node, 35).await;
+    let objects = try_join_all(keys.iter().map(|key| world.store.get(key))).await.unwrap();
+    for object in objects.into_iter().flatten() {
+        for key in &keys {
+            replace(&world, key, Some(object.bytes.clone())).await;
+        }
+        assert_no_wrong_page(&world, &node, 5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a wrong page")]
+async fn an_upload_of_0_5_with_the_bytes_of_another_gives_no_wrong_page() {
+    let mut world = World::new(7, 1, Tuning::default());
+    for _ in 0..2 {
+        let write = noise(&mut world, 0);
+        world.commit_uploaded_by_0_5(write).await;
+    }
+    let [key, other] = world.keys().await.try_into().unwrap();
+    world.flush().await;
+    replace(&world, &key, world.store.get(&other).await.unwrap().map(|it| it.bytes)).await;
+    assert_no_wrong_page(&world, &world.cold(), 0).await;
+}
+
+/// An object's first frame as before 0.6, with no label, which takes 17 bytes before the checksum's 8.
+fn unlabelled(object: &[u8]) -> Bytes {
+    let size = u32::from_le_bytes(object[3..7].try_into().unwrap());
+    let mut frame = object[..size as usize - 25].to_vec();
+    frame[3..7].copy_from_slice(&(size - 17).to_le_bytes());
+    frame.extend(checksum(&frame).to_le_bytes());
+    frame.into()
+}
+
+impl World {
+    async fn commit_uploaded_by_0_5(&mut self, write: Write) {
+        let (name, writes) = (&self.names[0], stream::iter([Ok(vec![write.clone()])]).boxed());
+        let mut bulk = self.history.upload(name, self.tenure, writes).await.unwrap();
+        let key = Layout::of(name, &bulk).unwrap().parts().next().unwrap().key();
+        let frame = unlabelled(&self.store.get(&key).await.unwrap().unwrap().bytes);
+        bulk.layout =
+            Layout::encode(&[vec![Piece { pages: 1, len: frame.len() as u32, whole: true }]]);
+        replace(self, &key, Some(frame)).await;
+        self.accept(0, Changes::Bulk(bulk.into()), &[write], Resize::Fit);
     }
 }

@@ -130,9 +130,16 @@ async fn a_merge_whose_object_is_refused_for_its_size_goes_on_in_smaller_steps()
         world.commit(0, writes, Resize::Fit);
         world.flush().await;
     }
-    let refused = world.history.merge(world.shard, world.tenure, &world.state, &world.horizon);
-    assert!(refused.await.is_err());
-    world.compact().await;
+    let mut refusals = 0;
+    loop {
+        match world.history.merge(world.shard, world.tenure, &world.state, &world.horizon).await {
+            Ok(Some(edit)) => world.apply(&edit).await,
+            Ok(None) => break,
+            Err(_) => refusals += 1,
+        }
+        assert!(refusals <= 2);
+    }
+    assert!(refusals > 0);
     assert_eq!(world.state.segment_count(), 1);
     world.assert_verifies().await;
 }

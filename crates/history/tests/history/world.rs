@@ -136,7 +136,7 @@ impl World {
         self.accept(volume, Changes::Fork(fork.into()), &writes, Resize::To(page_count));
     }
 
-    fn accept(&mut self, volume: usize, changes: Changes, writes: &[Write], resize: Resize) {
+    pub fn accept(&mut self, volume: usize, changes: Changes, writes: &[Write], resize: Resize) {
         let volume = self.names[volume].clone();
         let model = self.volumes.get_mut(&volume).unwrap();
         let before = model.last();

@@ -69,13 +69,20 @@ async fn a_source_that_was_put_back_is_refused_also_once_it_is_longer_again() {
 
     shell.remove("").await;
     shell.overwrite(&early).await;
-    let backup = format!("{backup} --take-over");
-    shell.fails(&backup, "lacks LSN 3 of shop");
+    // So only the commits can show it, and each run must find that out for itself.
+    shell.remove("lineage").await;
+    let is_refused = async |shell: &Shell| {
+        let known = spare.keys("generations/").await.len();
+        shell.fails(&backup, "lacks LSN 3 of shop");
+        assert_eq!(spare.recovered("").await, saved);
+        spare.bucket().delete(&spare.keys("generations/").await[known..]).await.unwrap();
+    };
+    is_refused(&shell).await;
     shell.cluster.restart_all(Disk::Empty).await.unwrap();
     shell.ok(&"printf other | fencepost write shop 0 - --offset 0\n".repeat(4));
-    shell.fails(&backup, "lacks LSN 3 of shop");
+    is_refused(&shell).await;
     shell.await_flush().await;
-    shell.fails(&backup, "lacks LSN 3 of shop");
+    is_refused(&shell).await;
     assert_eq!(spare.recovered("").await, saved);
 }
 
