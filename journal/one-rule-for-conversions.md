@@ -23,7 +23,7 @@ A shared index converts only a value that stands whole in the row, as a column o
 | Look at every number in a row | My first plan. But a UUID such as `1e999999-...` starts with a number that is out of range, so sales would be refused at random. Hence each use has its own column or key, also without rowids. |
 | Work each conversion's operand out in a second database | Exact, but it needs a copy of the table with its collations and generated columns, and an insert for each row. |
 | A JSON library in place of `dbfile::json` | It would have to give a number's spelling, and take whatever any build takes of JSON5 and JSONB. |
-| Refuse a client's import for any index that may convert | It would refuse most tidy files. A node now notes for each page which fields hold a doubtful value, in 8 more bytes. |
+| Refuse a client's import for any index that may convert | It would refuse most tidy files. A node now notes for each page which fields hold a doubtful value, in 16 more bytes. |
 
 ## What the property test added
 
@@ -34,7 +34,7 @@ It ran on 3.38, 3.40, 3.45, 3.50, 3.53 and 3.54. With a probe of about 1,000 odd
 |---|---|---|
 | `'Inf' * 1` | infinity | 0 |
 | `'5.5′' / 2` in UTF-16 | 2 | 2.75 |
-| A number and a zero byte | a number | up to 3.50, a text |
+| [A number and a zero byte](bugs/number-with-a-zero-byte.md) | a number | up to 3.50, a text |
 
 So a release that changes the nodes' SQLite must run this test with more seeds (`FENCEPOST_SEED`) and builds (`FENCEPOST_SQLITES`).
 

@@ -6,6 +6,7 @@
 - **Fix:** [The rule for conversions](../one-rule-for-conversions.md) covers FTS3, FTS4 and FTS5. The extension looks at the tables that feed the index: its content, and those that its views and triggers name.
   Texts and tidy reals pass, as does a change to another column of a rare row. An import rebuilds an index that has such a real.
 - **Test:** `tests/sqlites/test_full_text.py`. Its case for FTS4 first passed without the fix, as FTS4 drops all words with its last row.
-- **Cost:** A till looks at the changed rows of those tables, unless all indexed columns are `TEXT`. A trigger or a view is not parsed, so one with any arithmetic counts as computing with each real that it names, and those rows are the nodes'.
+- **Cost:** A till looks at the changed rows of those tables, unless all indexed columns are `TEXT`. If a trigger or a view computes a real for the index, no row shows it, so those rows are the nodes'.
+- **Attempt:** My first version counted every word of a view. So `price * 1.2` in a column that the index does not have stopped all of a till's writes. Now only the indexed results are traced.
 - **Open:** A program may bind a real straight to an index with `content=''`, or to a `'delete'` command. No table holds it then, and the pages are those that the text `'1.21'` gives, which must pass.
   So no check of pages can tell. `contentless_delete=1` is safe. Expected to fail: `test_a_real_that_no_table_holds_leaves_no_word_behind`.

@@ -60,6 +60,26 @@ def test_reals_that_it_does_not_index_pass(till):
     assert till.execute("SELECT count(*) FROM search('tea'), notes('tea')").fetchall() == [(1,)]
 
 
+@pytest.mark.parametrize(
+    ("label", "is_real"),
+    [("upper(name)", False), ("name || gross", True), ("price", True), ("id / 3.0", True)],
+)
+@pytest.mark.parametrize("content", ["''", "shelf"])
+def test_only_the_indexed_results_of_a_view_count(commands, till, refusal, content, label, is_real):
+    commands.values(f"""{ITEMS}
+        CREATE VIEW priced AS SELECT *, price * 1.2 AS gross FROM items WHERE kg * 2 > 0.5;
+        CREATE VIEW shelf AS SELECT id, gross, {label} AS text FROM priced;
+        CREATE VIRTUAL TABLE search USING fts5(gross UNINDEXED, text, content={content});
+        CREATE TRIGGER added AFTER INSERT ON items BEGIN INSERT INTO search(rowid, gross, text)
+            SELECT -id, gross * 1.5, text FROM shelf WHERE id = new.id; END""")
+    insert = "INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 1.1 * 1.1)"
+    if is_real:
+        assert "SQL over HTTP" in refusal(insert)
+    else:
+        till.execute(insert)
+        assert commands.values("SELECT rowid FROM search('tea')") == [-1]
+
+
 def test_a_till_leaves_a_node_s_real_alone_and_still_sells(commands, till, refusal):
     commands.values(f"{shop()} INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 9)")
     till.executescript("UPDATE items SET kg = 1.1 * 1.1; INSERT INTO items VALUES (2, 'jam', 2, 1)")

@@ -2,6 +2,8 @@
 
 import pytest
 
+from .test_other_imports import by_python
+
 LONG = "x" * 300_000
 
 
@@ -26,3 +28,10 @@ def test_an_index_may_name_a_generated_column_many_times(commands, file):
     path = file(f"CREATE TABLE t(a INTEGER, g AS (a + 1)); {indexes}")
     assert commands.run("import", commands.volume, path)[0] == 0
     assert commands.values("SELECT count(*) FROM t") == [0]
+
+
+def test_an_import_does_not_trace_a_long_view_for_each_full_text_index(cluster, volume, file):
+    view = f"CREATE VIEW v AS SELECT a FROM t WHERE a IN ({'1, ' * 50_000} 1);"
+    indexes = "".join(f"CREATE VIRTUAL TABLE s{n} USING fts5(a, content=v);" for n in range(100))
+    path = file(f"BEGIN; CREATE TABLE t(a TEXT); {view} {indexes} COMMIT")
+    assert "rare values" in (by_python(cluster, volume, path) or "it came")

@@ -91,3 +91,23 @@ def test_a_shop_that_has_them_goes_on_but_gets_no_index_on_that_default(
     till.executescript(f"{NEWER} ALTER TABLE t ADD z; ALTER TABLE t RENAME price TO p; VACUUM")
     code, printed = commands.run("sql", commands.volume, "CREATE INDEX i ON t(p)")
     assert code == 1 and "UPDATE" in printed, printed
+
+
+@pytest.mark.parametrize("kind", ["", " WITHOUT ROWID"])
+@pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16be"])
+def test_no_numeric_column_keeps_a_number_with_a_zero_byte(
+    commands, till, refusal, file, kind, encoding
+):
+    """A node's update would make a number of it, behind any index."""
+    shop = f"""PRAGMA encoding = '{encoding}';
+        CREATE TABLE t(x INTEGER PRIMARY KEY, w, y REAL){kind}; CREATE INDEX i ON t(y); {NEWER}
+        CREATE TABLE texts(x INTEGER PRIMARY KEY, w, y TEXT){kind};
+        INSERT INTO texts VALUES (1, 2, '5' || char(0));
+        UPDATE t SET w = '5' || char(0), y = '5 kg' || char(0) WHERE x = 1;"""
+    till.executescript(shop)
+    stray = "UPDATE t SET w = zeroblob({}), y = '5' || char(0) WHERE x = 2000;"
+    for length in 1, 9000:
+        assert "zero byte" in refusal(stray.format(length))
+    assert commands.values("UPDATE t SET w = 1; PRAGMA integrity_check") == ["ok"]
+    code, printed = commands.run("import", f"{commands.volume}-2", file(shop + stray.format(1)))
+    assert code == 1 and "zero byte" in printed, printed

@@ -5,13 +5,14 @@
 //! index is shared only if it is made of [listed expressions](crate::expression). Any other has an
 //! [`Owner`], and no other SQLite may search it or write to its table.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use fencepost_core::PageNo;
 
 use crate::Schema;
 use crate::column::Column;
-use crate::fulltext::FullText;
+use crate::fulltext::FullTexts;
+use crate::lineage::Tangled;
 use crate::rare::Risk;
 use crate::records::{self, Outline};
 use crate::schema::Entry;
@@ -19,6 +20,8 @@ use crate::stored::{Rewrite, Stored};
 use crate::table::{Declaration, Owner};
 use crate::uses::Use;
 use crate::words::{is, lexemes};
+
+const NAME_CHARS_MAX: usize = 1000;
 
 /// How an SQLite reads the decimals in a JSON document. That depends on its build, not only on its version.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +85,7 @@ pub(crate) struct Table {
     pub fields: usize,
     pub disputed: Vec<(usize, String)>,
     pub indexes: usize,
+    pub numeric: BTreeSet<usize>,
     stored: Option<Stored>,
 }
 
@@ -156,6 +160,7 @@ impl Catalog {
                 };
                 this.owned.push(Index { name, table, sql, root, table_root, owner });
             }
+            let numeric = declaration.numeric();
             let Declaration { fields, disputed, stored, .. } = declaration;
             this.tables.push(Table {
                 name: table.name.clone(),
@@ -164,27 +169,37 @@ impl Catalog {
                 fields,
                 disputed,
                 indexes: indexes.len(),
+                numeric,
             });
         }
         this
     }
 
     fn watch_full_text(&mut self, entries: &[Entry]) {
-        let named = entries.iter().filter(|entry| matches!(&*entry.kind, "table" | "view"));
-        let named = HashMap::from_iter(named.map(|entry| (entry.name.to_ascii_lowercase(), entry)));
-        let stored = |name: &str| named.get(name).and_then(|it: &&Entry| Some((*it, it.root?)));
-        let mut declarations = HashMap::new();
+        let (mut all, mut declarations) = (FullTexts::new(entries), HashMap::new());
         for entry in entries.iter().filter(|entry| entry.kind == "table" && entry.root.is_none()) {
-            let Some(index) = FullText::of(entry, &named, entries) else { continue };
-            let Some((_, root)) = stored(&index.words) else { continue };
-            for (source, uses) in index.sources {
-                let Some((source, table_root)) = stored(&source) else { continue };
-                let declare = || Declaration::new(&lexemes(&source.sql));
-                let risk = declarations.entry(table_root).or_insert_with(declare).held(uses);
-                let (name, table, sql) = (entry.name.clone(), source.name.clone(), String::new());
-                let index =
-                    Watched { name, table, sql, root, table_root, risk, is_full_text: true };
-                self.watched.extend((!index.risk.columns.is_empty()).then_some(index));
+            let Some((words, sources)) = all.judge(entry) else { continue };
+            let named = &all.lineage.named;
+            let Some(root) = named.get(&words).and_then(|table| table.root) else { continue };
+            let watch = |table: &Entry, risk: Risk| {
+                let table_root = table.root.filter(|_| !risk.columns.is_empty())?;
+                // A copy for each table must not be long.
+                let name = entry.name.chars().take(NAME_CHARS_MAX).collect();
+                let (table, sql) = (table.name.clone(), String::new());
+                Some(Watched { name, table, sql, root, table_root, risk, is_full_text: true })
+            };
+            match sources {
+                Ok(sources) => {
+                    self.watched.extend(sources.into_iter().filter_map(|(name, uses)| {
+                        let table = named[&name];
+                        let declare = || Declaration::new(&lexemes(&table.sql));
+                        watch(table, declarations.entry(name).or_insert_with(declare).held(uses))
+                    }))
+                }
+                Err(Tangled) => {
+                    let tables = entries.iter().filter(|entry| entry.kind == "table");
+                    return self.watched.extend(tables.filter_map(|it| watch(it, Risk::of_all())));
+                }
             }
         }
     }

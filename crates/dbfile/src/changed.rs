@@ -155,11 +155,11 @@ pub fn find<T, E>(
     Ok(None)
 }
 
-fn cells(node: &Node) -> impl Iterator<Item = Cell<'_>> {
+pub(crate) fn cells(node: &Node) -> impl Iterator<Item = Cell<'_>> {
     (0..node.cells).filter_map(|at| node.cell(at))
 }
 
-fn record<E>(
+pub(crate) fn record<E>(
     cell: Cell<'_>,
     usable: usize,
     mut read: impl FnMut(PageNo) -> Result<Option<Page>, E>,

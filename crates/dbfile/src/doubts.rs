@@ -3,9 +3,12 @@
 //! A node sees an import's pages once, before it knows whose they are. With this it can still tell that
 //! an index on tidy values needs no rebuilding.
 
+use std::collections::BTreeSet;
+
 use crate::btree::Node;
 use crate::changed::{fields, kinds};
 use crate::rare::{Risk, Value};
+use crate::strays::is_stray;
 use crate::uses::Use;
 
 /// A bit for each field. The last bit stands for all later fields too.
@@ -13,6 +16,8 @@ use crate::uses::Use;
 pub struct Doubts {
     read: u32,
     printed: u32,
+    /// Of [strays](crate::strays). These are refused, so no bit stands for other fields.
+    strays: u64,
 }
 
 fn bit(field: usize) -> u32 {
@@ -20,7 +25,7 @@ fn bit(field: usize) -> u32 {
 }
 
 impl Doubts {
-    pub fn of(node: &Node) -> Self {
+    pub fn of(node: &Node, encoding: u32) -> Self {
         let mut this = Self::default();
         for cell in (0..node.cells).filter_map(|at| node.cell(at)) {
             let mut local = fields(cell.local).fuse();
@@ -31,9 +36,12 @@ impl Doubts {
                 };
                 // A value that goes on in another page may be any.
                 let value = local.next();
+                if field < 64 && value.is_some_and(|value| is_stray(value, encoding)) {
+                    this.strays |= 1 << field;
+                }
                 if (kind == 7 || kind >= 12)
                     && *bits & bit(field) == 0
-                    && value.is_none_or(|value| is_doubtful(how, value))
+                    && value.is_none_or(|value| is_doubtful(how, value, encoding))
                 {
                     *bits |= bit(field);
                 }
@@ -43,7 +51,15 @@ impl Doubts {
     }
 
     pub fn or(self, other: Self) -> Self {
-        Self { read: self.read | other.read, printed: self.printed | other.printed }
+        Self {
+            read: self.read | other.read,
+            printed: self.printed | other.printed,
+            strays: self.strays | other.strays,
+        }
+    }
+
+    pub fn has_stray(self, fields: &BTreeSet<usize>) -> bool {
+        self.strays != 0 && fields.range(..64).any(|field| self.strays >> field & 1 == 1)
     }
 
     /// Whether the table may hold a value that is rare for the index.
@@ -60,8 +76,7 @@ impl Doubts {
     }
 }
 
-/// A number in UTF-16 has zero bytes.
-fn is_doubtful(how: Use, field: (usize, &[u8])) -> bool {
-    (how == Use::Read && field.1.contains(&0))
-        || Value::of_field(field, 1).is_some_and(|it| it.misconverted(how, None).is_some())
+fn is_doubtful(how: Use, field: (usize, &[u8]), encoding: u32) -> bool {
+    let risk = Risk { encoding, ..Risk::default() };
+    Value::of_field(field, encoding).is_some_and(|it| risk.in_value(how, &it, None).is_some())
 }

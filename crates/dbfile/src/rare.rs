@@ -38,6 +38,7 @@ pub(crate) struct Place {
 /// A value of a type that can be rare.
 #[derive(PartialEq)]
 pub(crate) enum Value<'a> {
+    /// Or NULL, which also stands for the rowid.
     Integer,
     Real(f64),
     /// In UTF-8.
@@ -61,10 +62,9 @@ impl<'a> Value<'a> {
     /// Takes one of a record's [`fields`].
     pub fn of_field((kind, bytes): (usize, &'a [u8]), encoding: u32) -> Option<Self> {
         Some(match kind {
-            0 => return None,
             7 => Self::Real(f64::from_be_bytes(*bytes.first_chunk()?)),
             // A `REAL` column keeps a whole number of up to 6 bytes as an integer, which all print alike.
-            1..=6 | 8..12 => Self::Integer,
+            ..7 | 8..12 => Self::Integer,
             _ if kind % 2 == 0 => Self::Blob(bytes.into()),
             _ => Self::Text(utf8(bytes, encoding)),
         })
@@ -98,6 +98,14 @@ impl<'a> Value<'a> {
 }
 
 impl Risk {
+    /// For an index that cannot be traced, so that each row is the nodes'.
+    pub(crate) fn of_all() -> Self {
+        Self {
+            columns: vec![(Use::Scale, Place { field: None, default: None })],
+            ..Self::default()
+        }
+    }
+
     /// Whether the rows may hold what any build has made of a value, as opposed to the index alone.
     pub fn is_stored(&self) -> bool {
         self.is_stored
@@ -125,7 +133,7 @@ impl Risk {
         })
     }
 
-    fn in_value(&self, how: Use, value: &Value<'_>, build: Build<'_>) -> Found {
+    pub(crate) fn in_value(&self, how: Use, value: &Value<'_>, build: Build<'_>) -> Found {
         let as_text = |text| self.in_value(how, &Value::Text(text), build);
         match (how, value) {
             (Use::Cut, Value::Blob(blob)) if blob.is_empty() => Some("an empty blob"),

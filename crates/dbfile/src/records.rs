@@ -11,6 +11,7 @@ use fencepost_core::{Page, PageNo};
 use crate::btree::{Node, varint};
 use crate::catalog::{Catalog, Table};
 use crate::doubts::Doubts;
+use crate::{header, strays};
 
 /// All that the check needs of a page of a b-tree.
 #[derive(Clone)]
@@ -22,7 +23,7 @@ pub struct Outline {
 }
 
 impl Outline {
-    /// `None` for any other page. `usable` is [`usable_bytes`](crate::header::usable_bytes).
+    /// `None` for any other page. `usable` is [`usable_bytes`](header::usable_bytes).
     pub fn of(page: PageNo, bytes: Page, usable: usize) -> Option<Self> {
         let node = Node::parse(page, bytes, usable)?;
         let children = (0..=node.cells).filter(|_| !node.is_leaf).filter_map(|at| node.child(at));
@@ -46,9 +47,11 @@ impl Outline {
         Some(this)
     }
 
-    /// The same, with what [`Catalog::of_file`] needs too.
-    pub fn with_values(page: PageNo, bytes: Page, usable: usize) -> Option<Self> {
-        let doubts = Doubts::of(&Node::parse(page, bytes.clone(), usable)?);
+    /// The same, with what a file's values need too. `first` is its first page.
+    pub fn with_values(page: PageNo, bytes: Page, first: &[u8]) -> Option<Self> {
+        let (usable, encoding) =
+            (header::usable_bytes(first)?, header::number(first, header::TEXT_ENCODING) & 3);
+        let doubts = Doubts::of(&Node::parse(page, bytes.clone(), usable)?, encoding);
         Some(Self { doubts, ..Self::of(page, bytes, usable)? })
     }
 
@@ -115,6 +118,9 @@ fn flaw_of(table: &Table, page: &Outline) -> Option<String> {
              show it in the next one that is added; use DROP COLUMN, or rewrite the rows with an \
              UPDATE that sets a column to itself"
         ));
+    }
+    if page.doubts.has_stray(&table.numeric) {
+        return Some(strays::flaw(name));
     }
     let lacked = table.disputed.iter().find(|(field, _)| *field >= page.fewest_fields.into());
     lacked.map(|(_, column)| {

@@ -60,7 +60,7 @@ impl Sketch {
         }
         let Some(usable) = self.usable.filter(|_| page < self.page_count) else { return };
         self.outlines.resize_with(self.page_count as usize, || None);
-        let outline = Outline::with_values(page, data.clone(), usable);
+        let outline = Outline::with_values(page, data.clone(), self.kept.get(&0).unwrap_or(data));
         self.children += outline.as_ref().map_or(0, Outline::child_count);
         // Free pages may still look like inner ones.
         self.outlines[page as usize] = outline.filter(|_| self.children <= 2 * self.outlines.len());

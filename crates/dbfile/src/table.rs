@@ -1,6 +1,6 @@
 //! What a `CREATE TABLE` says of its columns.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use crate::column::{Column, OF_TABLE};
@@ -166,6 +166,12 @@ impl Declaration {
         let unlisted = |(Owner::Nodes(part) | Owner::Program(part))| part;
         let column = |name: &str| Some(self.columns.get(name)?.clone().map_err(unlisted));
         judge(words, &column).map_err(|part| Owner::Nodes(shortened(&part)))
+    }
+
+    /// The fields of its numeric columns.
+    pub fn numeric(&self) -> BTreeSet<usize> {
+        let numeric = self.places.values().filter(|(kind, _)| *kind == Kind::Number);
+        numeric.filter_map(|(_, place)| place.field).collect()
     }
 
     /// The uses of a term that is one column.

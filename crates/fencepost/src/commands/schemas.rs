@@ -159,7 +159,7 @@ impl Volume<'_> {
             }
         };
         let first = known.get(&0).filter(|first| header::is_sqlite(first));
-        let Some(usable) = first.and_then(|it| header::usable_bytes(it)) else {
+        let Some(first) = first.filter(|it| header::usable_bytes(it).is_some()) else {
             return Ok(Vec::new());
         };
         let catalog = Catalog::of(&schema);
@@ -168,7 +168,7 @@ impl Volume<'_> {
             let mut outlines = Vec::new();
             for pages in Vec::from_iter(0..page_count).chunks(BATCH_PAGES) {
                 let read = pages.iter().zip(self.read(pages).await?);
-                outlines.extend(read.map(|(page, data)| Outline::with_values(*page, data, usable)));
+                outlines.extend(read.map(|(page, data)| Outline::with_values(*page, data, first)));
             }
             let outline = |page| Result::<_>::Ok(outlines.get(page as usize).cloned().flatten());
             found.extend(records::flaw(&Catalog::default(), &catalog, outline)?);

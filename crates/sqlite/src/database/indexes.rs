@@ -7,10 +7,10 @@ use std::collections::{BTreeSet, HashMap};
 
 use fencepost_client::{Page, PageNo};
 use fencepost_dbfile::btree::{Node, pointer};
-use fencepost_dbfile::changed::Parents;
+use fencepost_dbfile::changed::{Parents, Side};
 use fencepost_dbfile::records::{self, Outline};
 use fencepost_dbfile::words::{starts_with, tokens};
-use fencepost_dbfile::{Catalog, Schema, catalog::Index, header, inserts_into};
+use fencepost_dbfile::{Catalog, Schema, catalog::Index, header, inserts_into, strays};
 use libsqlite3_sys as sys;
 
 use super::Database;
@@ -176,6 +176,10 @@ impl Database {
             true => self.first_flaw(&Catalog::default(), next.as_ref().unwrap_or(&before)),
             false => next.as_ref().map_or(Ok(None), |next| self.first_flaw(&before, next)),
         };
+        let flaw = match flaw {
+            Ok(None) if !is_vacuum => self.first_stray(next.as_ref().unwrap_or(&before)),
+            flaw => flaw,
+        };
         let mut parents = std::mem::take(&mut self.indexes.parents);
         let values = self.check_values(&before, next.as_ref().unwrap_or(&before), &mut parents);
         (self.indexes.catalog, self.indexes.parents) = (before, parents);
@@ -187,6 +191,13 @@ impl Database {
         let usable = self.page(0)?.as_deref().and_then(header::usable_bytes).unwrap_or_default();
         records::flaw(before, after, |page| {
             Ok(self.page(page)?.and_then(|data| Outline::of(page, data, usable)))
+        })
+    }
+
+    fn first_stray(&mut self, catalog: &Catalog) -> Result<Option<String>> {
+        strays::in_draft(catalog, &Vec::from_iter(self.draft.pages()), |side, page| match side {
+            Side::Old => self.stored_page(page),
+            Side::New => self.page(page),
         })
     }
 

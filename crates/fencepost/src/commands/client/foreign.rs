@@ -18,19 +18,19 @@ pub fn check(file: &File, page_count: u32) -> Result<Schema> {
     let read = |page| read(file, page_count, page);
     let Some(first) = read(0)? else { return Ok(Schema::default()) };
     ensure!(!header::is_encrypted(&first), "{}", header::ENCRYPTED);
-    let Some(usable) = header::usable_bytes(&first).filter(|_| header::is_sqlite(&first)) else {
+    if header::usable_bytes(&first).is_none() || !header::is_sqlite(&first) {
         return Ok(Schema::default());
-    };
+    }
     let schema = schema(file, page_count)?;
-    let outline = |page| read(page).map(|data| Outline::of(page, data?, usable));
+    let outline = |page| read(page).map(|data| Outline::with_values(page, data?, &first));
     Catalog::of(&schema).refusal_of_import(outline)?.map_or(Ok(schema), |flaw| bail!(flaw))
 }
 
 /// Its indexes of the nodes, and those that it watches, are to be rebuilt.
 pub fn distrusted(file: &File, page_count: u32, schema: &Schema) -> io::Result<Catalog> {
-    let usable = read(file, page_count, 0)?.and_then(|first| header::usable_bytes(&first));
+    let first = read(file, page_count, 0)?;
     Catalog::of_file(schema, |page| {
-        read(file, page_count, page).map(|data| Outline::with_values(page, data?, usable?))
+        read(file, page_count, page).map(|data| Outline::with_values(page, data?, first.as_ref()?))
     })
 }
 
