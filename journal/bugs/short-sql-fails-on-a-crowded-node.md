@@ -5,7 +5,10 @@
 **Cause.** The node ran them all at once, and their 5 s went by the clock. Each got a sliver of a core, so none finished, and all that work was thrown away.
 
 **Fix.** `runner/cores.rs`. A run that is short of a core needs one of as many claims as there are cores. Without one it stops, gives up its turn, and waits up to 3 s. Then it starts afresh, or gets `OVERLOADED`.
-An open transaction cannot start again, but gets that code too if others took its time. The commands try again, and their `--timeout` starts anew whenever another volume finishes.
+An open transaction cannot start again, but gets that code too if others took its time. The commands try again, and their `--timeout` starts anew whenever another volume succeeds.
+
+A review by a model broke the first form of this: four runaways held the claims for 5 s each, so half of another shop's reports were refused. Now a run that has waited in vain goes without a claim, unless over four volumes wait for each core.
+That report is answered 3 s later than on 0.5. `runs_that_wait_in_vain_are_refused_only_in_a_crowd_of_volumes` holds the rule. The commands had also counted a volume that gave up as progress.
 
 **Rejected.**
 

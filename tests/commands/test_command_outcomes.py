@@ -68,6 +68,16 @@ def test_a_script_is_not_run_again_after_it_was_called_saved(commands, gateway):
     assert (code, commands.values(CENTS)) == (1, [105]) and "first statement committed" in printed
 
 
+def test_a_shop_that_gives_up_earns_the_others_no_more_time(commands, gateway):
+    tries = []
+    node = gateway(lambda body: tries.append(body) or (429, b'{"error": "overloaded"}'))
+    others = ",".join(f"{commands.volume}-{number}" for number in range(7))
+    options = "--volume", others, "--node", node, "--timeout", "1"
+    assert commands.migrate({"1.sql": RAISE}, *options)[0] == 1
+    # A pause is at least an eighth of a second.
+    assert len(tries) <= 8 * 9
+
+
 def test_a_node_that_uses_up_the_timeout_does_not_fail_a_migration(commands, gateway, cluster):
     def stall(_):
         time.sleep(3.5)

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use fencepost_core::{Author, CommitId, Error, Head, Lsn, Proposal, VolumeName};
 use fencepost_service::{Service, Transaction};
-use futures::{FutureExt, future::OptionFuture};
+use futures::FutureExt;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Duration, Instant, timeout_at};
 
@@ -237,10 +237,8 @@ impl Runner {
                     METERS.count_rerun("no_core");
                     // With less than its whole time left, it would waste the core.
                     let until = deadline - RUN_TIME_MAX - COMMIT_TIME;
-                    let wait =
-                        (Instant::now() < until).then(|| timeout_at(until, cores::claim(writes)));
                     claim =
-                        Some(OptionFuture::from(wait).await.and_then(Result::ok).ok_or(failure)?);
+                        Some(cores::claim(&request.volume, writes, until).await.ok_or(failure)?);
                     may_be_brief = false;
                 }
                 Err(failure) if failure.is_worn() => may_inherit = false,

@@ -62,13 +62,18 @@ def test_threads_that_outlast_their_answers_leave_other_volumes_readable(start_c
     assert till.one(TEA) == 10
 
 
-def test_reports_that_crowd_a_core_are_not_blamed_and_all_finish(start_cluster):
+@pytest.fixture
+def one_core(start_cluster):
     cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, {min(cores)})
+    os.sched_setaffinity(0, {sorted(cores)[os.getpid() % len(cores)]})
     try:
-        cluster = start_cluster(nodes=1)
+        return start_cluster(nodes=1)
     finally:
         os.sched_setaffinity(0, cores)
+
+
+def test_reports_that_crowd_a_core_are_not_blamed_and_all_finish(one_core):
+    cluster = one_core
     # As many as may read on one node at once. Together they take twice the time limit.
     for shop in range(64):
         Stream(cluster.urls[0], f"shop-{shop}").script(SHOP)

@@ -4,12 +4,16 @@
 //! a core must therefore hold a *claim*, of which there is one for each core. If none is free it stops,
 //! and waits for one without a turn or a thread. Its time then starts afresh.
 //!
-//! Runs that are short, or that get enough, need no claim. So runaways that hold them all shut nobody out.
+//! Runs that are short, or that get enough, need no claim. One that has waited in vain goes without,
+//! unless many volumes wait. So a few whose runaways hold all claims shut nobody out.
 
 use std::{cell::RefCell, sync::LazyLock, time::Duration};
 
+use fencepost_core::VolumeName;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::limits::RUN_TIME_MAX;
 use crate::sqlite::memory;
@@ -20,17 +24,24 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 const SHARES_LEAST: [(Duration, f64); 2] =
     [(Duration::from_millis(20), 0.3), (Duration::from_millis(250), 0.75)];
 
+/// With more volumes than this waiting for each core, the node is overloaded.
+const WAITING_PER_CORE_MAX: usize = 4;
+
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 /// Readers have their own, so that no writer waits for them.
-static CLAIMS: LazyLock<[Semaphore; 2]> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    [cores; 2].map(Semaphore::new)
-});
+static CLAIMS: LazyLock<[Semaphore; 2]> = LazyLock::new(|| [*CORES; 2].map(Semaphore::new));
+/// How many runs of each volume wait.
+static WAITING: LazyLock<Mutex<FxHashMap<VolumeName, usize>>> = LazyLock::new(Mutex::default);
 
 thread_local! {
     static RUN: RefCell<Option<Run>> = const { RefCell::new(None) };
 }
 
-pub type Claim = SemaphorePermit<'static>;
+/// The right to run to the end, with or without a core of its own.
+pub struct Claim {
+    _core: Option<SemaphorePermit<'static>>,
+}
 
 struct Run {
     claims: &'static Semaphore,
@@ -50,8 +61,38 @@ struct Clocks {
     cpu: Duration,
 }
 
-pub async fn claim(writes: bool) -> Claim {
-    CLAIMS[usize::from(writes)].acquire().await.expect("it is never closed")
+struct Waiting<'a>(&'a VolumeName);
+
+impl<'a> Waiting<'a> {
+    fn new(volume: &'a VolumeName) -> Self {
+        *WAITING.lock().entry(volume.clone()).or_default() += 1;
+        Self(volume)
+    }
+
+    fn is_among_few(&self) -> bool {
+        WAITING.lock().len() <= WAITING_PER_CORE_MAX * *CORES
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let mut all = WAITING.lock();
+        match all.get_mut(self.0) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = all.remove(self.0),
+        }
+    }
+}
+
+/// `None` if the run is to be refused.
+pub async fn claim(volume: &VolumeName, writes: bool, until: Instant) -> Option<Claim> {
+    let waiting = (Instant::now() < until).then(|| Waiting::new(volume))?;
+    // The last of a crowd to give up would otherwise find itself among few.
+    let was_among_few = waiting.is_among_few();
+    match timeout_at(until, CLAIMS[usize::from(writes)].acquire()).await {
+        Ok(core) => Some(Claim { _core: core.ok() }),
+        Err(_) => (was_among_few && waiting.is_among_few()).then_some(Claim { _core: None }),
+    }
 }
 
 /// Also says whether other runs are to blame, should `work` have run out of time.
@@ -86,7 +127,10 @@ pub fn look() {
 impl Run {
     fn must_stop(&mut self) -> bool {
         if self.is_starved() {
-            self.claim = self.claim.take().or_else(|| self.claims.try_acquire().ok());
+            self.claim = self
+                .claim
+                .take()
+                .or_else(|| Some(Claim { _core: Some(self.claims.try_acquire().ok()?) }));
             self.has_met_crowd |= self.claims.available_permits() == 0;
             self.has_stopped |= self.can_start_again && self.claim.is_none();
         }
@@ -103,5 +147,26 @@ impl Run {
         let share = (cpu - self.last.cpu).div_duration_f64(span);
         self.last = Clocks { ready, cpu };
         SHARES_LEAST.iter().any(|(had, least)| cpu - self.first.cpu >= *had && share < *least)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn runs_that_wait_in_vain_are_refused_only_in_a_crowd_of_volumes() {
+        let _runaways = CLAIMS[0].try_acquire_many(*CORES as u32).unwrap();
+        let runs = 4 * WAITING_PER_CORE_MAX * *CORES;
+        for (volumes, admitted) in [(2, runs), (runs, 0)] {
+            let until = Instant::now() + Duration::from_secs(3);
+            let wait = async |run: usize| {
+                let volume = format!("shop-{}", run % volumes).parse().unwrap();
+                claim(&volume, false, until + Duration::from_millis(run as u64)).await
+            };
+            assert_eq!(join_all((0..runs).map(wait)).await.iter().flatten().count(), admitted);
+        }
     }
 }

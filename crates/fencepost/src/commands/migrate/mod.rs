@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
                 steps: &steps,
                 was_listed: args.prefix.is_some(),
             };
-            let outcome = shop.migrate().await;
+            let outcome = shop.migrate().await.inspect(|_| shop.stream.note_done());
             // Shops mostly have one schema, so the first stands for all.
             if matches!(outcome, Ok(true)) && !has_looked.replace(true) {
                 shop.warn_of_indexes().await;

@@ -100,7 +100,10 @@ async fn query(mut stream: Stream, sql: String) -> Result<StmtResult> {
     loop {
         match stream.once([Stmt::new(&sql, true)]).await.map_err(of_a_read) {
             Ok((_, Some(error))) => bail!(error.message),
-            Ok((mut results, None)) => return Ok(results.pop().unwrap_or_default()),
+            Ok((mut results, None)) => {
+                stream.note_done();
+                return Ok(results.pop().unwrap_or_default());
+            }
             Err(error) if may_pass(error_code(&error)) && tries.pause(error_code(&error)).await => {
             }
             Err(error) => return Err(error),

@@ -29,7 +29,7 @@ pub struct Nodes {
     /// For each node, whether it has answered the last request.
     is_alive: Arc<[AtomicBool]>,
     timeout: Duration,
-    /// How many streams have ended.
+    /// How many streams have done their work.
     ended: Arc<AtomicUsize>,
 }
 
@@ -127,6 +127,11 @@ impl Stream {
             At::Time(time) => format!("{}/at/{time}", self.place),
         };
         self
+    }
+
+    /// Its volume's work has succeeded, which lets the others wait longer for their share.
+    pub fn note_done(&self) {
+        self.nodes.ended.fetch_add(1, Relaxed);
     }
 
     pub fn tries(&self) -> Tries {
@@ -267,12 +272,6 @@ impl Stream {
         }
         let why = format!("no node can be reached ({}); check --node", failures.join("; "));
         Err(fencepost::Error::from(ErrorKind::Unavailable(why)).into())
-    }
-}
-
-impl Drop for Stream {
-    fn drop(&mut self) {
-        self.nodes.ended.fetch_add(1, Relaxed);
     }
 }
 
