@@ -122,6 +122,16 @@ async fn a_store_without_the_crc_is_named_and_works_with_sha256() {
 }
 
 #[tokio::test]
+async fn the_signal_for_a_file_past_its_limit_does_not_end_a_node() {
+    let site = Site::with(Options::new(BINARY, 0)).await;
+    let node = node_with(&site, "limited", &[], "");
+    logs(&node, "serving").await;
+    let pid = rustix::process::Pid::from_raw(node.pid() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::XFSZ).unwrap();
+    assert!(node.terminate(PATIENCE).await.unwrap().success());
+}
+
+#[tokio::test]
 async fn content_md5_is_signed() {
     let site = Site::with(Options::new(BINARY, 0)).await;
     let url = store_but(&site, |head, _| {

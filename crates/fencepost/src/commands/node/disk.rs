@@ -13,6 +13,8 @@ use bytes::Bytes;
 use fencepost_core::{PAGE_BYTES, Page, PageNo, Timestamp, VolumeName};
 use fencepost_engine::{Disk, Files};
 use rustix::io::{preadv, pwritev};
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
 const PAGES: &str = "pages";
@@ -48,6 +50,8 @@ impl Folder {
 
     /// Makes the folder if need be, and closes it and its files to other users.
     pub fn open(cache_dir: &Path) -> io::Result<Self> {
+        // Once this is caught, a page past `ulimit -f` fails its write, and no longer ends the process.
+        drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
         let path = Self::make(cache_dir)?;
         fs::set_permissions(&path, Permissions::from_mode(0o700))?;
         remove_first_cache(&cache_dir.join("blocks"))?;
@@ -322,8 +326,8 @@ mod tests {
         assert!(folder.read_pages(&shop(), vec![5, 6]).await.is_err(), "a short read needs one");
     }
 
-    #[test]
-    fn a_users_own_folder_named_blocks_is_left_alone() {
+    #[tokio::test]
+    async fn a_users_own_folder_named_blocks_is_left_alone() {
         let dir = tempfile::tempdir().unwrap();
         let [own, old] = ["plan.txt", "foyer-storage-direct-fs-00000003"]
             .map(|name| dir.path().join("blocks").join(name));
@@ -346,8 +350,8 @@ mod tests {
         assert!(own.iter().all(|file| file.exists()) && !draft.exists());
     }
 
-    #[test]
-    fn a_folder_that_cannot_be_made_is_an_error() {
+    #[tokio::test]
+    async fn a_folder_that_cannot_be_made_is_an_error() {
         let file = tempfile::NamedTempFile::new().unwrap();
         assert!(Folder::open(&file.path().join("cache")).is_err());
     }
