@@ -203,20 +203,24 @@ impl Source {
         of_backup(error)
     }
 
+    async fn parts(&self, history: &History) -> Result<Vec<Part>> {
+        let reads =
+            self.chosen.shards.values().map(|it| history.needed_parts(&it.history, |_| false));
+        Ok(try_join_all(Vec::from_iter(reads)).await?.concat())
+    }
+
     /// The objects under `shards/` that the generation needs, with their sizes. Small ones come
     /// first: merges soon replace them, so a backup that goes on deletes them with the generation.
     async fn objects(&self) -> Result<impl Iterator<Item = (String, usize)>> {
         let history = History::new(self.backup.clone(), CACHE_BYTES, None);
-        let reads =
-            self.chosen.shards.values().map(|it| history.needed_parts(&it.history, |_| false));
         let (parts, listed) =
-            futures::try_join!(try_join_all(Vec::from_iter(reads)), self.backup.list("shards/"))?;
+            futures::try_join!(self.parts(&history), self.backup.list("shards/"))?;
         check_parents(&history, &self.chosen).await?;
         let sized = |key: String| match listed.binary_search_by(|object| object.key.cmp(&key)) {
             Ok(at) => Ok((key, (listed[at].size_bytes as usize).saturating_sub(SEAL_BYTES))),
             Err(_) => Err(Error::damaged(key, "it is missing")),
         };
-        let objects = parts.iter().flatten().map(|part| sized(part.key()));
+        let objects = parts.iter().map(|part| sized(part.key()));
         let mut objects = Vec::from_iter(objects.collect::<Result<BTreeMap<_, _>>>()?);
         objects.sort_by_key(|(_, size_bytes)| *size_bytes);
         Ok(objects.into_iter())
@@ -239,11 +243,12 @@ impl Source {
 
     /// Deletes what earlier tries have copied for other generations.
     async fn tidy(&self, store: &Store) -> Result<()> {
-        let (needed, there) =
-            futures::try_join!(self.objects(), store.list("shards/")).map_err(of_backup)?;
+        // The store has all of the generation by now, while the backup may have dropped it.
+        let history = History::new(store.clone(), CACHE_BYTES, None);
+        let (needed, there) = futures::try_join!(self.parts(&history), store.list("shards/"))?;
         // No node had written anything before the listing.
         check_unused(store).await?;
-        let needed = HashSet::<_>::from_iter(needed.map(|(key, _)| key));
+        let needed = HashSet::<_>::from_iter(needed.iter().map(Part::key));
         let keys = there.into_iter().map(|object| object.key);
         store
             .delete(&Vec::from_iter(keys.filter(|key| Part::is_key(key) && !needed.contains(key))))

@@ -44,7 +44,7 @@ pub struct Args {
 
     /// Let this copy of the cluster feed the backup from now on, as after a recovery. It must have
     /// every commit that the backup has.
-    #[arg(long)]
+    #[arg(long, env = "FENCEPOST_BACKUP_TAKE_OVER", value_parser = BoolishValueParser::new())]
     take_over: bool,
 
     /// Serve /metrics for Prometheus on this address, such as 127.0.0.1:7390.

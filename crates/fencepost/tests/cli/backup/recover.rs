@@ -166,17 +166,21 @@ async fn a_backup_deletes_no_cluster_that_lies_under_its_own_folders() {
     }
 }
 
-/// Kills a recovery once it cannot store the object with `path` in its key.
-async fn cut_short(spare: &Spare, path: &str) {
+/// Returns once a recovery cannot store the object with `path` in its key.
+async fn stuck_recovery(spare: &Spare, path: &str) -> Process {
     let (cluster, control) = (&spare.0.cluster, spare.0.cluster.control());
     let faulted = control.stats().await.unwrap().faulted;
     control.set_faults(&[Fault::new(FaultKind::Conflict).path(path)]).await.unwrap();
     let mut command = cluster.command();
     command.args(["recover", "--from", BACKUP_URL, "--store", &cluster.store().url()]);
-    let killed = Process::spawn(command, &cluster.dir().join("recover.log")).unwrap();
+    let stuck = Process::spawn(command, &cluster.dir().join("recover.log")).unwrap();
     eventually("it is stuck", async || control.stats().await.unwrap().faulted > faulted).await;
-    killed.kill();
-    control.heal().await.unwrap();
+    stuck
+}
+
+async fn cut_short(spare: &Spare, path: &str) {
+    stuck_recovery(spare, path).await.kill();
+    spare.0.cluster.control().heal().await.unwrap();
 }
 
 #[tokio::test]
@@ -257,4 +261,16 @@ async fn a_recovery_that_meets_damage_sends_no_delete_that_could_hit_the_next() 
     spare.0.overwrite(&Objects::from([(segment, sealed.slice(..sealed.len() - 8))])).await;
     spare.0.succeeds(&format!("{RECOVER} --time {time}"));
     assert_eq!(spare.0.volumes(), early);
+}
+
+#[tokio::test]
+async fn a_recovery_that_has_read_all_of_its_generation_outlives_it() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    shell.sell(1);
+    shell.succeeds(&spare.backup());
+    let late = stuck_recovery(&spare, ".young").await;
+    spare.bucket().delete(&spare.keys("").await).await.unwrap();
+    spare.0.cluster.control().heal().await.unwrap();
+    assert!(late.wait(PATIENCE).await.unwrap().success(), "{}", late.log());
+    assert_eq!(spare.0.volumes(), shell.volumes());
 }
