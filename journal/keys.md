@@ -16,6 +16,7 @@ The usual way is to sign the new authority with the old. But every authority sin
 Peers get the new one 10 s after the rotation, and a peer's proof has a part for each secret. So no step needs two nodes to switch at the same moment.
 
 Links that are open outlast a retirement. Closing them all at once would cost every open transaction its turn, in every routine rotation, so the manual has a rolling restart for the case of a leak.
+Since 0.6, [links prove the new secret](bugs/retired-secret-on-an-open-link.md).
 
 ## Revoking a subject
 

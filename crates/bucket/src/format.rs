@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 /// The newest version that this release reads and writes.
 pub const FORMAT_VERSION: u16 = 5 + cfg!(feature = "next-release") as u16;
 /// The oldest that it can write.
-const WRITTEN_MIN: u16 = 5;
+pub(crate) const WRITTEN_MIN: u16 = 5;
 
 static WRITTEN: AtomicU16 = AtomicU16::new(WRITTEN_MIN);
 

@@ -5,7 +5,7 @@ use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Envelope, Stored, check_version};
-use crate::format::{FORMAT_VERSION, raise_written_format};
+use crate::format::{FORMAT_VERSION, WRITTEN_MIN, raise_written_format};
 use crate::{Condition, Race, Store};
 
 const KEY: &str = "identity";
@@ -67,8 +67,28 @@ impl Identity {
         Self::change(store, |_| ()).await.map(drop)
     }
 
-    /// The same, but it is damage if a prefix with data has none. A new one would end every token,
-    /// and part the nodes that run from those that start.
+    /// Has releases before 0.5 refuse a store whose nodes are later ones. Their commands look only
+    /// at the identity, and would report success for changes that the nodes now read otherwise.
+    ///
+    /// The object at `nodes_write` shows the nodes' release. [`Error::Invalid`] means that they are
+    /// still old ones, for which this process must write nothing.
+    pub async fn shut_out_old_releases(store: &Store, nodes_write: &str) -> Result<()> {
+        if !is_of_older_release(store, KEY).await? {
+            return Ok(());
+        }
+        if is_of_older_release(store, nodes_write).await? {
+            return Err(Error::Invalid(
+                "nothing was changed, as this cluster's nodes are of release 0.4 or earlier, and \
+                 cannot read what this command writes; use the `fencepost` of their release, or \
+                 upgrade them first"
+                    .into(),
+            ));
+        }
+        Self::change(store, |_| ()).await.map(drop)
+    }
+
+    /// Like [`Identity::load`], but it is damage if a prefix with data has none. A new one would
+    /// end every token, and part the nodes that run from those that start.
     pub async fn find(store: &Store) -> Result<Option<Self>> {
         if let Some(identity) = Self::load(store).await? {
             return Ok(Some(identity));
@@ -116,6 +136,12 @@ pub async fn any_data(store: &Store) -> Result<Option<String>> {
         futures::try_join!(store.list_soon("lanes/"), store.list_soon("shards/"))?;
     // An empty object is some tool's marker of a folder.
     Ok(lanes.into_iter().chain(shards).find(|object| object.size_bytes > 0).map(|it| it.key))
+}
+
+/// Whether the object is missing, or in a format older than any that this release writes.
+async fn is_of_older_release(store: &Store, key: &str) -> Result<bool> {
+    let Some(object) = store.get(key).await? else { return Ok(true) };
+    Ok(Envelope::of(key, &object.bytes)?.version < WRITTEN_MIN)
 }
 
 /// Sees that no later release has written the identity, or the object at `key`.

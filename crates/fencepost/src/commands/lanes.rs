@@ -43,7 +43,14 @@ struct Setting<T>(Option<T>);
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (store, _) = args.store.open_existing().await?;
+    let is_changed = args.min_lanes.is_some()
+        || args.lane_rate.is_some()
+        || args.hub_bandwidth.is_some()
+        || args.forget;
+    let (store, _) = match is_changed {
+        true => args.store.open_to_change().await?,
+        false => args.store.open_existing().await?,
+    };
     let now = store.host().now();
     let change = |plan: &mut LanePlan| {
         plan.min_lanes = args.min_lanes.map_or(plan.min_lanes, |setting| setting.0);
@@ -55,10 +62,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             plan.shunned.clear();
         }
     };
-    let is_changed = args.min_lanes.is_some()
-        || args.lane_rate.is_some()
-        || args.hub_bandwidth.is_some()
-        || args.forget;
     let update = LanePlan::update(&store, change);
     let plan = if is_changed { store_options::change(update).await? } else { update.await? };
     let show = |name, set: Option<u32>, default: f64| match set {

@@ -44,7 +44,10 @@ enum Setting {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (store, _) = args.store.open_existing().await?;
+    let (store, _) = match args.keep {
+        Some(_) => args.store.open_to_change().await?,
+        None => args.store.open_existing().await?,
+    };
     if let Some(Setting::Keep(Some(keep))) = args.keep {
         ensure!(
             args.short || keep >= USUAL_MIN,

@@ -2,6 +2,8 @@
 
 use anyhow::Context;
 use fencepost_bucket::{Identity, S3Options, Store, SystemHost, open_bucket};
+use fencepost_core::Lane;
+use fencepost_log::Manifest;
 
 use super::connect::{Refusal, fail};
 
@@ -67,6 +69,13 @@ impl StoreOptions {
         let identity = Identity::find(&store).await?.with_context(|| {
             format!("no node has used {} yet; check the name, or start a node first", self.store)
         })?;
+        Ok((store, identity))
+    }
+
+    /// The same for a command that writes what nodes read. It refuses a cluster whose nodes could not.
+    pub async fn open_to_change(&self) -> anyhow::Result<(Store, Identity)> {
+        let (store, identity) = self.open_existing().await?;
+        Identity::shut_out_old_releases(&store, &Manifest::key(Lane::FIRST)).await?;
         Ok((store, identity))
     }
 }

@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_CA", group = "what", value_parser = BoolishValueParser::new())]
     ca: bool,
 
-    /// Issue no token, but have every node refuse this one within 10 seconds.
+    /// Issue no token, but have every node refuse this one. It takes 10 seconds.
     #[arg(long, env = "FENCEPOST_TOKEN_REVOKE", group = "what", value_name = "TOKEN")]
     #[arg(hide_env_values = true)]
     revoke: Option<String>,
@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_OVERLAP", requires = "rotate", value_parser = values::period)]
     overlap: Option<Duration>,
 
-    /// Issue no token, but end that overlap within 10 seconds.
+    /// Issue no token, but end that overlap. It takes 10 seconds.
     #[arg(long, env = "FENCEPOST_TOKEN_RETIRE", group = "what", value_parser = BoolishValueParser::new())]
     retire: bool,
 
@@ -82,11 +82,12 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (store, identity) = args.store.open_existing().await?;
-    let keys = Keys::new(&identity);
     if args.ca {
+        let keys = Keys::new(&args.store.open_existing().await?.1);
         return Ok(write!(stdout(), "{}", access::authorities_pem(&keys)?)?);
     }
+    let (store, identity) = args.store.open_to_change().await?;
+    let keys = Keys::new(&identity);
     if let Some(token) = args.revoke {
         return change(access::revoke(&store, &keys, token.trim()))
             .await
@@ -107,7 +108,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     if args.retire {
         change(access::retire(&store, &identity)).await?;
-        return show_setting("Within 10 s, nodes accept only the newest secret.", true);
+        return show_setting("Nodes now accept only the newest secret.", true);
     }
     let scope = match (args.volume, args.prefix) {
         (Some(volume), _) => Scope::Volume(volume),
@@ -116,7 +117,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         // A variable that is set to false satisfies the parser.
         _ => anyhow::bail!("say what the token covers, with --volume, --prefix or --all"),
     };
-    access::await_known(&store, &identity).await;
+    access::await_known(&identity, store.host().now()).await;
     access::guard(&store)
         .await
         .context("cannot record in the bucket that the store has issued a token")?;

@@ -27,7 +27,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (store, _) = args.store.open_existing().await?;
+    let (store, _) = args.store.open_to_change().await?;
     let mut nodes = Enrolled::list(&store).await?;
     nodes.retain(|node| args.gone.iter().all(|gone| bare(gone) != bare(&node.address)));
     for Enrolled { address, release, format } in &nodes {

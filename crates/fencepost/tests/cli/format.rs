@@ -7,7 +7,7 @@ use std::{fmt::Display, fs, path::PathBuf};
 
 use fencepost::{At, Client, Detail, ErrorKind, Event, Follow, Lsn};
 use fencepost_bucket::Condition;
-use fencepost_bucket::envelope::{FORMAT_VERSION, checksum};
+use fencepost_bucket::envelope::{FORMAT_VERSION, checksum, version};
 use fencepost_cluster::Disk;
 use fencepost_log::Slot;
 use futures::{TryStreamExt, future::join_all};
@@ -217,6 +217,42 @@ async fn opens_whole_and_takes_commits(format: u16) {
     }
     shell.cluster.stop_nodes().await;
     shell.ok(VERIFY);
+}
+
+#[tokio::test]
+async fn no_command_writes_what_the_nodes_of_an_old_release_cannot_read() {
+    let shell = planted(4, |_, _| {}).await;
+    let before = shell.store().list("").await.unwrap();
+    for command in [
+        "token --all",
+        "token --revoke-subject ann",
+        "token --rotate --overlap 30d",
+        "token --retire",
+        "retention 90d",
+        "lanes --min-lanes 2",
+        "upgrade --finish",
+    ] {
+        shell.fails(&format!("fencepost {command} --store $STORE"), "release 0.4 or earlier");
+    }
+    assert_eq!(shell.store().list("").await.unwrap(), before);
+}
+
+/// The commands of old releases look only at the identity's version.
+#[tokio::test]
+async fn a_bucket_that_new_nodes_have_taken_over_is_closed_to_old_commands() {
+    let mut shell = planted(4, |_, _| {}).await;
+    let store = shell.store();
+    let identity = async || store.get("identity").await.unwrap().unwrap();
+    let is_closed = async || version("identity", &identity().await.bytes).unwrap() > 4;
+    let old = identity().await.bytes;
+    start_node(&mut shell).await;
+    eventually("the node seals the identity again", is_closed).await;
+
+    // As nodes of 0.5 leave it.
+    shell.cluster.stop_nodes().await;
+    store.put("identity", old, Condition::Is(identity().await.version)).await.unwrap();
+    shell.ok("fencepost upgrade --finish --store $STORE");
+    assert!(is_closed().await);
 }
 
 /// Raises the version of a small object, or of each frame of a segment, and mends the checksums.

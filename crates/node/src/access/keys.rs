@@ -2,7 +2,7 @@
 //!
 //! There are several secrets only during the overlap of a [rotation](super::rotation).
 
-use std::{sync::Arc, time::SystemTime};
+use std::{ops::RangeInclusive, sync::Arc, time::SystemTime};
 
 use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -104,6 +104,12 @@ impl Keys {
     /// The secrets that have not retired, the oldest first.
     pub(super) fn live(&self) -> Vec<Secret> {
         self.0.read().live().to_vec()
+    }
+
+    /// Their numbers.
+    pub(crate) fn in_force(&self) -> RangeInclusive<u32> {
+        let ring = self.0.read();
+        ring.live()[0].number..=ring.newest().number
     }
 
     /// The number of the newest secret that every node knows.

@@ -8,6 +8,7 @@ use super::{Grant, policy::Policy};
 
 /// A grant that has passed the gate. A request can take any time to arrive, so each question also
 /// checks that the grant still holds.
+#[derive(Clone)]
 pub struct Pass {
     pub(super) grant: Arc<Grant>,
     pub(super) policy: Arc<Policy>,

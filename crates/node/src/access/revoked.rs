@@ -8,7 +8,7 @@ use fencepost_core::{Author, Error, Result};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
-use super::{Grant, Keys, Scope};
+use super::{Grant, Keys, Scope, rotation::NOTICE};
 
 const KEY: &str = "revoked";
 /// An entry stays this long after its token has expired, for nodes whose clocks are behind.
@@ -83,6 +83,7 @@ impl Revoked {
         self.tokens.entry(expires_s).or_default().insert(token);
     }
 
+    /// Edits the stored list, and waits until the nodes have read it.
     async fn change(store: &Store, edit: impl Fn(&mut Self)) -> Result<()> {
         loop {
             let (mut list, condition) = match store.load::<Self>(KEY).await? {
@@ -93,13 +94,14 @@ impl Revoked {
             list.tokens.retain(|expires_s, _| expires_s.saturating_add(KEPT_S) > now_s);
             edit(&mut list);
             if let Race::Won(_) = store.put(KEY, list.seal(), condition).await? {
+                tokio::time::sleep(NOTICE).await;
                 return Ok(());
             }
         }
     }
 }
 
-/// Has every node of the store refuse a token, as soon as it next reads the list.
+/// Has every node of the store refuse a token, and returns once they do.
 pub async fn revoke(store: &Store, keys: &Keys, token: &str) -> Result<()> {
     let Grant { scope, write, consumer, expires_s, till, subject, .. } = keys.check(token)?;
     let token = ((scope, write, consumer, expires_s), (till, subject));

@@ -8,50 +8,63 @@
 //!
 //! So nothing is signed with a secret that its reader may lack, and a client that has only the old
 //! token and authority works until the overlap ends.
+//!
+//! Both times are taken from the store's clock, since that of an operator's machine may be wrong.
 
 use std::time::Duration;
 
 use fencepost_bucket::{FormerSecret, Identity, Store};
 use fencepost_core::{Result, Timestamp};
+use tokio::time::sleep;
 
 /// Nodes read the identity this often.
 pub const IDENTITY_LOOK_GAP: Duration = Duration::from_secs(5);
 /// All that can read the bucket have seen a change after this long.
-const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
+pub(super) const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
+/// The store rounds its times down to this.
+const STORE_TICK: Duration = Duration::from_secs(1);
 
 /// Makes a new secret, and waits until the nodes know it. Gives the time at which all earlier ones
 /// have retired.
 pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Result<Timestamp> {
-    await_known(store, before).await;
+    await_known(before, store_time(store).await?).await;
+    let now = store_time(store).await?;
     let secret: [u8; 32] = rand::random();
-    let known_at = after(store.host().now(), NOTICE);
+    let known_at = after(now, NOTICE + STORE_TICK);
     let retires_at = after(known_at, overlap);
-    let identity = Identity::change(store, |identity| {
+    let replace = Identity::change(store, |identity| {
         // An earlier put may have won unseen.
         if identity.secret != secret {
             let secret = std::mem::replace(&mut identity.secret, secret);
             let rotation = &mut identity.rotation.0;
             rotation.former.push(FormerSecret { secret, retires_at });
             (rotation.count, rotation.known_at) = (rotation.count + 1, known_at);
-            retire_by(identity, retires_at, store.host().now());
+            retire_by(identity, retires_at, now);
         }
     });
-    await_known(store, &identity.await?).await;
+    replace.await?;
+    sleep(NOTICE).await;
     Ok(retires_at)
 }
 
-/// Ends the overlap, as soon as each node next reads the identity.
+/// Ends the overlap, and waits until the nodes know that. The former secrets are taken out of the
+/// identity, so no clock has a say.
 pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
-    await_known(store, before).await;
-    let now = store.host().now();
-    let end = |it: &mut Identity| retire_by(it, it.rotation.0.known_at.max(now), now);
-    Identity::change(store, end).await.map(drop)
+    await_known(before, store_time(store).await?).await;
+    Identity::change(store, |identity| identity.rotation.0.former.clear()).await?;
+    sleep(NOTICE).await;
+    Ok(())
 }
 
 /// Waits until the nodes accept a token of this identity's secret.
-pub async fn await_known(store: &Store, identity: &Identity) {
-    let left = identity.rotation.0.known_at.0.saturating_sub(store.host().now().0);
-    tokio::time::sleep(Duration::from_micros(left).min(NOTICE)).await;
+pub async fn await_known(identity: &Identity, now: Timestamp) {
+    let left = identity.rotation.0.known_at.0.saturating_sub(now.0);
+    sleep(Duration::from_micros(left).min(NOTICE)).await;
+}
+
+/// A store that gives no times has none to go by.
+async fn store_time(store: &Store) -> Result<Timestamp> {
+    Ok(Some(store.time().await?).filter(|time| time.0 > 0).unwrap_or_else(|| store.host().now()))
 }
 
 fn retire_by(identity: &mut Identity, latest: Timestamp, now: Timestamp) {

@@ -31,7 +31,7 @@ impl<K: Clone + Eq + Hash + Send + Sync + 'static, T: Clone + Send + Sync + 'sta
     /// The result of the job with this key. If there is none, `work` becomes it.
     ///
     /// A job that is under way may have read its volume's head before this request came. So if it
-    /// fails with that head, the next job answers.
+    /// fails with that head, or because its own token has ended, the next job answers.
     pub async fn join<F>(&self, key: K, work: impl FnOnce(Clients) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,
@@ -44,7 +44,7 @@ impl<K: Clone + Eq + Hash + Send + Sync + 'static, T: Clone + Send + Sync + 'sta
             job.map(move |result| (result, is_own, waiting))
         };
         match next().await {
-            (Err(error), false, _) if names_a_head(&error) => next().await.0,
+            (Err(error), false, _) if is_only_for_its_own(&error) => next().await.0,
             (result, ..) => result,
         }
     }
@@ -68,8 +68,10 @@ impl<K: Clone + Eq + Hash + Send + Sync + 'static, T: Clone + Send + Sync + 'sta
     }
 }
 
-fn names_a_head(error: &Error) -> bool {
-    error.is_conflict() || matches!(error, Error::NoSuchLsn { .. } | Error::NoSuchVolume { .. })
+fn is_only_for_its_own(error: &Error) -> bool {
+    use Error::{NoSuchLsn, NoSuchVolume, Unauthenticated};
+    error.is_conflict()
+        || matches!(error, NoSuchLsn { .. } | NoSuchVolume { .. } | Unauthenticated(_))
 }
 
 /// The requests that wait for a job's result. Each holds a receiver.
@@ -122,5 +124,7 @@ mod tests {
         assert_eq!(tokio::join!(ask(0, Ok(1)), ask(10, Ok(2))), (Ok(1), Ok(1)));
         let heads = tokio::join!(ask(0, conflict(3)), ask(10, conflict(4)), ask(20, conflict(4)));
         assert_eq!(heads, (conflict(3), conflict(4), conflict(4)));
+        let ended = || Err(Error::Unauthenticated("revoked".into()));
+        assert_eq!(tokio::join!(ask(0, ended()), ask(10, Ok(2))), (ended(), Ok(2)));
     }
 }

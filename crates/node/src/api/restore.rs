@@ -10,8 +10,8 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_core::rows::Origin;
 use fencepost_core::{
-    Attributes, Author, Base, Changes, Commit, CommitId, Cursor, Error, Have, Head, Lsn, PageSet,
-    Proposal, Resize, Result, Tip, VolumeName, Write, zero_page,
+    Attributes, Base, Changes, Commit, CommitId, Cursor, Error, Have, Head, Lsn, PageSet, Proposal,
+    Resize, Result, Tip, VolumeName, Write, zero_page,
 };
 use fencepost_service::{At, Outcome, Service, Transaction};
 use futures::{StreamExt, TryStreamExt, future::join, stream::BoxStream};
@@ -21,6 +21,7 @@ use super::compare::{changed, with_altered};
 use super::jobs::{Clients, persist};
 use super::streams::scan_persistently;
 use super::{Caller, ENTRIES_MAX, UPLOAD_BYTES, settle};
+use crate::access::Pass;
 
 /// The longest that a restore keeps writers waiting at a time.
 const TURN: Duration = Duration::from_secs(3);
@@ -55,10 +56,10 @@ impl Caller {
             return Err(Error::Invalid(why.into()));
         }
         let (service, ticket) = (self.service().clone(), self.client().transfer(UPLOAD_BYTES)?);
-        let (id, author) = (request.id.clone(), self.grant().subject().cloned());
+        let (id, pass) = (request.id.clone(), self.grant().clone());
         let job = self.node().restores.join(request.clone(), async move |clients| {
             let _held = ticket;
-            restore(service, request, author, clients).await
+            restore(service, request, pass, clients).await
         });
         settle(id, job).await
     }
@@ -67,7 +68,7 @@ impl Caller {
 async fn restore(
     service: Arc<dyn Service>,
     request: Restore,
-    author: Option<Author>,
+    pass: Pass,
     clients: Clients,
 ) -> Result<Lsn> {
     let Restore { volume, target, base, .. } = &request;
@@ -104,7 +105,7 @@ async fn restore(
             format!("{volume} was deleted at LSN {lsn}; restore an earlier LSN, or delete it");
         return Err(Error::Invalid(why));
     }
-    let job = Job { service, request, author, to };
+    let job = Job { service, request, pass, to };
     match job.request.undo_later {
         true => job.on_any_head(from, head, clients).await,
         false => job.on_base(from).await,
@@ -149,7 +150,8 @@ impl Restore {
 struct Job {
     service: Arc<dyn Service>,
     request: Restore,
-    author: Option<Author>,
+    /// That of the request which began it. The job can outlast both.
+    pass: Pass,
     /// The state to bring back.
     to: Head,
 }
@@ -194,6 +196,7 @@ impl Drop for Upload {
 impl Job {
     async fn on_base(&self, from: Head) -> Result<Lsn> {
         let mut upload = self.upload_difference(from).await?;
+        persist(|| async { self.check_pass() }).await?;
         // The writes rest on the base alone, so what the turn has committed on top of that is a conflict.
         let tip = self.request.tip.map(|tip| Tip { position: 0, ..tip });
         self.service.commit(self.proposal(Base { tip, ..from.into() }, &mut upload)).await
@@ -239,6 +242,7 @@ impl Job {
         clients: &Clients,
     ) -> Result<Option<Lsn>> {
         let turn = persist(|| async {
+            self.check_pass()?;
             // Otherwise a restore that was given up long ago would undo the sales made since.
             Ok(match clients.one_waits().await {
                 true => Some(self.service.begin(&self.request.volume, Some(TURN), &[]).await?),
@@ -253,6 +257,7 @@ impl Job {
                 Ok(Err(error)) => return Err(error),
                 Ok(Ok(false)) | Err(_) => return Ok(None),
             }
+            self.check_pass()?;
             let proposal = self.proposal(turn.base(), upload);
             Ok(match turn.commit(proposal, None).await? {
                 Outcome::Done(lsn) => Some(lsn),
@@ -343,11 +348,15 @@ impl Job {
         Ok(Upload { service: self.service.clone(), volume, changes, took: began.elapsed() })
     }
 
+    fn check_pass(&self) -> Result<()> {
+        self.pass.may_replace(&self.request.volume)
+    }
+
     /// It uses the upload up, since the engine deletes that of a commit that it refuses.
     fn proposal(&self, base: Base, upload: &mut Upload) -> Proposal {
         let mut attributes =
             Attributes::with_note(self.request.note()).and_origin(Some(Origin::Restore));
-        attributes.set_author(self.author.as_ref());
+        attributes.set_author(self.pass.subject());
         Proposal {
             volume: self.request.volume.clone(),
             id: self.request.id.clone(),

@@ -10,6 +10,7 @@ use fencepost_core::{Error, Result};
 use fencepost_service::{Peer, Versions};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
+use super::trust::Trust;
 use super::{CALL_ROUTE, CONNECT_ROUTE, COSTS_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{
     INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames, membership::Card,
@@ -24,13 +25,13 @@ pub async fn answer(
     request: Request,
 ) -> Result<Response> {
     let Parts { peer, keys, address, membership, .. } = parts;
-    let version = check(request.headers(), keys, address)?;
+    let (trust, version) = check(request.headers(), keys, address)?;
     let card = Card::read(request.headers());
     let card = card.ok_or_else(|| Error::Invalid("the peer does not say who it is".into()))?;
     if !membership.admits(&card).await? {
         return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
     }
-    let response = serve(peer.clone(), node, sql, request)?;
+    let response = serve(peer.clone(), node, sql, (trust, version), request)?;
     Ok(([membership.card().header()], [(VERSION_HEADER, version)], response).into_response())
 }
 
@@ -38,24 +39,25 @@ fn serve(
     peer: Arc<dyn Peer>,
     node: Arc<Node>,
     sql: Arc<Sql>,
+    (trust, version): (Trust, u32),
     request: Request,
 ) -> Result<Response> {
-    let stopping = node.stopping.child_token();
+    let until = (node.stopping.child_token(), trust.clone());
     match request.uri().path() {
         CONNECT_ROUTE => {
             tokio::spawn(async move {
                 if let Ok(socket) = hyper::upgrade::on(request).await {
-                    peer.accept(frames::connection(socket));
+                    peer.accept(frames::connection(socket, trust, version));
                 }
             });
         }
-        CALL_ROUTE => serve_calls(request, stopping, move |question| {
+        CALL_ROUTE => serve_calls(request, until, move |question| {
             let peer = peer.clone();
             async move { peer.answer(question).await }
         }),
-        SQL_ROUTE => serve_calls(request, stopping, move |it| sql.clone().answer_peer(it)),
-        COSTS_ROUTE => serve_calls(request, stopping, diagnosis::costs_for_peer),
-        SAVES_ROUTE => serve_calls(request, stopping, move |it| node.clone().save_for_peer(it)),
+        SQL_ROUTE => serve_calls(request, until, move |it| sql.clone().answer_peer(it)),
+        COSTS_ROUTE => serve_calls(request, until, diagnosis::costs_for_peer),
+        SAVES_ROUTE => serve_calls(request, until, move |it| node.clone().save_for_peer(it)),
         _ => return Err(Error::Invalid("there is no such route for peers".into())),
     }
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];
@@ -65,29 +67,30 @@ fn serve(
 /// A node that stops waits for the answers that it is working on.
 fn serve_calls<F: Future<Output = Bytes> + Send>(
     mut request: Request,
-    stopping: CancellationToken,
+    (stopping, trust): (CancellationToken, Trust),
     answer: impl Fn(Bytes) -> F + Send + 'static,
 ) {
     let connections: TaskTracker = request.extensions_mut().remove().unwrap_or_default();
     connections.spawn(async move {
         if let Ok(socket) = hyper::upgrade::on(request).await {
-            drop(Line::new(socket).serve(stopping, answer).await);
+            drop(Line::new(socket).serve(stopping, trust, answer).await);
         }
     });
 }
 
 /// Checks the sender's proof, and returns the version that the two nodes agree on.
-fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<u32> {
+fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<(Trust, u32)> {
     let text = |name| headers.get(name).and_then(|v| v.to_str().ok()).unwrap_or_default();
-    if !keys.proves(text(PROOF_HEADER), text(FROM_HEADER), address) {
+    let Some(trust) = Trust::answering(keys, text(FROM_HEADER), address, text(PROOF_HEADER)) else {
         return Err(Error::Forbidden(
             "the peer's proof is wrong: it uses another store, or an address that this node does \
              not advertise"
                 .into(),
         ));
-    }
+    };
     let versions = Versions::parse(text(VERSION_HEADER)).ok_or_else(|| {
         Error::Invalid(format!("{VERSION_HEADER} must be a version or a range, such as 5-6"))
     })?;
-    Versions::SPOKEN.agree(versions).map_err(|why| Error::Invalid(format!("{address} {why}")))
+    let agreed = Versions::SPOKEN.agree(versions);
+    Ok((trust, agreed.map_err(|why| Error::Invalid(format!("{address} {why}")))?))
 }

@@ -18,6 +18,8 @@ use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::trust::Trust;
+
 /// The largest question or answer.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 /// A sale, or its answer, takes one read of this size.
@@ -57,13 +59,15 @@ impl Line {
     }
 
     /// Answers until the connection ends, which also ends the work on its question. Once the node is
-    /// `stopping`, it takes no more questions.
+    /// `stopping`, or `trust` has ended, it takes no more questions.
     pub async fn serve<F: Future<Output = Bytes>>(
         mut self,
         stopping: CancellationToken,
+        trust: Trust,
         answer: impl Fn(Bytes) -> F,
     ) -> io::Result<()> {
         while let Some(question) = stopping.run_until_cancelled(self.receive(IDLE_TIME_MAX)).await {
+            trust.check()?;
             let mut answer = std::pin::pin!(answer(question?));
             let answer = loop {
                 tokio::select! {

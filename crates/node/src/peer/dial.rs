@@ -18,8 +18,9 @@ use super::calls::{self, Line};
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{
     INTRODUCTION, Membership, VERSION_HEADER, frames,
-    idle::IdleLines,
+    idle::{IdleLines, Purpose},
     membership::{Card, Mark},
+    trust::Trust,
 };
 use crate::access::{Keys, Tls};
 use crate::socket::Socket;
@@ -74,12 +75,13 @@ impl PeerNetwork {
         question: Bytes,
         patience: Duration,
     ) -> Result<Bytes, Unanswered> {
-        let (loan, idle) = self.idle.lend(route, address);
+        let purpose = Purpose { route, secrets: self.keys.in_force() };
+        let (loan, idle) = self.idle.lend(purpose, address);
         let mut line = match idle {
             Some(line) => line,
             None => {
                 let opened = async { timeout(patience, self.open(route, address)).await? };
-                Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?)
+                Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?.0)
             }
         };
         let answer = line.ask(question, patience).await.map_err(Unanswered::Sent)?;
@@ -88,8 +90,8 @@ impl PeerNetwork {
     }
 
     /// Makes a connection. If the other node does not know this one yet, looks for its mark and
-    /// dials again.
-    async fn open(&self, route: &str, address: &str) -> io::Result<Upgraded> {
+    /// dials again. Also gives the version that the two agree on.
+    async fn open(&self, route: &str, address: &str) -> io::Result<(Upgraded, u32)> {
         let mut response = self.ask_to_upgrade(route, address, None).await?;
         if response.status() == INTRODUCTION
             && let Some(Card { mark, .. }) = Card::read(response.headers())
@@ -104,7 +106,9 @@ impl PeerNetwork {
             return Err(self.refusal(address, response).await);
         }
         Card::read(response.headers()).inspect(|card| self.membership.join(card));
-        hyper::upgrade::on(response).await.map_err(io::Error::other)
+        let version = response.headers().get(VERSION_HEADER);
+        let version = version.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or_default();
+        Ok((hyper::upgrade::on(response).await.map_err(io::Error::other)?, version))
     }
 
     async fn ask_to_upgrade(
@@ -168,7 +172,9 @@ impl PeerNetwork {
 #[async_trait]
 impl Network for PeerNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        self.open(CONNECT_ROUTE, address).await.map(frames::connection)
+        let trust = Trust::dialling(&self.keys, &self.address, address);
+        let (socket, version) = self.open(CONNECT_ROUTE, address).await?;
+        Ok(frames::connection(socket, trust, version))
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {

@@ -1,6 +1,6 @@
 //! Connections that wait for their next call.
 
-use std::{sync::Arc, sync::Weak, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, sync::Weak, time::Duration};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,8 +17,16 @@ const IDLE_MAX: usize = 256;
 /// By the peer's address, the last used last. It has a sweeper unless it is empty.
 type ByAddress = Mutex<FxHashMap<String, Vec<Idle>>>;
 
+/// What a connection was opened for and with. One from before a rotation is not used again, as the
+/// other end will close it when the old secret retires.
+#[derive(Clone, PartialEq)]
+pub struct Purpose {
+    pub route: &'static str,
+    pub secrets: RangeInclusive<u32>,
+}
+
 struct Idle {
-    route: &'static str,
+    purpose: Purpose,
     since: Instant,
     line: Line,
 }
@@ -30,22 +38,22 @@ pub struct IdleLines(Arc<ByAddress>);
 /// it ends unanswered, those go that have not worked since it began.
 pub struct Loan<'a> {
     lines: &'a Arc<ByAddress>,
-    route: &'static str,
+    purpose: Purpose,
     address: &'a str,
     unanswered_since: Option<Instant>,
 }
 
 impl IdleLines {
     /// Starts a call, with an idle connection if there is one.
-    pub fn lend<'a>(&'a self, route: &'static str, address: &'a str) -> (Loan<'a>, Option<Line>) {
+    pub fn lend<'a>(&'a self, purpose: Purpose, address: &'a str) -> (Loan<'a>, Option<Line>) {
         let (now, mut all) = (Instant::now(), self.0.lock());
         let take_last = || {
             let lines = all.get_mut(address)?;
-            let fits = |idle: &Idle| idle.route == route && now - idle.since < IDLE_TIME_MAX;
+            let fits = |idle: &Idle| idle.purpose == purpose && now - idle.since < IDLE_TIME_MAX;
             Some(lines.remove(lines.iter().rposition(fits)?).line)
         };
         let line = std::iter::from_fn(take_last).find_map(|mut it| it.is_open().then_some(it));
-        (Loan { lines: &self.0, route, address, unanswered_since: Some(now) }, line)
+        (Loan { lines: &self.0, purpose, address, unanswered_since: Some(now) }, line)
     }
 }
 
@@ -58,7 +66,7 @@ impl Loan<'_> {
         }
         let lines = all.entry(self.address.into()).or_default();
         if lines.len() < IDLE_MAX {
-            lines.push(Idle { route: self.route, since: Instant::now(), line });
+            lines.push(Idle { purpose: self.purpose.clone(), since: Instant::now(), line });
         }
     }
 }

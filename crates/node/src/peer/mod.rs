@@ -10,6 +10,7 @@ mod idle;
 mod membership;
 mod roll;
 mod saves;
+mod trust;
 
 pub use answer::answer;
 pub use calls::patience;

@@ -1,6 +1,10 @@
 """The cluster's secret and authority are replaced while tills sell."""
 
+import re
 import time
+from datetime import datetime
+from pathlib import Path
+from unittest.mock import patch
 from urllib.error import HTTPError, URLError
 
 import pytest
@@ -48,11 +52,10 @@ def test_no_sale_fails_in_a_rotation_and_then_the_old_keys_open_nothing(guarded,
         assert routes(cluster.urls[2], selling.access) == ["direct"]
 
         cluster.run("token", "--retire")
-        retired_by = time.monotonic() + 10
+        retired_by = time.monotonic()
         with pytest.raises(fencepost.Error, match="retired secret"):
             for _ in feed:
                 assert time.monotonic() < retired_by + 30
-        time.sleep(max(0, retired_by - time.monotonic()))
         _, new_authority = issue(cluster, "new")
         assert new_authority.read_text().count("BEGIN CERTIFICATE") == 1
         for url in cluster.urls:
@@ -84,3 +87,43 @@ def test_an_overlap_ends_by_itself_and_no_older_copy_brings_its_secret_back(star
         assert list_volumes(url, new_token, None)
         with pytest.raises(HTTPError, match="401"):
             list_volumes(url, old_token, None)
+
+
+@pytest.mark.parametrize("skew", ["+300", "-300"])
+def test_a_rotation_by_a_wrong_clock_has_its_overlap_and_can_be_retired(start_cluster, skew):
+    cluster = start_cluster(nodes=1)
+    [url], [library] = cluster.urls, Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    old_token, _ = issue(cluster, "old")
+    began = time.time()
+    with patch.dict(cluster.env, LD_PRELOAD=str(library), FAKETIME=skew, DONT_FAKE_MONOTONIC="1"):
+        answer = cluster.run("token", "--rotate", "--overlap", "1d")
+    ended = time.time()
+    assert list_volumes(url, old_token, None)
+    cluster.run("token", "--retire")
+    with pytest.raises(HTTPError, match="401"):
+        list_volumes(url, old_token, None)
+    end = datetime.fromisoformat(re.search(r"By (\S+),", answer)[1]).timestamp()
+    assert began < end - 24 * 3600 < ended + 2
+
+
+def test_a_node_with_only_a_retired_secret_loses_its_open_links(start_cluster):
+    cluster = start_cluster(nodes=1)
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="stolen"):
+        cluster.add_node("--no-lanes")
+    honest, stolen = cluster.urls
+    old_token, _ = issue(cluster, "old")
+    page = [fencepost.Write(0, bytes(4096))]
+    with fencepost.Client(stolen, token=old_token) as thief:
+        assert thief.commit("shop", 0, page) == 1
+    cluster.set_store_faults({"kind": "outage", "client": "stolen"})
+    cluster.run("token", "--rotate", "--overlap", "30d")
+    with fencepost.Client(stolen, token=old_token) as thief:
+        assert thief.commit("shop", 1, page) == 2
+    cluster.run("token", "--retire")
+    with fencepost.Client(stolen, token=old_token, timeout=3) as thief:
+        with pytest.raises((fencepost.Unavailable, fencepost.OutcomeUnknown)):
+            thief.commit("shop", 2, page)
+        with pytest.raises(fencepost.Unavailable):
+            thief.head("shop")
+    with fencepost.Client(honest, token=issue(cluster, "new")[0]) as owner:
+        assert owner.head("shop").lsn == 2

@@ -1,8 +1,10 @@
 """A token's rights end when it does, and a node without tokens closes with the first one."""
 
 import json
+import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 
 import pytest
@@ -51,16 +53,41 @@ def test_a_request_that_is_still_arriving_ends_with_its_token(start_cluster, eve
     [node], life = cluster.nodes, "4s" if end == "expiry" else "1h"
     token = cluster.run("token", "--all", "--write", "--expires", life).strip()
     begun = [begin(node, path, body, token) for path, body in BODIES.items()]
-    if end == "revocation":
-        cluster.run("token", "--revoke", token)
 
     def has_ended():
         for request in begun:
             request.keep_alive()
         return post(node, SQL, {"requests": []}, token) == 401
 
-    eventually(has_ended)
-    assert [finish() for finish in begun] == [401] * len(BODIES)
+    with ThreadPoolExecutor() as operator:
+        if end == "revocation":
+            operator.submit(cluster.run, "token", "--revoke", token)
+        eventually(has_ended)
+        assert [finish() for finish in begun] == [401] * len(BODIES)
+
+
+@pytest.mark.parametrize("undo_later", [False, True])
+def test_a_restore_that_outlasts_its_token_saves_nothing(start_cluster, eventually, undo_later):
+    cluster = start_cluster(nodes=1, latency="0")
+    [node], path = cluster.nodes, "/v1/volumes/shop/restore"
+    cluster.run("sql", "shop", "CREATE TABLE sales AS SELECT randomblob(2000000) AS pence")
+    cluster.run("sql", "shop", "UPDATE sales SET pence = randomblob(2000000)")
+    leaked, own = (
+        cluster.run("token", "--all", "--write", "--subject", it).strip() for it in ("thief", "ann")
+    )
+    node.stop()
+    shutil.rmtree(cluster.folder / "node-0")
+    node.start()
+    cluster.run("head", "shop", "--token", own)
+    cluster.set_store_faults({"kind": "slow_down", "path": ".upload"})
+    restore = {"id": "back", "base": 2, "lsn": 1, "undo_later": undo_later}
+    assert post(node, path, restore, leaked) == 504
+    cluster.run("token", "--revoke-subject", "thief")
+    cluster.set_store_faults()
+    # The same request waits for the first one's work, and would get its commit.
+    eventually(lambda: post(node, path, restore, own) == 200)
+    with fencepost.Client(cluster.urls, token=own) as client:
+        assert [commit.author for commit in client.log("shop", after=2)] == ["ann"]
 
 
 def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_cluster):
@@ -70,6 +97,7 @@ def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_clus
     assert post(cluster.nodes[0], COMMITS, COMMIT, leaked) == 200
     with fencepost.Client(cluster.urls[1], token=leaked) as client, client.follow("shop") as feed:
         cluster.run("token", "--revoke", leaked + "\r\n")
+        assert [post(node, SQL, {"requests": []}, leaked) for node in cluster.nodes] == [401, 401]
         revoked_at = time.monotonic()
         with pytest.raises(fencepost.Error, match="revoked"):
             next(iter(feed))
