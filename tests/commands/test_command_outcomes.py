@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import subprocess
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -155,3 +156,15 @@ def test_a_deletion_is_not_restored_as_an_empty_volume(commands):
     code, printed = commands.run("restore", volume, "--lsn", "2")
     assert code == 1 and "was deleted at LSN 2" in printed
     assert commands.values("SELECT name FROM sqlite_schema") == ["t"]
+
+
+def test_a_command_waits_for_nodes_that_restart(commands, start_cluster):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", SHOP)
+    node.kill()
+    with commands.start("head", "shop", "--node", node.url, "--timeout", "60") as head:
+        with pytest.raises(subprocess.TimeoutExpired):
+            head.wait(1)
+        node.start()
+        assert head.wait() == 0

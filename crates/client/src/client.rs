@@ -86,6 +86,13 @@ impl Client {
         Self { shows_unsaved: true, ..self }
     }
 
+    /// The same client, whose first call too waits for its timeout while no node accepts connections.
+    #[must_use]
+    pub fn waiting_for_start(self) -> Self {
+        self.nodes.retries.await_start();
+        self
+    }
+
     /// Changes the size of the page cache, for all clients that share it.
     pub fn resize_page_cache(&self, bytes: u64) {
         self.cache.resize(bytes);

@@ -49,6 +49,8 @@ struct State {
     shards: [ShardState; Shard::COUNT],
     nodes: Vec<NodeState>,
     has_had_answer: bool,
+    /// Whether a node that has never answered is waited for, if nothing listens at its address.
+    awaits_start: bool,
     /// Whether each of several nodes has failed since one last served a commit or a probe.
     have_all_failed: bool,
     is_returning: bool,
@@ -125,6 +127,7 @@ impl Retries {
             shards: std::array::from_fn(|_| ShardState::default()),
             nodes: vec![NodeState::default(); nodes],
             has_had_answer: false,
+            awaits_start: false,
             have_all_failed: false,
             is_returning: false,
         };
@@ -163,6 +166,11 @@ impl Retries {
     /// Notes that some node has answered.
     pub fn answered(&self) {
         self.state.lock().has_had_answer = true;
+    }
+
+    /// See [`Client::waiting_for_start`](crate::Client::waiting_for_start).
+    pub fn await_start(&self) {
+        self.state.lock().awaits_start = true;
     }
 
     /// Notes that a node has saved a commit.
@@ -292,6 +300,12 @@ fn shard_of(volume: Option<&VolumeName>) -> usize {
     volume.map_or(0, |volume| volume.shard().index())
 }
 
+/// Unlike a wrong name, certificate or protocol, this is how a node that restarts looks.
+fn is_absent(error: &ErrorKind) -> bool {
+    let causes = ["Connection refused", "No route to host", "Network is unreachable"];
+    matches!(error, ErrorKind::Unavailable(why) if causes.iter().any(|cause| why.contains(cause)))
+}
+
 fn is_within(time: Duration, at: Option<Instant>) -> bool {
     at.is_some_and(|at| at.elapsed() < time)
 }
@@ -363,7 +377,8 @@ impl State {
             _ if !error.is_transient() => None,
             0 => Some(Duration::ZERO),
             // Nodes that have never answered are more likely mistyped than restarting.
-            _ => self.has_had_answer.then(|| PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8)))),
+            _ => (self.has_had_answer || (self.awaits_start && is_absent(error)))
+                .then(|| PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8)))),
         }
     }
 }

@@ -60,7 +60,7 @@ impl Connect {
     pub fn client(&self) -> fencepost::Result<Client> {
         let (token, ca_file) = (self.token.clone(), self.ca_file.clone());
         let options = Options { token, ca_file, timeout: Duration::from_secs(self.timeout) };
-        Client::with_options(&self.urls()?.join(","), options)
+        Client::with_options(&self.urls()?.join(","), options).map(Client::waiting_for_start)
     }
 
     /// A client for the HTTP face, with the token and the certificates.

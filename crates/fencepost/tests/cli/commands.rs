@@ -70,7 +70,7 @@ async fn mistakes_get_their_cause() {
     let typed = shell.cluster.node(0).url().replace("http://127.0.0.1", "LOCALHOST") + "/";
     assert_eq!(shell.json(&format!("fencepost head v --node {typed}"))[0]["head"], 1);
     shell.cluster.kill(0);
-    shell.fails("fencepost head v", "Connection refused");
+    shell.fails("fencepost head v --timeout 1", "Connection refused");
 }
 
 #[tokio::test]

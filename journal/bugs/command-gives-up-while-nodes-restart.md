@@ -1,0 +1,13 @@
+# A command that started while its nodes restarted gave up at once
+
+**Found by** a model that ran earlier checks on 0.5. A worker with `--timeout 30` exited with 1 within a second.
+
+**Cause.** A client whose nodes have never answered takes their addresses for mistyped, and tries each once.
+
+**Fix.** The commands wait for their `--timeout` if the connection is refused or has no route. A wrong name, certificate or protocol still fails at once. Programs on the libraries keep their documented default.
+
+**Left.** A machine that is off and drops every packet still gets one try, except from `sql` and `migrate`.
+
+**Cost.** A mistyped port, or a cluster that nobody has started, fails only after 30 s.
+
+**Test.** `test_a_command_waits_for_nodes_that_restart` in `tests/commands/test_command_outcomes.py`.
