@@ -6,4 +6,4 @@
 - **Fix:** Both sinks share their signals, and one `Goal` that says when `--once` is done and whether it has succeeded. The sink to Kafka and hooks always reads through a `Worker`, which looks for skips, and waits for a deleted shop to come back.
 - **Not built:** One loop for both. Files keep their cursors in the target, and commit them with the rows on a timer. A stream sends at once and saves afterwards. Little but the goal was left to share.
 - **Test:** `tests/streams/test_every_target.py` runs each case on a folder, Kafka and a hook.
-- **Cost:** With one volume that cannot be read, it now warns and waits for a skip, as with several.
+- **Cost:** None.

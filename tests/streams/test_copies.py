@@ -5,6 +5,8 @@ from collections import Counter
 
 import pytest
 
+import fencepost
+
 from .support import copy_of, ends, new, new_in_0_5, numbers, until
 
 # Several requests' worth.
@@ -130,3 +132,23 @@ def test_a_skip_moves_a_snapshot_past_a_row_that_is_too_large(cluster, hook, pos
     cluster.run("skip", volume, "1-3", "--consumer", volume)
     ends(post("--snapshot", "--once"))
     assert copy_of(hook.messages) == list(range(1, 101))
+
+
+def test_a_snapshot_that_comes_again_with_other_tables_is_a_later_one(cluster, hook, post, volume):
+    for table, sign in ("cash", -1), ("sales", 1):
+        rows = f"SELECT {sign} * n AS n FROM ({numbers(ROWS)})"
+        cluster.run("sql", volume, f"CREATE TABLE {table} AS {rows}")
+    hook.answer = lambda _: 400 if hook.messages else 204
+    ends(post("--snapshot", "--once"), 1)
+    cluster.run("sql", volume, "INSERT INTO sales VALUES (0)")
+    hook.answer = lambda _: 204
+    ends(post("--snapshot", "--once", "--table", "sales"))
+    assert copy_of(hook.messages) == list(range(ROWS + 1))
+
+
+def test_a_worker_that_starts_at_the_heads_gets_no_snapshot(cluster, volume):
+    cluster.run("sql", volume, "CREATE TABLE t AS SELECT 1 n")
+    options = {"consumer": volume, "worker": True, "snapshot": True, "start_at_head": True}
+    with fencepost.Client(cluster.urls) as client, client.follow(prefix=volume, **options) as feed:
+        cluster.run("sql", volume, "INSERT INTO t VALUES (2)")
+        assert [row.after for row in next(feed).rows] == [{"n": 2}]

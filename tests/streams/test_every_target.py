@@ -81,6 +81,13 @@ def test_it_never_ends_in_silence_when_its_shop_is_deleted(cluster, sink, target
     assert inserted(target) == [1, 1]
 
 
+def test_it_fails_if_its_only_volume_cannot_be_read(cluster, sink, volume, tmp_path):
+    (tmp_path / "logo").write_bytes(b"x" * 4096)
+    cluster.run("import", volume, tmp_path / "logo")
+    until((process := sink(volume)).poll, 60)
+    assert "not an SQLite database" in ends(process, 1)
+
+
 def test_it_goes_on_after_a_skip(cluster, sink, target, volume, tmp_path):
     cluster.run("import", volume, unreadable(tmp_path))
     await_warning(sink("--prefix", volume))

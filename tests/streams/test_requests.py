@@ -45,3 +45,11 @@ def test_a_certificate_that_is_marked_as_an_authority_gets_advice(spawn, volume,
         assert "CA:FALSE" in ends(
             spawn("sink", hook.url, volume, "--consumer", volume, **hook.env), 1
         )
+
+
+@pytest.mark.parametrize("status", [429, 503])
+def test_a_hook_that_asks_to_wait_gets_no_smaller_request(hook, post, status):
+    sizes = []
+    hook.answer = lambda it: sizes.append(len(it.body)) or (status if len(sizes) < 4 else 204)
+    ends(post("--once"))
+    assert sizes[:4] == sizes[:1] * 4

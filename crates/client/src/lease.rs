@@ -222,11 +222,7 @@ impl Shared {
         if cursors.is_empty() {
             return Ok(());
         }
-        match self.client.save_cursors(&self.consumer, cursors).await {
-            // They are saved all the same, and the feed reports that volume.
-            Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => Ok(()),
-            saved => saved,
-        }
+        self.client.save_cursors_of_feed(&self.consumer, cursors).await
     }
 }
 

@@ -141,8 +141,9 @@ impl Consumers {
         name: &str,
         prefix: Option<&str>,
         named: &[VolumeName],
+        tables: &[String],
     ) -> Result<Option<Cursors>> {
-        Ok(self.read(name).await?.into_value().into_snapshots(prefix, named))
+        Ok(self.read(name).await?.into_value().into_snapshots(prefix, named, tables))
     }
 
     /// Saves a worker's cursors and renews its lease in one write, and gives its share.

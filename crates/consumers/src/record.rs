@@ -116,9 +116,16 @@ impl Record {
     }
 
     /// The LSNs of the snapshots that are due. `None` unless all these volumes' starts are decided.
-    pub fn into_snapshots(self, prefix: Option<&str>, named: &[VolumeName]) -> Option<Cursors> {
+    pub fn into_snapshots(
+        self,
+        prefix: Option<&str>,
+        named: &[VolumeName],
+        tables: &[String],
+    ) -> Option<Cursors> {
         let is_decided = |volume| self.has_moved(volume) || self.snapshots.decides(volume);
-        (prefix.is_none_or(|it| self.snapshots.covers(it)) && named.iter().all(is_decided))
+        (prefix.is_none_or(|it| self.snapshots.covers(it))
+            && named.iter().all(is_decided)
+            && self.snapshots.tables == tables)
             .then_some(self.snapshots.lsns)
     }
 
@@ -152,6 +159,11 @@ impl Record {
                     return Err(too_many_prefixes());
                 }
                 self.advance(cursors)?;
+                // Other tables number a snapshot's rows anew, so a later one is safer, unless a
+                // worker still sends the old one.
+                if offered.tables != self.snapshots.tables && self.workers.are_gone(now) {
+                    self.snapshots = FixedSnapshots::default();
+                }
                 let mut offered = offered.clone();
                 offered.lsns.retain(|volume, _| !self.has_moved(volume));
                 self.snapshots.add(offered);

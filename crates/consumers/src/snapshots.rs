@@ -18,6 +18,8 @@ pub struct FixedSnapshots {
     pub lsns: Cursors,
     /// Any other volume with one of these was made later, and starts at its first commit too.
     pub prefixes: BTreeSet<String>,
+    /// The tables that were named last.
+    pub tables: Vec<String>,
 }
 
 impl FixedSnapshots {
@@ -31,7 +33,8 @@ impl FixedSnapshots {
     }
 
     /// Takes what is not decided yet.
-    pub(crate) fn add(&mut self, Self { mut lsns, mut prefixes }: Self) {
+    pub(crate) fn add(&mut self, Self { mut lsns, mut prefixes, tables }: Self) {
+        self.tables = tables;
         lsns.retain(|volume, _| !self.decides(volume));
         prefixes.retain(|prefix| !self.covers(prefix));
         self.lsns.extend(lsns);

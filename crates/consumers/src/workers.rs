@@ -40,13 +40,18 @@ struct Lease {
     owns: Share,
 }
 
+impl Lease {
+    /// One from a clock that is far ahead must not last until that time has come.
+    fn age(&self, now: Timestamp) -> Duration {
+        Duration::from_micros(now.0.abs_diff(self.renewed.0))
+    }
+}
+
 impl Workers {
     /// Renews a worker's lease, and gives the shards that it should follow from now on.
     pub fn hear(&mut self, heartbeat: &Heartbeat, now: Timestamp) -> Result<Share> {
         let Heartbeat { worker, holds } = heartbeat;
-        // A lease from a clock that is far ahead must not last until that time has come.
-        let age = |lease: &Lease| Duration::from_micros(now.0.abs_diff(lease.renewed.0));
-        self.0.retain(|name, lease| name == worker || age(lease) < LEASE);
+        self.0.retain(|name, lease| name == worker || lease.age(now) < LEASE);
         let lease = self.0.remove(worker);
         let Some(holds) = holds else { return Ok(Share(0)) };
         if self.0.len() >= WORKERS_MAX {
@@ -57,9 +62,15 @@ impl Workers {
         let quota = self.quota(worker);
         let kept = lowest(owned, quota);
         let share = kept | lowest(free, quota - kept.count_ones() as usize);
-        let renewed = lease.filter(|lease| age(lease) < RENEW_AFTER).map_or(now, |it| it.renewed);
+        let renewed =
+            lease.filter(|lease| lease.age(now) < RENEW_AFTER).map_or(now, |it| it.renewed);
         self.0.insert(worker.clone(), Lease { renewed, owns: Share(share | owned & holds.0) });
         Ok(Share(share))
+    }
+
+    /// Whether no lease is running.
+    pub fn are_gone(&self, now: Timestamp) -> bool {
+        self.0.values().all(|lease| lease.age(now) >= LEASE)
     }
 
     /// How many shards are due to a worker beside those in the map. The first names get the odd ones.

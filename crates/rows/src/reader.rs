@@ -47,6 +47,11 @@ impl Tables {
         self.names.iter().map(|name| 2 * size_of::<String>() + name.len()).sum()
     }
 
+    /// In small letters, and sorted.
+    pub fn names(&self) -> &[String] {
+        &self.names
+    }
+
     /// Whether no table is named.
     pub fn are_all(&self) -> bool {
         self.names.is_empty()

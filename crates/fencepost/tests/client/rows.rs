@@ -272,3 +272,27 @@ async fn a_large_commit_comes_whole_though_another_shard_is_damaged_meanwhile() 
     let rows = parts.iter().flat_map(|part| &part.rows.rows);
     assert!(rows.filter_map(|row| row.key.get("id").and_then(Value::as_integer)).eq(1..=40_000));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_worker_saves_its_marks_beside_an_expired_volume() {
+    use fencepost_consumers::{Consumers, expire, retention, set_retention};
+    let cluster = start(StoreKind::Memory, 1).await;
+    let client = client(&cluster, 0);
+    let [expired, sound] = ["shop-1", "shop-2"].map(|it| it.parse::<VolumeName>().unwrap());
+    for shop in [&expired, &sound] {
+        import(&client, shop.as_str(), 1).await;
+    }
+    let bucket = S3Bucket::new(&cluster.store().s3_options("guest")).unwrap();
+    let store = Store::new(Arc::new(bucket), SystemHost::shared());
+    set_retention(&store, Some(Duration::from_secs(3600))).await.unwrap();
+    let (periods, oldest) = (retention(&store).await.unwrap(), [(expired.clone(), Lsn(1))].into());
+    assert!(expire(&Consumers::new(store), expired.shard(), oldest, &periods).await.unwrap());
+
+    let worker =
+        client.work_alone(Follow::new().prefix("shop-").consumer("c").rows()).await.unwrap();
+    worker.ack_up_to(&expired, Lsn(0).into());
+    worker.ack_up_to(&sound, Lsn(1).into());
+    worker.leave().await.unwrap();
+    let positions = client.consumer("c").await.unwrap().unwrap().positions;
+    assert!(positions.iter().map(|it| it.after).eq([Lsn(0), Lsn(1)]));
+}

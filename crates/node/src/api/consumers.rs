@@ -327,6 +327,7 @@ impl Caller {
         &self,
         consumer: Option<&str>,
         follow: &Follow,
+        tables: &[String],
     ) -> Result<Option<Cursors>> {
         let (consumers, prefix) = (&self.node().consumers, follow.prefix.as_deref());
         let is_worker = follow.share.is_some() && (prefix.is_some() || !follow.cursors.is_empty());
@@ -336,7 +337,7 @@ impl Caller {
         };
         let named = Vec::from_iter(follow.cursors.iter().map(|(volume, _)| volume.clone()));
         loop {
-            if let Some(fixed) = consumers.snapshots(name, prefix, &named).await? {
+            if let Some(fixed) = consumers.snapshots(name, prefix, &named, tables).await? {
                 return Ok(Some(fixed));
             }
             // One that waits to be confirmed must fail here.
@@ -346,7 +347,9 @@ impl Caller {
             let heads = self.start_from_now(all).await?;
             let lsns = heads.into_iter().map(|(volume, head)| (volume, head.lsn)).collect();
             let prefixes = prefix.map(String::from).into_iter().collect();
-            consumers.fix_snapshots(name, FixedSnapshots { lsns, prefixes }).await?;
+            consumers
+                .fix_snapshots(name, FixedSnapshots { lsns, prefixes, tables: tables.into() })
+                .await?;
         }
     }
 

@@ -147,9 +147,14 @@ impl Caller {
         ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
         let mut fixed_snapshots = Cursors::new();
         let start = async {
-            let wants_snapshots = rows.as_ref().is_some_and(|rows| rows.snapshots.has_any());
-            let fixed =
-                self.fixed_snapshots(consumer.filter(|_| wants_snapshots), &request).await?;
+            // A consumer that is to start at the heads must not be made before that.
+            let fixed = match rows
+                .as_ref()
+                .filter(|it| it.snapshots.has_any() && !request.start_at_head)
+            {
+                Some(rows) => self.fixed_snapshots(consumer, &request, rows.tables.names()).await?,
+                None => None,
+            };
             self.resume(consumer, &mut request).await?;
             // A worker resumes with the cursors of its share alone, which may have none.
             if !(request.share.is_some() && consumer.is_none() && request.cursors.is_empty()) {

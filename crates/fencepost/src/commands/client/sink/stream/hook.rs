@@ -53,14 +53,18 @@ impl Hook {
             |it: &Message| [&b"{\"key\":"[..], &it.key, b",\"value\":", &it.value, b"}"].concat();
         let entries = Vec::from_iter(messages.iter().map(entry)).join(&b',');
         let request = self.http.post(self.url.clone()).body([b"[", &entries[..], b"]"].concat());
-        let answer = request.send().await.map_err(|it| Refusal::of_connection(it.without_url()))?;
+        let answer = request.send().await.map_err(|error| match error.is_connect() {
+            true => Refusal::of_connection(error.without_url()),
+            false => Refusal::Unclear(error.without_url().into()),
+        })?;
         let error = || anyhow!("the hook answered {}", answer.status());
         match answer.status() {
             status if status.is_success() => Ok(()),
             StatusCode::PAYLOAD_TOO_LARGE => Err(Refusal::TooLarge),
-            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => {
-                Err(Refusal::ForNow(error()))
+            StatusCode::REQUEST_TIMEOUT | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => {
+                Err(Refusal::Unclear(error()))
             }
+            StatusCode::TOO_MANY_REQUESTS => Err(Refusal::ForNow(error())),
             status if status.is_server_error() => Err(Refusal::ForNow(error())),
             _ => Err(Refusal::ForGood(error())),
         }

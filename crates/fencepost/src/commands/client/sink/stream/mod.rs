@@ -166,6 +166,8 @@ impl Relay<'_> {
             match step {
                 Ok(event) => self.add(event, batch),
                 Err(error) => match error.trouble() {
+                    // As with files, there is then nothing to go on with.
+                    Some(_) if self.has_one_volume() => return Err(error.into()),
                     Some(trouble) => {
                         self.envelopes.forget(&trouble.volume);
                         if !trouble.is_handover() {
@@ -179,6 +181,10 @@ impl Relay<'_> {
             next = has_room.then(|| self.worker.try_next().transpose()).flatten();
         }
         Ok(())
+    }
+
+    fn has_one_volume(&self) -> bool {
+        self.args.volume.len() == 1 && self.args.prefix.is_none() && !self.args.worker
     }
 
     fn add(&mut self, event: Event, batch: &mut Batch) {

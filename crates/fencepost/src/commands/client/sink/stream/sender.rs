@@ -13,8 +13,8 @@ use crate::commands::client::follow::warn;
 const REQUEST_BYTES_MAX: usize = 512 << 10;
 /// After this long without an answer, a request is sent again.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
-/// Requests that were halved grow again only while answers come this soon.
-const QUICK_ANSWER: Duration = Duration::from_secs(5);
+/// A request that was halved doubles again after an answer this soon, and otherwise grows by a fifth.
+const QUICK_ANSWER: Duration = Duration::from_secs(9);
 const RETRY_AFTER_MIN: Duration = Duration::from_millis(100);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(3);
 
@@ -22,6 +22,8 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(3);
 pub enum Refusal {
     /// Waiting may help.
     ForNow(anyhow::Error),
+    /// Silence, a gateway's error or a hang-up, which may also mean that the request was too much.
+    Unclear(anyhow::Error),
     /// Smaller requests may help.
     TooLarge,
     ForGood(anyhow::Error),
@@ -32,8 +34,7 @@ pub struct Sender {
     /// Otherwise an outage is an error.
     waits: bool,
     interrupted: CancellationToken,
-    /// The size of the next request. Any failure halves it, since a target that finds a request too
-    /// large or too slow may show that by silence, by a gateway's error or by hanging up.
+    /// The size of the next request.
     request_bytes: usize,
     /// Half of the last request that the target has called too large.
     request_bytes_max: usize,
@@ -78,14 +79,14 @@ impl Sender {
                 if messages.is_empty() {
                     break;
                 }
-                if began.elapsed() < QUICK_ANSWER {
-                    self.request_bytes = self.request_bytes_max.min(2 * self.request_bytes);
-                }
+                let growth =
+                    self.request_bytes / if began.elapsed() < QUICK_ANSWER { 1 } else { 5 };
+                self.request_bytes = self.request_bytes_max.min(self.request_bytes + growth);
                 pause = RETRY_AFTER_MIN;
                 continue;
             };
             let refused = &messages[..count_within(messages, self.request_bytes)];
-            if refused.len() > 1 {
+            if refused.len() > 1 && matches!(refusal, Refusal::Unclear(_) | Refusal::TooLarge) {
                 self.request_bytes = refused.iter().map(Message::size_bytes).sum::<usize>() / 2;
             }
             let error = match (refusal, refused) {
@@ -95,10 +96,10 @@ impl Sender {
                     self.request_bytes_max = self.request_bytes;
                     continue;
                 }
-                (Refusal::ForNow(error), [row]) if row.size_bytes() > self.request_bytes_max => {
+                (Refusal::Unclear(error), [row]) if row.size_bytes() > self.request_bytes_max => {
                     anyhow!("{error:#}; {}", row.too_large("may be"))
                 }
-                (Refusal::ForNow(error), _) => error,
+                (Refusal::ForNow(error) | Refusal::Unclear(error), _) => error,
             };
             if !self.waits && pause == RETRY_AFTER_MAX {
                 return Err(error);
@@ -125,6 +126,6 @@ pub fn count_within(messages: &[Message], bytes_max: usize) -> usize {
 }
 
 pub async fn in_time<T>(call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
-    let silent = |_| Refusal::ForNow(anyhow!("the target gave no answer in {ANSWER_TIME_MAX:?}"));
+    let silent = |_| Refusal::Unclear(anyhow!("the target gave no answer in {ANSWER_TIME_MAX:?}"));
     timeout(ANSWER_TIME_MAX, call).await.map_err(silent)?
 }
