@@ -32,6 +32,7 @@ mod transaction;
 mod upkeep;
 mod urls;
 mod view;
+mod window;
 mod worker;
 
 /// The parts that decide when a call is sent and where, which the simulator shares. They may change

@@ -18,6 +18,7 @@ pub struct Nodes {
     all: Vec<Node>,
     pub retries: Arc<Retries>,
     pub timeout: Duration,
+    pub large_reads: crate::window::Window,
 }
 
 /// Where one try goes, and by when it must be answered.
@@ -36,7 +37,12 @@ impl Try<'_> {
 
 impl Nodes {
     pub fn new(all: Vec<Node>, timeout: Duration) -> Self {
-        Self { retries: Retries::new(all.len()).into(), all, timeout }
+        Self {
+            retries: Retries::new(all.len()).into(),
+            all,
+            timeout,
+            large_reads: Default::default(),
+        }
     }
 
     /// The node for calls that name no volume.

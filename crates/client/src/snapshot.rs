@@ -8,7 +8,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Client, Cursor, ErrorKind, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, Timestamp, VolumeName,
 };
-use crate::{error::Fault, session::Reply};
+use crate::{error::Fault, retries::Tries, session::Reply};
 
 /// Reads of 2 MiB that one call keeps going, which hides the bucket's latency.
 pub const READS_IN_FLIGHT_MAX: usize = 24;
@@ -81,8 +81,9 @@ impl Client {
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)> {
         let lsn = lsn.map(|lsn| lsn.0);
-        let read =
-            self.nodes.ask_within(self.nodes.tries_on(&volume.parse()?), |this| async move {
+        let (name, deadline) = (volume.parse()?, self.nodes.deadline());
+        let read = |deadline| {
+            self.nodes.ask_within(Tries::new(deadline, Some(&name)), move |this| async move {
                 let request = ReadRequest { volume: volume.into(), lsn, pages: pages.to_vec() };
                 let reply = if pages.len() > SESSION_READ_PAGES_MAX {
                     this.node.call(this.by, async |mut rpc| rpc.read(request).await).await?
@@ -94,8 +95,12 @@ impl Client {
                     return Err(Fault::misfit());
                 };
                 Ok((proto::state(reply.state)?, check_pages(reply.pages, pages.len())?))
-            });
-        read.await
+            })
+        };
+        match pages.len() > SESSION_READ_PAGES_MAX {
+            true => Box::pin(self.nodes.large_reads.admit(deadline, read)).await,
+            false => read(deadline).await,
+        }
     }
 }
 

@@ -50,3 +50,17 @@ async fn a_feed_is_not_silent_while_a_slow_link_carries_one_of_its_messages() {
     };
     tokio::join!(follow("in-frames", None), follow("over-grpc", Some(b"")));
 }
+
+#[tokio::test]
+async fn an_export_asks_for_no_more_than_its_link_carries_in_time() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let content = vec![7; 48 << 20];
+    let count = content.len() / PAGE_BYTES;
+    client(&cluster, 0).import("shop", count as u32, &content[..]).await.unwrap();
+    let wire = Wire::to(cluster.node(0)).await;
+    wire.set(wire::State::Narrow);
+    let state = Client::new(&wire.url).unwrap().snapshot("shop", fencepost::At::Head).await;
+    let pages = futures::TryStreamExt::try_concat(state.unwrap().export()).await.unwrap();
+    assert_eq!(pages.len(), count);
+    assert!(wire.answered_bytes() < content.len() * 5 / 4);
+}

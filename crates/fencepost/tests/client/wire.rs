@@ -14,6 +14,8 @@ pub enum State {
     Open,
     /// Bytes pass at 40 KiB a second, at most.
     Slow,
+    /// The same at 3 MiB.
+    Narrow,
     /// Requests arrive, and answers wait.
     Deaf,
     /// Nothing arrives, and nobody is told.
@@ -103,9 +105,14 @@ async fn relay(
     let ((from_client, to_client), (from_node, to_node)) = (client.split(), node.split());
     let from_node =
         InspectReader::new(from_node, |bytes| _ = answered.fetch_add(bytes.len(), Relaxed));
-    let requests =
-        pump(from_client, to_node, state.clone(), &[State::Open, State::Slow, State::Deaf]);
-    let answers = pump(from_node, to_client, state.clone(), &[State::Open, State::Slow]);
+    let requests = pump(
+        from_client,
+        to_node,
+        state.clone(),
+        &[State::Open, State::Slow, State::Narrow, State::Deaf],
+    );
+    let answers =
+        pump(from_node, to_client, state.clone(), &[State::Open, State::Slow, State::Narrow]);
     tokio::select! {
         _ = requests => {}
         _ = answers => {}
@@ -121,11 +128,15 @@ async fn pump(
 ) -> Option<()> {
     let mut buffer = vec![0; 1 << 16];
     loop {
-        let is_slow = *state.borrow() == State::Slow;
-        if is_slow {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        let pace = match *state.borrow() {
+            State::Slow => Some((4 << 10, 100)),
+            State::Narrow => Some((60 << 10, 20)),
+            _ => None,
+        };
+        if let Some((_, pause_ms)) = pace {
+            tokio::time::sleep(std::time::Duration::from_millis(pause_ms)).await;
         }
-        let room = if is_slow { 4 << 10 } else { buffer.len() };
+        let room = pace.map_or(buffer.len(), |(bytes, _)| bytes);
         let size = from.read(&mut buffer[..room]).await.ok().filter(|size| *size > 0)?;
         drop(state.wait_for(|state| passing.contains(state)).await.ok()?);
         to.write_all(&buffer[..size]).await.ok()?;
