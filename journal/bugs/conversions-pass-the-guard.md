@@ -6,5 +6,5 @@
 - **Fix:** [One rule for every conversion](../one-rule-for-conversions.md). It also closes JSONB, JSON5's other spaces, a key that `lower` changes, comparisons, and a backup of another build's file.
 - **Test:** `tests/sqlites/test_conversions.py`, which fails on 0.5 with each of six builds.
 - **Wrong guess:** That builds differ only in rounding. The test's first run failed on `'12.25′'` in UTF-16.
-- **Cost:** A till now looks at its changed rows under an index with arithmetic or a test for truth too. An index on JSON that `substr` has cut belongs to the nodes.
+- **Cost:** A till now looks at its changed rows under an index with arithmetic or a test for truth too: 1.0 ms of its CPU for an insert, against 0.6 under a plain index (one run of 500, debug build, a busy machine). An index on JSON that `substr` has cut belongs to the nodes.
   A node checks a `STORED` column with arithmetic before it indexes it, so `migrate` does not build that index aside. `verify --records` finds the indexes that tills of 0.5 have spoiled.

@@ -6,5 +6,5 @@
 - **Fix:** The extension refuses a commit that puts such a text into a numeric column, with or without an index, as one may come later. An import refuses it too, and `verify --records` names its table.
 - **Not taken:** Watching each index on a number as one with rare values. Nearly every till would pay for that at each read.
 - **Test:** `test_no_numeric_column_keeps_a_number_with_a_zero_byte`.
-- **Cost:** A till goes through the records of the pages that it writes.
+- **Cost:** A till goes through the records of the pages that it writes. One insert took 0.71 ms of its CPU, against 0.62 (one run of 500 each, debug build, a busy machine).
 - **Limits:** An import and `verify` see only a record's first 64 fields, and only the part in its leaf.

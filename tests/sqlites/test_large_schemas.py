@@ -35,3 +35,14 @@ def test_an_import_does_not_trace_a_long_view_for_each_full_text_index(cluster, 
     indexes = "".join(f"CREATE VIRTUAL TABLE s{n} USING fts5(a, content=v);" for n in range(100))
     path = file(f"BEGIN; CREATE TABLE t(a TEXT); {view} {indexes} COMMIT")
     assert "rare values" in (by_python(cluster, volume, path) or "it came")
+
+
+def test_a_statement_of_very_many_words_is_charged_before_it_is_judged(start_cluster, file):
+    cluster = start_cluster(nodes=1, node_args=["--memory", "1GiB"])
+    cluster.run("sql", "first", "CREATE TABLE t(a)")
+    index = f"CREATE INDEX i ON t(a) WHERE a IN ({'a,' * 1_000_000} a)"
+    cluster.run("import", "shop", str(file(f"CREATE TABLE t(a); {index}")))
+    at_rest = cluster.nodes[0].peak_bytes()
+    with pytest.raises(AssertionError, match="MiB of memory"):
+        cluster.run("sql", "shop", "SELECT count(*) FROM t")
+    assert cluster.nodes[0].peak_bytes() - at_rest < 60 << 20

@@ -19,9 +19,11 @@ use crate::schema::Entry;
 use crate::stored::{Rewrite, Stored};
 use crate::table::{Declaration, Owner};
 use crate::uses::Use;
-use crate::words::{is, lexemes};
+use crate::words::{is, lexemes, tokens};
 
 const NAME_CHARS_MAX: usize = 1000;
+/// A word, and the value that it stands for in a list.
+const BYTES_PER_WORD: usize = 96;
 
 /// How an SQLite reads the decimals in a JSON document. That depends on its build, not only on its version.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,6 +95,12 @@ impl Catalog {
     /// For the nodes. What cannot be read is left out, as SQLite opens no such database.
     pub fn of(schema: &Schema) -> Self {
         Self::of_entries(&schema.entries(), None)
+    }
+
+    /// About the most memory that [`Catalog::of`] takes while it judges one statement.
+    pub fn working_bytes(schema: &Schema) -> usize {
+        let judged = schema.entries().into_iter().filter(|entry| entry.root.is_some());
+        BYTES_PER_WORD * judged.map(|entry| tokens(&entry.sql).count()).max().unwrap_or_default()
     }
 
     /// For another SQLite, which may share fewer indexes than the list has.

@@ -152,7 +152,7 @@ impl Disk {
         let (last, next) = (self.schema.take(), self.read_schema()?);
         let survives = last.is_some_and(|(last, _)| last.survives(&next.0));
         if !survives {
-            self.catalog = Catalog::of(&next.0);
+            self.catalog = catalog_of(&next.0)?;
         }
         self.schema = Some(next);
         Ok(if survives { Holds::Schema } else { Holds::Format })
@@ -220,7 +220,7 @@ impl Disk {
 
     /// Refuses a draft with a new schema if another SQLite would read its rows differently.
     fn check_records(&mut self, first: &[u8]) -> Result<(), Failure> {
-        let after = Catalog::of(&self.read_schema()?.0);
+        let after = catalog_of(&self.read_schema()?.0)?;
         let (before, usable) = (std::mem::take(&mut self.catalog), header::usable_bytes(first));
         let flaw = records::flaw(&before, &after, |page| {
             self.page(page).map(|data| Outline::of(page, data?, usable?))
@@ -374,4 +374,10 @@ impl Reporting for Disk {
 
 fn page_number(offset: u64) -> PageNo {
     (offset / PAGE).try_into().unwrap_or(PageNo::MAX)
+}
+
+fn catalog_of(schema: &Schema) -> Result<Catalog, Failure> {
+    let (mut charge, bytes) = (Charge::default(), Catalog::working_bytes(schema));
+    let fits = bytes <= connection_bytes_max() && charge.add(bytes);
+    fits.then(|| Catalog::of(schema)).ok_or_else(out_of_memory)
 }
