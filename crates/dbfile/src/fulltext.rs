@@ -31,19 +31,13 @@ impl<'a> FullTexts<'a> {
     /// The table that holds its words, and what it does with other tables. `None` for any other table.
     pub fn judge(&mut self, table: &Entry) -> Option<(String, Result<Sources, Tangled>)> {
         let (name, words) = (table.name.to_ascii_lowercase(), lexemes(&table.sql));
-        let using = words.iter().position(|word| is(word, "USING"))?;
-        let is_fts5 = match &*folded(words.get(using + 1)?) {
-            "fts5" => true,
-            "fts3" | "fts4" => false,
-            _ => return None,
-        };
+        let (is_fts5, arguments) = module(&words)?;
         // FTS3 takes `tokenize` without an equals sign.
         let is_option = |item: &&[&str]| match item {
             [first, second, ..] => *second == "=" || (!is_fts5 && is(first, "tokenize")),
             _ => false,
         };
-        let (options, columns): (Vec<_>, Vec<_>) =
-            list(words.get(using + 3..).unwrap_or_default()).into_iter().partition(is_option);
+        let (options, columns): (Vec<_>, Vec<_>) = list(arguments).into_iter().partition(is_option);
         let option = |key: &'static str| {
             let set = options.iter().filter(move |item| is(item[0], key));
             set.map(|item| item.get(2).map(|value| folded(value)).unwrap_or_default())
@@ -109,6 +103,19 @@ impl<'a> FullTexts<'a> {
         }
         Ok(sources)
     }
+}
+
+/// Whether a statement's full-text index is of FTS5, and its arguments.
+fn module<'a, 'b>(words: &'a [&'b str]) -> Option<(bool, &'a [&'b str])> {
+    let using = words.iter().position(|word| is(word, "USING"))?;
+    let name = folded(words.get(using + 1)?);
+    let arguments = words.get(using + 3..).unwrap_or_default();
+    matches!(&*name, "fts3" | "fts4" | "fts5").then_some((name == "fts5", arguments))
+}
+
+/// Whether a `CREATE VIRTUAL TABLE` makes a full-text index.
+pub fn is_full_text(sql: &str) -> bool {
+    module(&Vec::from_iter(tokens(sql).take_while(|word| *word != "("))).is_some()
 }
 
 /// The table that a statement inserts into, and the words after its name.

@@ -31,7 +31,7 @@ pub mod words;
 
 pub use catalog::{Catalog, Decimals};
 pub use draft::Draft;
-pub use fulltext::inserts_into;
+pub use fulltext::{inserts_into, is_full_text};
 pub use schema::{Schema, is_other_dialect, root_page};
 pub use stored::Rewrite;
 pub use table::Owner;

@@ -393,6 +393,9 @@ impl Pipeline<'_> {
         if statement.traits.checks_integrity {
             self.session.connection.refresh_full_text()?;
         }
+        if statement.writes() && !statement.is_explain() {
+            self.session.connection.scrub_before(&statement.sql())?;
+        }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         let was_open = !self.session.connection.is_autocommit();
         while self.session.connection.step(statement)? {

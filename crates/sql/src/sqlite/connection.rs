@@ -388,7 +388,7 @@ impl Connection {
         Err(Stop::statement("SQLITE_ERROR", message))
     }
 
-    fn first_value(&mut self, query: &str) -> Result<Option<Value>, Stop> {
+    pub(super) fn first_value(&mut self, query: &str) -> Result<Option<Value>, Stop> {
         let Some(mut query) = self.prepare(query)?.0 else { return Ok(None) };
         Ok(self.step(&mut query)?.then(|| query.value(0).ok()).flatten())
     }

@@ -12,6 +12,7 @@ mod lengths;
 mod naming;
 mod noting;
 mod savepoints;
+mod scrub;
 mod searches;
 mod statement;
 mod vfs;

@@ -1,0 +1,59 @@
+"""After a node's VACUUM, a shop's head has no byte of a deleted row."""
+
+from random import Random
+
+import pytest
+
+CUSTOMERS = "CREATE TABLE customers(id INTEGER PRIMARY KEY, email TEXT UNIQUE);"
+ADD = """CREATE TRIGGER added AFTER INSERT ON customers BEGIN
+    INSERT INTO "by name"(rowid, email) VALUES (new.id, new.email); END;"""
+DELETE = """DELETE FROM "by name" WHERE rowid = old.id"""
+COMMAND = """INSERT INTO "by name"("by name", rowid, email) VALUES ('delete', old.id, old.email)"""
+
+
+def left_after_erasing(commands, after_adding=""):
+    """Customers come in batches, and nearly all are erased, from the newest on."""
+    rng, path = Random(1), commands.folder / "head.db"
+    names = [rng.randbytes(10).hex() for _ in range(60)]
+    batches = (", ".join(f"('{it}')" for it in names[at : at + 3]) for at in range(0, 60, 3))
+    commands.values("".join(f"INSERT INTO customers(email) VALUES {it};" for it in batches))
+    commands.values(f"{after_adding} DELETE FROM customers WHERE id > 1")
+    commands.values("VACUUM")
+    assert commands.run("export", commands.volume, path)[0] == 0
+    # A full-text index leaves out the start that a word shares with the one before.
+    return names[0], [name for name in names if name[4:].encode() in path.read_bytes()]
+
+
+def test_statistics_keep_no_sample_of_it(commands):
+    commands.values(CUSTOMERS)
+    kept, left = left_after_erasing(commands, "ANALYZE;")
+    assert left == [kept]
+    assert commands.values("SELECT stat FROM sqlite_stat1") == ["60 1"]
+
+
+@pytest.mark.parametrize(
+    ("module", "remove"),
+    [
+        ("fts5(email)", DELETE),
+        ("fts5(email, content=customers, content_rowid=id, prefix=18)", COMMAND),
+        ("fts5(email, content='')", COMMAND),
+        ("fts5(email, content='', contentless_delete=1)", DELETE),
+        ("FTS4(email, content=customers)", DELETE),
+        ("fts3(email)", DELETE),
+    ],
+)
+def test_a_full_text_index_keeps_no_word_of_it(commands, module, remove):
+    commands.values(f"""{CUSTOMERS} CREATE VIRTUAL TABLE "by name" USING {module}; {ADD}
+        CREATE TRIGGER gone BEFORE DELETE ON customers BEGIN {remove}; END""")
+    kept, left = left_after_erasing(commands)
+    assert left == [kept]
+    assert commands.values(f"""SELECT rowid FROM "by name" WHERE email MATCH '{kept}'""") == [1]
+
+
+def test_it_names_an_index_that_it_cannot_clear(commands, till):
+    till.executescript("""CREATE VIRTUAL TABLE notes USING fts5(text, tokenize=porter);
+        INSERT INTO notes VALUES ('tea'); DELETE FROM notes; PRAGMA writable_schema = ON;
+        CREATE VIRTUAL TABLE memos USING fts4(text, tokenize=porter);
+        UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'own')""")
+    code, printed = commands.run("sql", commands.volume, "VACUUM")
+    assert code == 1 and "full-text index" in printed and "'optimize'" in printed, printed
