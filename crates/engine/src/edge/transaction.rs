@@ -13,7 +13,7 @@ use fencepost_history::Priority;
 use fencepost_service::{CommitsSince, Outcome, Transaction};
 use futures::{FutureExt, future::try_join};
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Transactions, drive::Entry, excerpts::state_is_gone};
 use crate::cache::roll_forward;
@@ -22,6 +22,8 @@ use crate::replicas::{After, Replica};
 
 /// A client that is further behind starts afresh, as its turn would wait while it catches up.
 const BEHIND_MAX: u64 = 4096;
+/// A turn waits at most this long for the head that shows it to be current.
+const HEAD_PATIENCE: Duration = Duration::from_millis(5);
 
 struct Attempt {
     node: Arc<Transactions>,
@@ -90,7 +92,8 @@ impl Transactions {
     /// Waits for `turn`, and for further ones until one has every commit acknowledged so far.
     ///
     /// A grant may have lapsed on its way, or come from a sequencer that has been replaced. The head
-    /// is asked for first, so that it is usually here before the turn.
+    /// is asked for first, so that it is usually here before the turn. Otherwise that turn is given
+    /// up, as the wait would use its time and keep other writers out.
     async fn current_turn(
         self: &Arc<Self>,
         volume: &VolumeName,
@@ -99,15 +102,19 @@ impl Transactions {
         turn: impl Future<Output = Result<Box<Attempt>>>,
     ) -> Result<Box<dyn Transaction>> {
         let head = timeout_at(deadline, self.reads.fresh_head(volume));
-        let head = head.map(|head| head.map_err(|_| out_of_time())?);
-        let (head, mut attempt) = try_join(head, turn).await?;
-        while !attempt.view.reaches(&head) {
-            tracing::debug!(%volume, "a turn was behind the head");
-            let replica = attempt.replica.clone();
-            drop(attempt);
-            attempt = self.enter(replica, head, Start::Turn(hold), deadline).await?;
+        let head = head.map(|head| head.map_err(|_| out_of_time())?).shared();
+        let first = async {
+            let attempt = turn.await?;
+            let is_in_time = timeout(HEAD_PATIENCE.min(hold / 20), head.clone()).await.is_ok();
+            Ok((attempt.replica.clone(), is_in_time.then_some(attempt)))
+        };
+        let (head, (replica, mut attempt)) = try_join(head.clone(), first).await?;
+        loop {
+            if let Some(current) = attempt.filter(|attempt| attempt.view.reaches(&head)) {
+                return Ok(current);
+            }
+            attempt = Some(self.enter(replica.clone(), head, Start::Turn(hold), deadline).await?);
         }
-        Ok(attempt)
     }
 
     /// The volume's replica, if a transaction may start on it at once.

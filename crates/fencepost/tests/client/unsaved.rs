@@ -114,8 +114,9 @@ async fn an_attempt_on_a_node_that_is_behind_sees_all_acknowledged_commits() {
     cluster.links().all(Link::Delay(Duration::from_millis(100)));
     // Either node may be the sequencer.
     for (writer, reader) in [(0, 1), (1, 0)] {
+        clients[reader].begin("v", &[], None).await.unwrap();
         let saved = bump(&clients[writer], "v", 1).await;
-        let attempt = clients[reader].begin("v", &[0], None).await.unwrap();
+        let attempt = clients[reader].begin("v", &[], None).await.unwrap();
         assert_eq!(attempt.head().lsn, saved);
     }
 }

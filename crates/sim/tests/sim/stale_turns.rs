@@ -1,7 +1,8 @@
 //! A turn has every commit that was acknowledged before its writer asked. The audit judges each one.
 
+use fencepost_service::Service;
 use fencepost_sim::world::{ms, spawn};
-use fencepost_sim::{Clients, script};
+use fencepost_sim::{Clients, Setup, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -63,4 +64,19 @@ fn an_attempt_names_no_checksum_but_that_of_the_state_that_it_sees() {
         assert_eq!((base.lsn, base.tip.unwrap().position), (holder.base().lsn, 1));
         assert_eq!(base.checksum, None);
     });
+}
+
+#[test]
+fn the_wait_for_a_head_uses_up_no_turn() {
+    script(
+        || Setup::nodes(1),
+        async |clients| {
+            open_shop(&clients).await;
+            let node = clients.cluster.node(0);
+            let _turn = clients.begin(&node, &shop(), Some(ms(200)), &[]).await.unwrap();
+            let next = async { node.engine.begin_unchecked(&shop(), ms(1)).await.map(drop) };
+            let (next, waited) = timed(node.wait(next)).await;
+            assert!(next == Some(Ok(())) && waited >= ms(195), "{waited:?}");
+        },
+    );
 }
