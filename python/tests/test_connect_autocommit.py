@@ -139,6 +139,7 @@ def test_a_released_savepoint_saves_nothing_by_itself(connect, overtake):
 
 LOADER = f"""
 import contextlib, sqlite3, sys
+id = type = 7
 db = sqlite3.connect(":memory:", uri=True, autocommit=False)
 db.enable_load_extension(True)
 db.load_extension(sys.argv[1])

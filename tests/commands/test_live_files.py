@@ -240,3 +240,9 @@ def test_a_file_in_its_first_transaction_is_not_imported(
     (empty := tmp_path / "empty").touch()
     assert client.import_file(volume, empty) == 1
     assert empty.stat().st_size == 0
+
+
+def test_python_imports_with_a_path_that_has_no_tools(client, volume, tmp_path, monkeypatch):
+    (path := tmp_path / "page").write_bytes(b"p" * 4096)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert client.import_file(volume, path) == 1

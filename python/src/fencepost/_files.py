@@ -16,7 +16,8 @@ def read_block(path: Path, size: int, number: int = 0) -> bytes:
             file.seek(number * size)
             return file.read(size)
     command = ["dd", f"if={path.resolve()}", f"bs={size}", f"skip={number}", "count=1"]
-    done = subprocess.run(command, capture_output=True, start_new_session=True)
+    env = {"PATH": os.pathsep.join([*os.get_exec_path(), os.defpath])}
+    done = subprocess.run(command, env=env, capture_output=True, start_new_session=True)
     if done.returncode != 0:
         raise OSError(f"{path} cannot be read: {os.fsdecode(done.stderr).strip()}")
     return done.stdout

@@ -72,10 +72,11 @@ pub(super) fn watch() {
 
 /// Has Python show the hook the connections that are open already, such as the one that loads us.
 unsafe fn find_older() {
-    const SCRIPT: &CStr = c"[__import__('sys').audit(\
+    // With globals of its own, since the program may have given `id` or `type` another meaning.
+    const SCRIPT: &CStr = c"__import__('builtins').exec(\"import gc, sys; [sys.audit(\
         'fencepost.older', id(it) + object.__basicsize__) \
-        for module in [__import__('sys').modules.get('_sqlite3')] if module \
-        for it in __import__('gc').get_objects() if issubclass(type(it), module.Connection)]";
+        for module in [sys.modules.get('_sqlite3')] if module \
+        for it in gc.get_objects() if issubclass(type(it), module.Connection)]\", {})";
     let names = [c"PyThreadState_GetUnchecked", c"_PyThreadState_UncheckedGet"];
     unsafe {
         let states = names.map(|name| transmute::<*mut c_void, Option<State>>(symbol(name)));
