@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use crate::rewind::Rewind;
 use crate::settle::{PART_BYTES, Unsaved, send_streamed};
-use crate::{Client, Commit, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result};
+use crate::{Client, Commit, Error, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result};
 
 /// The time of this many failed sendings does not count against the timeout, so that an import which
 /// takes longer than that outlives a node.
@@ -18,7 +18,7 @@ impl Client {
     /// in bounded memory.
     ///
     /// If another commit gets in first, that is [`ErrorKind::Conflict`]. A reader cannot be read
-    /// twice, so an import that is refused is sent again only while at most 32 MiB were read.
+    /// twice, so an import that fails is sent again only while at most 32 MiB were read.
     /// Nodes refuse an SQLite database that they would misread as [`ErrorKind::Invalid`], also one
     /// whose indexes `fencepost import` must rebuild.
     pub async fn import(
@@ -80,50 +80,60 @@ impl Client {
         }
         let volume = volume.parse()?;
         let request = proto::CommitRequest { checked_with, ..commit.request()? };
-        let (mut tries, mut sends) = (self.nodes.tries_on(&volume), 0);
-        let (this, fault) = loop {
+        let (mut tries, mut sends, mut in_doubt) = (self.nodes.tries_on(&volume), 0, false);
+        let last_failure = loop {
             let (this, began) = (self.nodes.next(&tries), Instant::now());
             let parts = parts(&mut from, page_count, before);
             let fault = match send_streamed(this, request.clone(), parts).await {
                 Ok(lsn) => return Ok(lsn),
                 Err(fault) => fault,
             };
-            if fault.leaves_doubt() || !rewind(&mut from) {
-                break (this, fault);
-            }
+            in_doubt |= fault.leaves_doubt();
             sends += 1;
             if sends <= FREE_SENDS_MAX {
                 tries.deadline = tries.deadline.extended(began.elapsed());
             }
-            self.nodes.failed(&mut tries, this.index, fault).await?;
+            if !rewind(&mut from) {
+                break self.nodes.blame(this.index, Some(&volume), fault);
+            }
+            if let Err(last_failure) =
+                self.nodes.failed(&mut tries, this.index, fault.clone()).await
+            {
+                break last_failure;
+            }
+            // Its end may never have arrived, and then only another sending settles it. All have one
+            // id and one base, so at most one is saved. The log can spare the upload.
+            if in_doubt {
+                match self.outcome_in_log(&commit).await {
+                    Ok(Some(outcome)) => return outcome,
+                    Err(error) if error.kind().is_transient() => {
+                        return Err(Error::unknown(commit.id, fault.into_kind(), None));
+                    }
+                    _ => {}
+                }
+            }
         };
-        let in_doubt = fault.leaves_doubt();
-        let unsaved =
-            Unsaved { in_doubt, last_failure: self.nodes.blame(this.index, Some(&volume), fault) };
-        if unsaved.in_doubt
-            && let Some(outcome) = self.outcome_in_log(&commit).await
-        {
-            return outcome;
+        let unknown = || ErrorKind::OutcomeUnknown { id: commit.id.clone() };
+        let mut may_learn = in_doubt;
+        while may_learn {
+            if let Ok(Some(outcome)) = self.outcome_in_log(&commit).await {
+                return outcome;
+            }
+            may_learn = self.nodes.pause(&mut tries, unknown()).await.is_ok();
         }
-        Err(unsaved.into_error(commit.id, None))
+        Err(Unsaved { in_doubt, last_failure }.into_error(commit.id, None))
     }
 
     /// A commit that demands the head as its base can only be the very next one.
-    async fn outcome_in_log(&self, commit: &Commit) -> Option<Result<Lsn>> {
-        let mut tries = self.nodes.tries();
-        loop {
-            let log = self.log(commit.volume.as_str(), commit.base.lsn, 1).await;
-            match log.as_deref() {
-                Ok([next, ..]) if next.id == commit.id.as_str() => return Some(Ok(next.head.lsn)),
-                Ok([_, ..]) if let Ok(head) = self.latest(commit.volume.as_str()).await => {
-                    return Some(Err(ErrorKind::Conflict { head: head.lsn }.into()));
-                }
-                _ => {
-                    let unknown = ErrorKind::OutcomeUnknown { id: commit.id.clone() };
-                    self.nodes.pause(&mut tries, unknown).await.ok()?;
-                }
+    async fn outcome_in_log(&self, commit: &Commit) -> Result<Option<Result<Lsn>>> {
+        let volume = commit.volume.as_str();
+        Ok(match self.log(volume, commit.base.lsn, 1).await?.first() {
+            Some(next) if next.id == commit.id.as_str() => Some(Ok(next.head.lsn)),
+            Some(_) => {
+                Some(Err(ErrorKind::Conflict { head: self.latest(volume).await?.lsn }.into()))
             }
-        }
+            None => None,
+        })
     }
 }
 

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tokio::{io::AsyncWriteExt, net::TcpListener, process::Command, time::Instant};
 use tokio_util::io::StreamReader;
 
+use super::wire::{State, Wire};
 use super::*;
 
 /// More uploads than a node ever has room for.
@@ -73,6 +74,38 @@ async fn imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once() 
         assert_eq!(snapshot.lsn(), Lsn(1));
         assert!(snapshot.export().try_concat().await.unwrap().concat() == content(shop));
     }
+}
+
+#[tokio::test]
+async fn an_import_whose_end_never_arrives_is_sent_again() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let wire = Wire::to(cluster.node(0)).await;
+    let importer = Client::new(&format!("{},{}", wire.url, cluster.node(0).url())).unwrap();
+    let pages = stream::iter([5, 6]).map(|byte| {
+        wire.set(State::Frozen);
+        std::io::Result::Ok(filled(byte))
+    });
+    assert_eq!(importer.import("v", 2, StreamReader::new(pages)).await.unwrap(), Lsn(1));
+    let (head, pages) = client(&cluster, 0).read("v", At::Head, &[0, 1]).await.unwrap();
+    assert!(head.lsn == Lsn(1) && pages == [filled(5), filled(6)]);
+}
+
+#[tokio::test]
+async fn a_commit_may_take_longer_on_its_link_than_a_node_takes_to_answer() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let wire = Wire::to(cluster.node(0)).await;
+    wire.set(State::Slow);
+    let options = fencepost::Options { timeout: PATIENCE, ..Default::default() };
+    let [plain, till] = [(); 2].map(|()| Client::with_options(&wire.url, options.clone()).unwrap());
+    // Each connection carries ten pages a second.
+    let pages = 0..125;
+    let commit = fencepost::Commit::new("plain", Lsn(0)).unwrap();
+    let commit = pages.clone().fold(commit, |commit, page| commit.write(page, filled(1)));
+    let sale = till
+        .transact("shop", async |tx| pages.clone().try_for_each(|page| tx.write(page, filled(1))));
+    let (committed, sold) = tokio::join!(plain.commit(commit), sale);
+    assert_eq!((committed.unwrap(), sold.unwrap().lsn), (Lsn(1), Lsn(1)));
+    assert_eq!(wire.connections(), 2, "a commit was sent again");
 }
 
 #[tokio::test]
