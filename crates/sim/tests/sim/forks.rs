@@ -121,3 +121,23 @@ fn a_fork_whose_pin_was_deleted_is_damaged_and_never_wrong() {
         assert!(damage.to_string().contains("shop lacks the state at LSN 2"), "{damage}");
     });
 }
+
+#[test]
+#[should_panic(expected = "the known miss")]
+fn a_fork_that_failed_leaves_no_pin() {
+    script(one_node, async |clients| {
+        let cluster = &clients.cluster;
+        open(cluster).await;
+        let pins = Trap::hold(cluster, |it| it.kind == Kind::Put && it.key.starts_with("pins/"));
+        tokio::select! {
+            biased;
+            _ = pins.sprung() => cluster.kill(0),
+            forked = fork(cluster) => panic!("{forked:?}"),
+        }
+        pins.release().await;
+        cluster.restart_cold().await;
+        set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
+        settle(cluster).await;
+        assert!(cluster.store.keys("pins/").is_empty(), "the known miss");
+    });
+}

@@ -280,3 +280,24 @@ fn a_pass_of_many_steps_ends_while_thousands_of_consumers_move() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "the known miss")]
+fn an_idle_shard_keeps_no_object_that_nothing_names() {
+    trial(1, looking_every(1000), async |clients| {
+        let (cluster, store) = (&clients.cluster, clients.cluster.operator());
+        cluster.start_all().await;
+        sell_in_each(&clients, &[shop()], 0..3).await;
+        sleep(ms(30_000)).await;
+        let old = cluster.store.keys(SEGMENTS).remove(0);
+        let bytes = store.get(&old).await.unwrap().unwrap().bytes;
+        set_retention(&store, Some(ms(100))).await.unwrap();
+        sleep(ms(60_000)).await;
+        assert!(!cluster.store.keys(SEGMENTS).contains(&old));
+        // As a put does that lands late.
+        store.create(&old, bytes).await.unwrap();
+        cluster.restart_cold().await;
+        sleep(ms(600_000)).await;
+        assert!(!cluster.store.keys(SEGMENTS).contains(&old), "the known miss");
+    });
+}
