@@ -8,9 +8,11 @@ The manual lists the bugs that are [still open](../../docs/known-issues.md).
 Whatever a program is shown, even a count or an error, it may act on. So it must be saved first, unless the program can be told of its loss.
 
 - [Python's `autocommit=False` ended with a lost commit (partly open)](autocommit-off-ends-with-a-lost-commit.md)
+- [An attempt's checksum vouched for a commit that was then lost](base-vouches-for-a-lost-commit.md)
 - [A `with` block saved only its second half](block-saves-its-second-half.md)
 - [A constraint error rested on a lost commit, and the program never heard](constraint-error-on-a-lost-commit.md)
 - [A write's count of 0 rested on a lost commit](count-of-zero-on-a-lost-commit.md)
+- [A write's count, its row's id and a refusal could rest on a commit that was then lost](count-rests-on-an-unsaved-commit.md)
 - [Django dropped the news that a transaction's reads were lost](django-drops-a-failed-rollback.md)
 - [The error that Django got for lost reads was its own cause](django-error-was-its-own-cause.md)
 - [Rows of a lost commit stayed readable](lost-rows-stay-readable.md)
@@ -23,40 +25,56 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 
 A missing answer says nothing about a commit, and a refusal speaks only for the sending that it answers.
 
-- [A sale that never began was given another commit's id](start-gets-another-commits-doubt.md)
 - [A COMMIT that was sent twice was told to run again](commit-sent-twice-called-unsaved.md)
 - [A dead connection to a healthy home left outcomes unknown](dead-connection-to-home.md)
+- [`retention` exited with 1 after it had stored its setting](failed-command-has-stored-its-setting.md)
 - [A failed print changed a command's outcome](failed-print-changes-the-outcome.md)
+- [A fork of another state was called saved](fork-of-another-time-is-called-saved.md)
+- [A fork onto a used name got 400](fork-onto-a-used-name-is-invalid.md)
 - [A full temporary disk made a saved commit look failed](full-temporary-disk-hides-a-commit.md)
 - [A gateway's error was taken for a node's refusal](gateway-error-called-failed.md)
 - [An id applied twice when another commit had a lost one's bytes](id-applies-twice-on-a-twin-state.md)
-- [A lost sale's resend was told that it was saved](resend-called-saved-on-a-twin-state.md)
 - [An id sent again with a later base was `invalid`, against the manual](id-with-a-later-base.md)
 - [An import that was sent again replaced other commits](import-retry-wipes-commits.md)
+- [A restore that was sent again conflicted with an old head](joined-restore-names-an-old-head.md)
 - [An id that has lapsed applies again](lapsed-id.md)
 - [A replay that ran out of time gave `ALREADY_SAVED`](late-replay-called-a-resend.md)
+- [An import's conflict named an old head](lost-import-names-an-old-head.md)
 - [A proxy's error made a node run a sale again](proxy-error-applies-a-sale-twice.md)
 - [Python's `settle()` failed once its client was closed](python-settle-after-close.md)
+- [A cancelled transaction could commit if its node stalled before the ban](recall-forgotten-before-the-ban.md)
 - [A refused skip or removal took effect later](refused-consumer-change.md)
+- [A lost sale's resend was told that it was saved](resend-called-saved-on-a-twin-state.md)
 - [A refused resend was taken for a verdict on the first sending](resend-hides-a-saved-commit.md)
+- [A lost commit stayed in doubt behind the next writer's turn](resend-waits-behind-a-turn.md)
 - [A saved `COMMIT` was called expired by a node without the bucket](resent-commit-expires-without-the-bucket.md)
 - [A resent `COMMIT` was called unsaved while the first still ran (open, in part)](resent-commit-outruns-the-first.md)
+- [A fork that was sent again was called invalid](resent-fork-is-called-invalid.md)
+- [A saved restore that was sent again was called expired](resent-restore-is-called-expired.md)
 - [A restore without an id applied each time that it was sent](restore-without-an-id-applies-twice.md)
 - [A block that was saved was called rolled back](saved-block-is-called-rolled-back.md)
+- [A saved `COMMIT` that was repeated was told to run again](saved-commit-is-called-expired.md)
 - [A sale that was rolled back to its savepoint used up its id](savepoint-uses-up-an-id.md)
 - [A script ran twice under two forms of its name](script-runs-again-under-another-name.md)
-- [A cancelled transaction could commit if its node stalled before the ban](recall-forgotten-before-the-ban.md)
+- [A second `commit()` succeeded, and saved nothing](second-commit-saves-nothing.md)
+- [The shell dropped a script's earlier transactions, and was wrong about what it had saved](shell-is-wrong-about-what-it-saved.md)
+- [The shell ran a saved statement again](shell-runs-a-saved-script-again.md)
+- [A sale that never began was given another commit's id](start-gets-another-commits-doubt.md)
+- [A till that made its own ids could never sell after a recovery](till-with-its-own-ids-cannot-sell.md)
 
 ## State that outlived its snapshot
 
 SQLite keeps cursors, schemas and pages between statements, and each must be dropped when the volume moves on.
 
 - [A cached statement kept a schema across a deletion](cached-statement-keeps-a-schema.md)
+- [`changes()` gave another client's count](changes-is-another-clients.md)
 - [A pooled connection kept an earlier database's format](connection-keeps-an-old-format.md)
 - [A temporary table and a backup went past the guard against stale reads](copies-escape-the-guard.md)
 - [A cursor that outlived its transaction lost updates](cursor-outlives-its-transaction.md)
 - [A cursor that was used again raised another statement's error](cursor-raises-an-earlier-error.md)
+- [A cursor's save was acknowledged, and nothing was stored](cursor-saved-after-a-removal-is-lost.md)
 - [Two ways in which a cursor still kept a connection in the past](cursors-that-still-kept-a-snapshot.md)
+- [`DROP TABLE` after a stale read lost a sale](definition-passes-the-guard.md)
 - [Exclusive locking mode kept an attached volume stale](exclusive-mode-inside-a-read.md)
 - [FTS5 kept what it knew of an earlier state](fts5-keeps-an-old-state.md)
 - [After an import in another text encoding, open connections fail](import-in-another-encoding-stops-connections.md)
@@ -66,13 +84,19 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [An open blob kept a whole connection in the past](open-blob-keeps-a-snapshot.md)
 - [With `autocommit=False`, an open cursor kept the next transaction in the past](open-cursor-ages-the-next-transaction.md)
 - [A pending `defer_foreign_keys` was lost](pending-deferral-is-lost.md)
+- [The restore that `delete` printed undid later sales](printed-restore-undoes-later-sales.md)
+- [A Python till died of SIGSEGV after a change of the schema](python-till-crashes-after-a-migration.md)
+- [`sql --prefix --time` asked a shop that was deleted at that time](query-of-the-past-asks-a-deleted-shop.md)
+- [A query was taken for a write, held the turn, and went stale](query-taken-for-a-write.md)
 - [A read after an empty commit made a missing volume](reader-after-empty-commit-makes-a-volume.md)
+- [An `EXPLAIN` that was repeated after `DROP TABLE` crashed nodes](repeated-explain-crashes-nodes.md)
 - [A statement that ran again saved wrong data](rerun-saves-wrong-data.md)
 - [A connection kept its schema across a deletion](schema-outlives-a-deletion.md)
 - [`serialize` gave pages of zeros](serialize-gives-zeros.md)
 - [Old pages past a database's end hid updates from the feed](stale-pages-hide-updates.md)
 - [A write rested on a stale read of an attached volume](stale-read-of-an-attached-volume.md)
 - [`total_changes()` counted other clients' rows](total-changes-counts-other-clients.md)
+- [A turn showed a state from before acknowledged commits](turn-shows-an-old-state.md)
 - [An unfinished cursor kept a whole connection in the past](unfinished-cursor-keeps-a-snapshot.md)
 - [A volume that was attached to itself lost updates](volume-attached-to-itself.md)
 
@@ -85,13 +109,16 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [A backup into an empty volume could fail inside a savepoint](backup-in-a-savepoint-of-an-empty-volume.md)
 - [Another thread's `with` block was not saved](block-of-another-thread-is-not-saved.md)
 - [A block stayed open after its commit had failed](block-stays-open-after-a-failed-commit.md)
+- [A `COMMIT` saved a transaction without a request that had broken off](commit-after-a-request-that-broke-off.md)
 - [Another thread's `commit()` saves half of a block, as on a file](commit-of-another-thread-saves-half-a-block.md)
 - [The guard broke sound programs](connect-breaks-sound-programs.md)
 - [A node that was cut off refused a statement, and the rest was saved](cut-off-node-leaves-a-transaction-open.md)
+- [Go's client lost `PRAGMA foreign_keys = OFF`, and with it rows](go-client-loses-the-pragma.md)
 - [Before SQLite 3.39, a volume and a file could commit apart](half-a-commit-in-old-sqlite.md)
 - [A signal left a connection holding the turn](interrupted-block-keeps-the-turn.md)
 - [A large savepoint escaped the guard for `autocommit=False`](large-savepoint-escapes-the-guard.md)
 - [Python's guard let updates be lost](python-guard-gaps.md)
+- [After a refused `BEGIN`, the rest of a sale committed by itself](refused-begin-lets-the-rest-commit.md)
 - [A request that was refused unread left its transaction open](refused-request-leaves-a-transaction-open.md)
 - [A rollback to a savepoint emptied a shop over HTTP](savepoint-empties-a-shop-over-http.md)
 - [A rollback to a savepoint emptied a volume, in the extension](savepoint-empties-a-volume-in-the-extension.md)
@@ -99,6 +126,8 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [A script's later writes were not committed](script-leaves-later-writes-open.md)
 - [`migrate` saved what a script's own transactions would not have](script-transactions-are-joined-wrongly.md)
 - [Turso's serverless drivers saved half a sale, and could not tell errors apart](serverless-driver-saves-half-a-sale.md)
+- [After a signal, `with` blocks succeeded and saved nothing](signal-leaves-a-block-open.md)
+- [What a driver loses on a volume as on a file (open)](traps-of-a-file.md)
 
 ## Two versions that disagree
 
@@ -107,27 +136,41 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [drizzle-kit's `ALTER COLUMN` got a bare syntax error](alter-column-of-libsql.md)
 - [`fencepost_error()` fails in an outage with SQLite 3.54 (open)](cause-cannot-be-asked-for.md)
 - [An integrity check called a sound FTS5 index corrupt, in the extension](check-of-fts5-in-the-extension.md)
+- [A shared index missed rows whose numbers a till had misread](conversions-pass-the-guard.md)
+- [A cut column still made a feed differ from SQL](cut-column-passes-unseen.md)
+- [The dump of a current `sqlite3` was refused](dump-of-a-current-sqlite-is-refused.md)
 - [An empty volume could not be serialized](empty-volume-is-not-serialized.md)
+- [A full-text index kept a word of a deleted row (partly open)](full-text-index-keeps-a-word.md)
 - [An index built aside had other values than its table](index-aside-recomputes-columns.md)
 - [A build outside a checkout lacked SQLite's mathematical functions](install-lacks-math-functions.md)
+- [libSQL's Python client rounds long integers](libsql-rounds-long-integers.md)
 - [An imported libSQL file counts no rows](libsql-vector-index-hides-rows.md)
+- [A new command wrote what the running nodes of 0.4 could not read](new-command-writes-for-old-nodes.md)
+- [A number with a zero byte fell out of a plain index](number-with-a-zero-byte.md)
 - [Row consumers of 0.2 missed altered rows on newer nodes](old-client-misses-altered-rows.md)
 - [An import by a client of 0.2 looked like sales](old-clients-import-has-no-origin.md)
+- [A command of 0.4 reported a revocation that new nodes ignored](old-command-revokes-nothing.md)
 - [A sale of 0.1 or 0.2 with the note `import` counted as an import](old-sale-passes-for-an-import.md)
 - [Sink files of 0.2 spelt one column in two ways](old-sink-files-spell-a-column-twice.md)
 - [A sink went on in an old target whose sums were wrong](old-sink-target-gives-wrong-sums.md)
 - [On Python 3.10 a volume's trouble raised `AttributeError`](python-310-trouble.md)
+- [A Python feed lacked its snapshot, or joined one to a commit](python-feed-lacks-its-snapshot.md)
+- [Rare values pass the guard](rare-values-pass-the-guard.md)
 - [A client that resumed inside a commit across the upgrade got wrong rows](resumed-commit-in-another-order.md)
 - [An index on a rounded value is wrong for another SQLite](rounded-index-differs-between-sqlites.md)
+- [The Rust client did not notice that a node of 0.2 sent no snapshot](rust-feed-takes-no-snapshot-for-an-answer.md)
 - [A second copy of SQLite crashed the process](second-sqlite-crashes.md)
 - [A STORED column moves behind its index](stored-column-moves-behind-its-index.md)
-- [Rare values pass the guard](rare-values-pass-the-guard.md)
 - [Nodes of two peer protocols took lanes from each other](two-protocols-take-lanes.md)
+- [A shop in UTF-16 got other results on a node than on a file](utf16-shop-gets-other-results.md)
 
 ## A history that was copied, put back or removed
 
 An LSN names a state only within one history, so a position needs a checksum and a bucket needs a witness.
 
+- [A backup into its source's `consumers/` damaged the cluster](backup-inside-its-source.md)
+- [A backup mixed two histories of one cluster](backup-mixes-two-histories.md)
+- [A backup took in an upload that was cut between two frames](backup-takes-a-cut-upload.md)
 - [A Python worker's cursor had no checksum after a skip](bare-cursor-stays-bare-in-python.md)
 - [A bare or skipped cursor did not notice a bucket that was put back](bare-cursors-miss-a-put-back.md)
 - [A consumer that was put back with the bucket was not told](consumer-goes-back-unawares.md)
@@ -135,13 +178,25 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A copy dropped history at once if a consumer had held it](copy-drops-held-history.md)
 - [A node on a copy of the bucket joined the original](copy-joins-the-original.md)
 - [Nodes went on acknowledging sales after their bucket was emptied](emptied-bucket-keeps-acknowledging.md)
+- [An erased customer stayed in statistics and in full-text indexes](erased-row-stays-in-the-head.md)
+- [An error with status 200 passed for an empty listing](error-passes-for-an-empty-listing.md)
 - [A missing identity was replaced](identity-is-replaced.md)
+- [Ctrl-C on a dry run left live copies of shops](interrupted-dry-run-leaves-live-copies.md)
+- [A failed recovery's clean-up emptied the next one's cluster](late-delete-empties-a-recovered-cluster.md)
 - [gRPC's `Log` at the head ignored the checksum](log-at-head-ignores-checksum.md)
 - [A lost reply made a sound bucket look like a copy](lost-reply-deletes-the-witness.md)
+- [A backup that was moved to another bucket lost its past](moved-backup-loses-its-past.md)
 - [The removal of a lane's newest slots goes unnoticed](newest-slots-removed.md)
+- [Manifests that were put back gave an LSN out twice](old-manifest-is-served.md)
+- [`--keep 1s` erased nothing beside a running backup](outrun-backup-erases-nothing.md)
+- [A recovery that was run again took a wrong generation](recovery-goes-on-with-a-wrong-generation.md)
+- [`recover --time` kept a mistake from after that time](recovery-to-a-time-keeps-a-later-mistake.md)
+- [An upload with another's bytes was served as the shop, and backed up](replaced-object-is-served.md)
 - [A file that was copied over a running replica went unnoticed](replica-overwritten.md)
 - [A restore landed on another history](restore-on-another-history.md)
 - [Retention deleted segments of a shard whose manifest was stale](retention-deletes-from-a-shard-in-doubt.md)
+- [A retired secret came back through the backup](retired-secret-returns-through-the-backup.md)
+- [One run without `--keep` cut a backup of 90 days to 7](run-without-keep-cuts-a-backup.md)
 - [After a skip, a sink did not notice a bucket that was put back](sink-skip-forgets-the-checksum.md)
 - [A stale or partial bucket passed for whole](stale-bucket-passes-verify.md)
 - [A stale manifest was served if the lane that had its shards had lost its own](stale-manifest-beside-a-lost-one.md)
@@ -150,17 +205,21 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A stale manifest was served while the only manifest that showed it hung](stale-manifest-passes-a-running-lane.md)
 - [The stand-in started without its oldest or newest file](stand-in-misses-a-file.md)
 - [Peers took a stopping node for one on a copy of the bucket](stopping-node-is-called-a-copy.md)
+- [A sweep could delete an object that a bucket which was put back needed again](sweep-takes-what-a-put-back-needs.md)
 - [`verify` gave no cure for a left-over lane](verify-hides-a-left-over-lane.md)
+- [A way back that keeps all dates warns no consumer (open)](way-back-with-dates-is-unnoticed.md)
 
 ## One bad part that stopped the rest
 
 Trouble in one shard, volume or object must be reported under its name, while all others go on.
 
 - [One key that hung kept every lane away after a start of all nodes](audit-waits-for-everything.md)
+- [After a broken upload, every `import_file` failed](broken-import-stops-later-ones.md)
 - [A shard that a sweep had condemned was served again](condemned-shard-is-served-again.md)
 - [Beside a damaged shard, `sink --snapshot` could not start again](damage-ends-a-sink-with-snapshots.md)
 - [Beside a damaged shard, a worker with a waiting volume exited](damage-ends-a-worker-that-looks-for-skips.md)
 - [Beside a damaged shard, a feed that was cut off inside a commit delivered nothing more](damage-stops-a-feed-inside-a-commit.md)
+- [The command could not remove a damaged consumer](damaged-consumer-cannot-be-removed.md)
 - [A damaged consumer or retention could not be replaced](damaged-consumer-stays.md)
 - [A feed on a damaged shard sent heartbeats for ever](damaged-feed-looks-alive.md)
 - [A damaged block of history stopped all sales with ids](damaged-history-stops-sales-with-ids.md)
@@ -173,9 +232,13 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A save of several cursors did not say which had expired](expired-save-names-no-volume.md)
 - [A feed ended though one of its volumes existed](feed-ends-on-a-live-volume.md)
 - [A running feed went on with heartbeats after its shard was found damaged](feed-outlives-its-condemned-shard.md)
+- [A limit on the size of files killed a node](file-size-limit-kills-a-node.md)
 - [One shard's hung segments stopped a takeover](hung-shard-stops-a-takeover.md)
+- [Five things that brokers do stalled or ended the sink to Kafka](kafka-client-stalls-the-sink.md)
 - [A sequencer that could not write segments kept its lane](lane-stays-where-segments-fail.md)
 - [A replica never passed a stray write that had been mended](replica-stuck-before-a-mended-commit.md)
+- [A sale that was sent again after its commit had expired stopped its shop](resent-old-id-stops-the-shop.md)
+- [A skipped volume that was no database failed every `sink --once`](skipped-volume-fails-a-backfill.md)
 
 ## Something changed while it was being read
 
@@ -189,6 +252,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [Forked children took each other's places in the queue](forked-children-share-a-place.md)
 - [An import from a pipe saved half a transaction (open for changes in place)](import-from-a-pipe-is-torn.md)
 - [An import missed a journal that it could not see](import-misses-a-journal.md)
+- [An import missed a sale that went to the `-wal` while it ran](import-misses-a-sale-in-the-wal.md)
 - [An import took a new database in the middle of its first transaction](import-takes-a-first-transaction.md)
 - [An import took another program's open transaction](import-takes-uncommitted-pages.md)
 - [A longer retention did not stop a pass](longer-retention-comes-too-late.md)
@@ -196,6 +260,8 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [Python imported a torn file, or another file](python-imports-a-changing-file.md)
 - [A replica failed after another program changed its page size](replica-with-other-pages.md)
 - [A restore on a busy shop committed a mixed state](restore-in-a-turn-corrupts.md)
+- [A restore was saved long after its token had been revoked](restore-outlasts-its-token.md)
+- [A retired secret went on committing over an open link between nodes](retired-secret-on-an-open-link.md)
 - [In a bucket, a sink can write a file again that was moved away (open)](sink-writes-a-moved-file-again.md)
 - [A sweep called a segment damaged that a merge had replaced](sweep-calls-a-merged-segment-damaged.md)
 - [Threads in one Python transaction got each other's pages](threads-get-other-pages.md)
@@ -208,22 +274,31 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
 - [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
+- [A burst of commits on one base stopped the lane](burst-on-one-base-stops-the-lane.md)
 - [The Rust client refused sales on a cold node, and outlived its timeout in an outage](client-sheds-starts-in-an-outage.md)
 - [Confirming all pages filled the client's memory](confirming-all-pages-fills-the-memory.md)
+- [Many consumers filled a backup's memory, and stopped `recover --time`](consumers-make-generations-too-large.md)
 - [A node remembered every consumer's volumes for good](defended-cursors-take-memory.md)
 - [A feed of rows parsed statements with no limit on memory](feed-parses-without-limits.md)
 - [Feeds took memory that no budget counted](feeds-take-uncounted-memory.md)
 - [Connections without a token each held a frame of 1 MiB](frames-are-not-counted.md)
 - [Stale bytes in free pages kept a node's threads busy for minutes](free-pages-hang-a-feed.md)
+- [Idle shops kept their last grant](idle-shops-keep-their-last-grant.md)
 - [Indexes of ids could fill the memory for SQL](ids-take-memory.md)
+- [`json_patch` and `snippet` ran on after their request had ended](json-patch-outlives-its-request.md)
 - [A row within the limits ended a feed at every try](large-row-cuts-the-feed.md)
 - [The list of consumers took gigabytes](list-of-consumers-takes-memory.md)
 - [A row with a very long key stopped the Rust client's feeds for good](long-key-stops-the-rust-client.md)
 - [A long script took quadratic time](long-script-takes-quadratic-time.md)
 - [Reads of volumes that do not exist took memory without bound](missing-volumes-take-memory.md)
+- [One picture took the shell to gigabytes](one-picture-takes-the-shell-to-gigabytes.md)
 - [SQLite's page cache used up a small node's requests](page-cache-uses-up-a-request.md)
 - [A read of a page past the end took up to 32 GiB](page-past-the-end-takes-memory.md)
 - [One feed by prefix took a node past its memory](prefix-feed-passes-the-memory.md)
+- [Lost attempts filled a node's memory](refused-proposals-stay-in-memory.md)
+- [The manual promised gRPC messages of at most 4 MiB, and a row can be larger](row-passes-the-grpc-limit.md)
+- [Many scans at once take the extension past its `page_cache` (open)](scans-pass-the-page-cache.md)
+- [One schema took a node past its memory](schema-multiplies-in-the-catalog.md)
 - [Pages beside a connection were outside the budget for SQL](schema-pages-take-memory.md)
 - [A large answer to SQL was cut short](sql-answer-is-cut-short.md)
 - [SQL was compiled on the node's own threads without limits](sql-is-judged-without-limits.md)
@@ -240,18 +315,23 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Open transactions committed one by one after a change of sequencer](bans-are-read-in-the-turn.md)
 - [`BEGIN IMMEDIATE` can end in `SQLITE_BUSY` over HTTP (no fix)](begin-immediate-can-be-busy.md)
 - [A bulk delete was repeated whole for one failed key](bulk-delete-repeats-every-key.md)
+- [Retention never ended beside 6,000 consumers](busy-consumers-stop-retention.md)
+- [A replica stopped updating, and said nothing](busy-replica-goes-stale.md)
 - [A cold node under load multiplied its own work](cold-node-multiplies-its-work.md)
-- [A slow load served none of the misses that waited for it](slow-loads-served-no-miss.md)
-- [A failed write took room on disk that was not counted](failed-disk-write-took-uncounted-room.md)
 - [Cold nodes filled the sequencer's link with the same commits](cold-nodes-fill-the-sequencers-link.md)
+- [A query of a cold shop's past never answered](cold-past-never-answers.md)
 - [A crowd that reaches only the bucket waits long for it, and reads it much (open)](crowd-waits-at-the-inbox.md)
+- [A failed write took room on disk that was not counted](failed-disk-write-took-uncounted-room.md)
+- [Four distant tills stopped a contended page](far-tills-stop-a-page.md)
 - [A shop's first sale with an id read old commits' pages, and stopped its other sales](first-id-reads-old-pages.md)
+- [The wait for a fresh head used up a turn](head-uses-up-a-turn.md)
 - [An import gave up at the first refusal](import-gives-up-at-once.md)
 - [Lanes stayed on starved hubs when most lanes were on those](lanes-stay-on-starved-hubs.md)
+- [A client's large reads timed each other out](large-reads-time-each-other-out.md)
 - [A lone node that started skimmed each quiet lane twice](lone-node-skims-each-lane-twice.md)
-- [Four distant tills stopped a contended page](far-tills-stop-a-page.md)
 - [A plain commit never got through a long queue for turns](plain-commit-starves-in-a-queue.md)
 - [Saves, starts of feeds and listings stopped all sales](questions-stop-sales.md)
+- [A reader waited for writers after a lost race](reader-waits-after-a-lost-race.md)
 - [Readers filled the queue for turns](readers-fill-the-queue.md)
 - [Readers and leaked streams shut out writers and other volumes](readers-shut-out-writers.md)
 - [A long restore outlasted its turn](restore-outlasts-its-turn.md)
@@ -260,6 +340,8 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Thousands of saves made a node refuse sales](saves-crowd-out-the-log.md)
 - [A script after a read could not wait for its turn](script-cannot-wait-for-its-turn.md)
 - [Collapses when CPU is short (fixed for HTTP; the others were not reproduced)](short-of-cpu.md)
+- [Short SQL failed on every shop of a small node](short-sql-fails-on-a-crowded-node.md)
+- [A slow load served none of the misses that waited for it](slow-loads-served-no-miss.md)
 - [A small or full home refused what another node would have served](small-or-full-home-refuses.md)
 - [One stall at the ordinary peak (not reproduced)](stall-at-the-peak.md)
 - [Thousands of feeds that started together stopped sales](starts-of-feeds-stop-sales.md)
@@ -267,36 +349,44 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A long listing never ended while the bucket throttled](throttled-listing-never-ends.md)
 - [A plain commit broke into a turn after 3 s](turn-passed-after-3s.md)
 - [Turns that a statement did not need held up writers](turns-that-were-not-needed.md)
+- [A worker kept all shops while any large commit was open](worker-keeps-all-shops.md)
 
 ## Slow taken for dead, or dead for slow
 
 A timeout should measure the lack of progress, and another path must be tried while the first is silent.
 
-- [A choked link passed for a lost store](choked-link-passes-for-a-lost-store.md)
 - [Backlogs passed a thin edge's window, and grew without end](backlog-floods-a-thin-edge.md)
-- [A slow start flooded a thin link, and the lane never settled](slow-start-floods-a-thin-link.md)
+- [A bulk load stayed on one lane](bulk-load-stays-on-one-lane.md)
+- [A choked link passed for a lost store](choked-link-passes-for-a-lost-store.md)
+- [A sale in a cold shop was refused as too long](cold-sale-called-too-long.md)
+- [A command that started while its nodes restarted gave up at once](command-gives-up-while-nodes-restart.md)
+- [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
 - [A node that failed as a turn started gave an I/O error](failure-as-a-turn-starts.md)
 - [A node that had just been fenced took its lane back at once](fenced-node-takes-its-lane-back.md)
 - [A session's Finish was answered after 14 s](finish-outlives-its-time.md)
 - [One frozen node failed most shops of a migration](frozen-node-fails-migration.md)
 - [A frozen relay held its followers' feeds for 30 s after a rise in latency](frozen-relay-after-slower-link.md)
-- [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
-- [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
-- [The planner made faults last longer](planner-prolongs-a-fault.md)
-- [A bulk load stayed on one lane](bulk-load-stays-on-one-lane.md)
-- [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
-- [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Sales on healthy nodes wait for seconds in a partition (open)](healthy-nodes-wait-in-a-partition.md)
 - [Python's large commits never got through a slow link](large-commit-on-a-slow-link.md)
 - [A large grant silenced a link](large-grant-silences-a-link.md)
+- [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
+- [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
 - [A home or a reader without its bucket stopped work on healthy nodes](node-without-bucket-holds-up-others.md)
 - [A subscriber that paused for a minute got a false `unavailable`](paused-subscriber-is-dropped.md)
+- [The planner made faults last longer](planner-prolongs-a-fault.md)
+- [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Python's streams never left a frozen node behind a proxy](python-hangs-behind-a-proxy.md)
+- [Python's transfers never passed a slow link](python-pings-wait-behind-data.md)
+- [A Rust feed never passed a large commit on a slow link](rust-feed-takes-a-slow-link-for-silence.md)
+- [`fencepost sql` never passed a node that was off, and waited out no refusal](shell-neither-fails-over-nor-waits.md)
+- [A sink sent a web hook the same request for ever](sink-repeats-one-request.md)
 - [A sink never got past a large file on a modest link](sink-slow-download.md)
 - [A node behind others in a slow inbox deposed a live sequencer](slow-inbox-deposes.md)
+- [No backup, recovery or sink's file got through a slow link](slow-link-to-the-bucket-stores-nothing.md)
+- [A sink's worker with a slow bucket never finished a large commit](slow-sink-worker-starts-over.md)
+- [A slow start flooded a thin link, and the lane never settled](slow-start-floods-a-thin-link.md)
 - [A node that could not be dialled became a standby](standby-that-cannot-be-dialled.md)
 - [Live workers lost their volumes when their heartbeats went through several nodes](workers-starve.md)
-- [A sale in a cold shop was refused as too long](cold-sale-called-too-long.md)
 
 ## Trust in a clock
 
@@ -305,10 +395,13 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 - [A node whose clock was ahead took an id for new](clock-ahead-takes-an-id-for-new.md)
 - [A wrong clock made retention drop fresh history](clocks-drop-history.md)
 - [One wrong clock dated a volume's later commits in the future](future-date-sticks.md)
+- [The state at a past time changed in a takeover](past-time-changes-in-a-takeover.md)
 - [A read as of a past time changed its answer](past-time-changes.md)
 - [A node that was paused called a short script too slow](paused-node-blames-the-request.md)
 - [Retention came a minute late in half of all runs](retention-comes-a-minute-late.md)
+- [A wrong clock on the operator's machine delayed a retirement, or cut an overlap](retirement-by-a-wrong-clock.md)
 - [A role's credentials stayed expired after the machine had slept](role-expires-in-sleep.md)
+- [A slow clock and erasing dropped another shop's history](slow-clock-shortens-a-longer-period.md)
 - [A sequencer whose clocks stood still gives an old head](stopped-clock-gives-an-old-head.md)
 
 ## A cursor that did not match what was handled
@@ -316,29 +409,45 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 A cursor may move only past whole commits that were handled, and must then not move back.
 
 - [A snapshot that was cut short moved the HTTP cursor past itself](aborted-snapshot-moves-the-cursor.md)
-- [A snapshot's rows passed for repeats](snapshot-passes-for-a-repeat.md)
 - [The sink and `follow` gave rows twice after a trouble](commands-repeat-parts-after-a-trouble.md)
 - [One volume's commit came between the parts of another's](commit-between-the-parts-of-another.md)
+- [`follow --exec` did not wait for its command without a consumer](exec-is-not-waited-for.md)
 - [`follow --consumer` did not save when its feed failed](follow-does-not-save-on-failure.md)
+- [A reader of `follow` counted a large commit's first rows twice](follow-numbers-no-parts.md)
 - [A program behind `follow --consumer` missed commits after a crash](follow-pipe-loses-commits.md)
 - [A handler of `follow --exec` got half a commit, or half a line](handler-gets-half-a-batch.md)
 - [A worker with none of the named volumes exited when its node failed](idle-worker-could-not-resume.md)
+- [A consumer's lag left out a shop that came and went](lag-leaves-out-a-deleted-shop.md)
 - [A stopped consumer's lag left out the shops that opened meanwhile](lag-leaves-out-a-new-shop.md)
+- [A new shop's commits expired under a stopped consumer](new-shop-expires-under-a-stopped-consumer.md)
 - [After a reconnection, other volumes came between the parts of a commit](other-volumes-inside-a-commit.md)
 - [Clients remembered the parts of a commit after its volume's trouble](parts-outlive-a-trouble.md)
+- [A Python worker did not notice that a skip had moved its snapshot](python-worker-misses-a-moved-snapshot.md)
+- [A save that was refused as expired moved its cursors](refused-save-moves-cursors.md)
 - [Short readers that may not write kept a replica behind for good](replica-behind-read-only-readers.md)
+- [After a signal, a Python feed skipped commits](signal-makes-a-feed-skip.md)
 - [A table that was added to a sink lacked its older rows](sink-adds-a-table-without-its-rows.md)
 - [A sink ended with exit code 0 when its only volume was deleted](sink-ends-without-a-word.md)
+- [The fixes of the sink to Kafka and hooks broke five things](sink-fixes-broke-five-things.md)
 - [`sink --once` exited with 0 when it was stopped half way](sink-once-stopped.md)
 - [A new sink was stuck on expired commits that a node still had in its window](sink-stuck-on-an-expired-upload.md)
+- [A snapshot's rows passed for repeats](snapshot-passes-for-a-repeat.md)
+- [A stopped consumer was missing from the metrics](stopped-consumer-is-missing-from-the-metrics.md)
+- [The sink to Kafka and hooks had bugs that the sink to files had lost](stream-sink-has-its-own-loop.md)
 - [A Python worker's import became the tail of a snapshot after a failover](worker-import-turns-into-snapshot.md)
 - [A worker got commits again that it had marked](worker-repeats-handled-commits.md)
+- [A Python worker waited for a commit that another had finished](worker-waits-for-a-finished-commit.md)
+- [Workers voided each other's snapshots](workers-void-each-others-snapshots.md)
 
 ## Rows that changed on their way out
 
 SQLite allows more names, types and schema changes than any other format, so compare the output with the database itself.
 
+- [A sale counted twice after `--table` was changed](changed-tables-renumber-a-commit.md)
+- [`COMMIT` and `CREATE VIRTUAL TABLE` reported an affected row](commit-reports-an-affected-row.md)
+- [A snapshot without rows left old rows in a copy](empty-snapshot-leaves-rows.md)
 - [`sql --json` dropped columns of a repeated name](json-drops-a-column.md)
+- [The manual promised an update for `REPLACE`](manual-misstates-replace.md)
 - [A table that was renamed into a feed's filter gave rows that looked like sales](renamed-table-has-no-origin.md)
 - [The example revived a deleted shop, and ordered twice after a `REPLACE`](replenish-example.md)
 - [A sale passed for a migration](sale-passes-for-a-migration.md)
@@ -357,33 +466,52 @@ SQLite allows more names, types and schema changes than any other format, so com
 
 Real names, scripts, stores and folders are odder than a test's, and each must work or get an error that names the cause.
 
-- [An erased customer stayed in the bucket](erased-customer-stays-in-bucket.md)
-- [A query of the past left out shops that had closed since](past-query-leaves-out-closed-shops.md)
 - [A backup deleted a cluster that lay under its target](backup-sweeps-foreign-objects.md)
+- [A blank after a comma dropped a table's rows](blank-after-a-comma-drops-a-table.md)
 - [A bulk delete's reply aborted a node](bulk-delete-reply-aborts-node.md)
 - [`fencepost.connect` dropped a keyword, or opened no volume](connect-opens-no-volume.md)
 - [A sink or a replica stopped when its log could not be written](copies-stop-when-they-cannot-print.md)
+- [A daemon could not open any volume](daemon-child-opens-no-volume.md)
 - [`fencepost dev` passed another node's settings on](dev-inherits-no-lanes.md)
 - [`migrate` ran other tools' down migrations, and V10 before V2](down-migrations-are-run.md)
+- [An empty or false variable counted as given](empty-variable-counts-as-given.md)
+- [An erased customer stayed in the bucket](erased-customer-stays-in-bucket.md)
 - [`migrate` ran `V1_2` before `V1.1`](flyway-separators-sort-apart.md)
 - [A folder's marker aborted every node](folder-marker-aborts-nodes.md)
+- [`fork --json` printed plain errors](fork-prints-plain-errors-with-json.md)
+- [An import whose end never arrived was left with an unknown outcome](import-in-doubt-is-not-sent-again.md)
 - [An index on the record of migrations lacked a row](index-on-the-record.md)
 - [The manual's way to migrate from Python hid every error](libsql-executescript-drops-errors.md)
+- [Turso's Python driver could not read a text with U+2028](line-separator-fails-turso-python.md)
 - [A log that could not be written ended or froze nodes](log-aborts-node.md)
+- [`Content-MD5` was outside the signature](md5-header-is-not-signed.md)
 - [The new guards of `migrate` had gaps, and two broke sound scripts](migrate-guards-had-gaps.md)
+- [`migrate` ran a migration's way down](migrate-runs-the-way-down.md)
 - [A script could drop the record of migrations](migration-drops-its-own-record.md)
 - [A mistake in a later index stranded large shops](misspelt-index-strands-a-shop.md)
+- [A mistyped volume claimed a replica's file](mistyped-replica-claims-the-file.md)
 - [`Mode=ro` opened a volume for writing](mode-in-capitals.md)
+- [A month was taken for a minute](month-is-taken-for-a-minute.md)
 - [A node deleted a user's folder named `blocks`](node-deletes-blocks.md)
+- [A node waited for ever on a store's bad certificate](node-waits-on-a-store-certificate.md)
 - [One thread could not write to one name in two clusters](one-name-in-two-clusters.md)
 - [An outage was reported as "no such table"](outage-called-no-such-table.md)
+- [A query of the past left out shops that had closed since](past-query-leaves-out-closed-shops.md)
+- [A prefix with a star matched nothing, silently](prefix-with-a-star-matches-nothing.md)
+- [A program's variable broke the extension's load](program-variable-breaks-the-load.md)
+- [A proxy's limit on bodies stopped merges and retention](proxy-limit-stops-merges.md)
+- [Python's import failed without `dd` on the path](python-import-needs-dd-on-the-path.md)
 - [A restore to a deletion made an empty volume](restore-of-a-deletion.md)
+- [A sink gave wrong advice, or none, to get past a hook](sink-gives-no-way-in.md)
 - [A target that was moved to a folder could not start](sink-trial-in-a-moved-target.md)
+- [`skip --sink` printed a web hook's password](skip-prints-a-password.md)
 - [`migrate` failed or stalled on sound scripts](sound-scripts-fail.md)
 - [A missing semicolon made `migrate` drop a statement](statement-after-begin-is-dropped.md)
+- [The status counted deleted volumes](status-counts-deleted-volumes.md)
 - [A private authority, and a store that checks only MD5, were dead ends](store-settings-were-dead-ends.md)
 - [A table with the name of a pragma's function stopped feeds, or aborted nodes](table-hides-a-pragma.md)
 - [A table named `price_changes` stopped every rerun](table-name-stops-reruns.md)
+- [Two refusals pointed the wrong way](two-refusals-point-the-wrong-way.md)
 - [A volume's URI was taken for a local file's name](uri-taken-for-a-file.md)
 - [A `VACUUM` that lost its turn gave `SQLITE_BUSY`](vacuum-shortens-its-code.md)
 - [With a wrong region a node waited for ever](wrong-region-waits.md)

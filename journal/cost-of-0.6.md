@@ -1,0 +1,28 @@
+# What the fixes of 0.6 cost
+
+0.5 (`b64e6d97`) and `e3d7b480` ran in turn, three times each, on a machine of 32 cores that ran nothing else. Its host had other tenants. The bucket answered in 20-80 ms.
+That build has the current turns, the second clock, the labels on frames, and the wait for a write's count. They were measured together.
+
+| | 0.5 | with the fixes |
+|---|---|---|
+| `fencepost bench --scale 1 --warmup 30 --seconds 15` | | |
+| CPU that the host withheld, % | 2.8, 0.2, 21.0 | 1.7, 0.3, 5.1 |
+| Failed sales | 0, 0, 6,699 | 0, 0, 0 |
+| Wrong answers | 0, 0, 0 | 0, 0, 0 |
+| The nodes' CPU for a commit, µs | 190, 177, 200 | 182, 186, 194 |
+| p99 of a commit, ms | 107, 79.9, 6,238 | 81.7, 81.6, 92.3 |
+| p99 of a contended commit, ms | 507, 85.6, failed | 101, 98.8, 166 |
+| Median read of a head, ms | 2.0, 1.4, 12.0 | 1.6, 1.7, 2.7 |
+| Median of 41 heads by `curl`, on an idle `fencepost dev`, ms | | |
+| Three nodes, through each | 0.6-1.0 | 0.7-1.0 |
+| One node | 0.6, 0.6, 0.7 | **48, 46, 55** |
+| `hot-shop.js` with 40 tills for 4 s, sales a second | | |
+| Batches | 679, 697, 659 | 712, 680, 683 |
+| Interactive | 16, 16, 15 | 15, 16, 16 |
+| Interactive, only writing | 357, 382, 275 | **16, 16, 16** |
+| Interactive, with unsaved commits | 261, 307, 226 | 277, 234, 234 |
+
+Only the second pair had a quiet host. In it the fixes took 5% more CPU, and contended commits had a p99 that was 13 ms longer. One pair does not tell that from noise.
+
+The lone node's figure is the price of [the second clock](second-clock.md), and that of sales which only write is the price of [true counts](bugs/count-rests-on-an-unsaved-commit.md).
+Costs in the clients are in each bug's note.
