@@ -30,6 +30,9 @@ const PAGE: u64 = PAGE_BYTES as u64;
 const READ_PAGES: usize = 128;
 /// A volume is busy while a turn comes with this many commits that are not saved yet.
 const BUSY_COMMITS: usize = 3;
+/// After another writer has had a busy volume, so many commits have no shifts. A client's cache drops
+/// each page with a shift, and that writer would fetch it again while all others wait.
+const PLAIN_COMMITS: u32 = 1024;
 
 pub struct Disk {
     pub remote: Remote,
@@ -57,6 +60,8 @@ pub struct Disk {
     draft: Draft,
     /// Whether the state came with many unsaved commits. Such a volume is worth more memory.
     pub is_busy: bool,
+    /// What is left of [`PLAIN_COMMITS`].
+    plain_commits: u32,
     /// Pages that it has written since it became busy. The node would have to apply every unsaved
     /// commit to make them again. In a past state, those that it has last read ahead.
     known: FxHashMap<PageNo, Page>,
@@ -98,6 +103,7 @@ impl Disk {
             is_stale: false,
             draft: Draft::default(),
             is_busy: false,
+            plain_commits: 0,
             known: FxHashMap::default(),
             known_charge: Charge::default(),
             read_ahead: ReadAhead::default(),
@@ -140,6 +146,9 @@ impl Disk {
         (self.shown, self.source) = (source.head, Some(source));
         if is_same {
             return Ok(Holds::Schema);
+        }
+        if self.is_busy && self.format.is_some() {
+            self.plain_commits = PLAIN_COMMITS;
         }
         (self.is_stale, self.read_ahead) = (true, ReadAhead::default());
         self.forget();
@@ -211,7 +220,9 @@ impl Disk {
         let kept = draft.pages().filter(|_| self.is_busy);
         let kept = Vec::from_iter(kept.filter_map(|page| Some((page, draft.get(page)?.clone()))));
         let old = |page| fetched.get(&page).or(self.known.get(&page)).cloned();
-        let writes = Writes::shifted(&draft.into_writes(old), old)?;
+        let to_shift = |page| old(page).filter(|_| self.plain_commits == 0);
+        let writes = Writes::shifted(&draft.into_writes(old), to_shift)?;
+        self.plain_commits = self.plain_commits.saturating_sub(1);
         if !self.learn(kept) || !self.is_busy || page_count < self.shown.page_count {
             self.forget();
         }

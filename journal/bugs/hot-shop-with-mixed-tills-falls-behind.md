@@ -1,0 +1,24 @@
+# A hot shop with tills of both kinds fell behind
+
+**Found by** a model that compared 0.5 with 0.4. At 300 sales a second with real baskets, half through the extension and half over HTTP, the p99 was 12 s in place of 121 ms. All tills had opted in to unsaved commits.
+
+**Cause.** A node stores an insert into an index as a [shift](../shifts.md), and a client's cache drops each page that has one. So the extension fetched about six pages in each sale, one by one, in its turn.
+In 10 s the nodes counted 7,250 reads, against 167 on 0.4.
+
+**Wrong guesses.** The spare seats, which can idle for 30 ms: without them the rate was the same. Voids, refunds and look-ups made no difference either.
+
+**Fix.** Once another writer has had a busy volume, the node's next 1,024 commits there have no shifts. That also serves the extension of 0.5, which teaching the cache to apply shifts would not.
+
+40 tills sold as fast as they could on four nodes, with a bucket of 20-80 ms. The three builds ran side by side, three times for 6 s, on a machine with twice as much work as cores:
+
+| build | sales a second | reads of pages in all |
+|---|---|---|
+| 0.4 | 175, 131, 155 | 2,927 |
+| before the fix | 129, 87, 97 | 10,838 |
+| after it | 167, 108, 159 | 3,266 |
+
+At a quieter time 0.4 made 432-436, and the build before the fix 254-290. The p99 at a fixed 300 a second was not measured.
+
+**Cost.** Such a shop's sales are as large as they were without shifts, which in that entry's load was 10.5 KB in place of 6.5.
+
+**Test.** `test_a_sale_over_http_costs_the_extension_no_cached_page` in `crates/sql/tests/test_sql_mixed_tills.py`.
