@@ -33,6 +33,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Fewer mechanisms](fewer-mechanisms.md): what each gains by itself. **Replaced in part:** the two entries above removed some that it kept.
 - [A failure that other volumes do not feel](failover.md). **Replaced in part:** its order for a backlog [is gone](one-queue.md).
 - [Slow is not dead: failure detection and takeovers](failure-detection.md)
+- [A lease needs a second clock](second-clock.md)
 - [A throttled store is not a dead one](throttling.md)
 - [A slow or frozen part of the store](frozen-store.md)
 - [What a node does when its store or host is set up wrongly](real-stores-and-hosts.md)
@@ -87,7 +88,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [SQLite: writers that wait, on a tip that is not durable yet](sqlite.md). **Replaced in part** by the next entry: a plain driver no longer sees that tip.
 - [Unsaved commits: shown only to those who can be told](unsaved-commits.md)
 - [SQLite: what a VFS is not told](sqlite-edges.md)
-- [Two SQLites on one volume: a list of what they agree on](two-sqlites.md)
+- [Two SQLites on one volume: a list of what they agree on](two-sqlites.md), and [one rule for their conversions](one-rule-for-conversions.md)
 - [Refusing indexes on rounded values](bugs/rounded-index-differs-between-sqlites.md). **Replaced** by the entry above.
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)

@@ -277,6 +277,15 @@ def test_nor_does_a_step_vouch_for_a_later_drop_or_number(connect, elsewhere, re
         db.execute(write)
 
 
+def test_a_sale_does_not_stop_a_migration_at_the_drop_of_an_index(connect, elsewhere):
+    db = connect()
+    stock(db)
+    db.execute("CREATE INDEX step ON stock(n)")
+    elsewhere()
+    db.execute("DROP INDEX step")
+    assert not connect().execute("PRAGMA index_info(step)").fetchall()
+
+
 def test_a_script_whose_first_commit_failed_does_not_succeed_when_tried_again(connect, elsewhere):
     db = connect(turn=0.01)
     db.execute("UPDATE stock SET n = 0")

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from weakref import WeakSet
 
 from ._asking import Asking, Statement
-from ._statements import quoted
+from ._statements import drops_table, quoted
 
 if TYPE_CHECKING:
     from ._blobs import ReadBlob
@@ -41,7 +41,7 @@ class Guard(Asking):
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
         self._unchecked: set[Fact] = set()
-        # Those that a definition has passed. A migration's later steps need not, except for DROP.
+        # Those that a definition has passed. Of later ones, only DROP TABLE needs to.
         self._defined_on: set[Fact] = set()
         # The open transaction's own reads, which SQLite keeps true until it ends.
         self._inside: set[Fact] = set()
@@ -62,7 +62,7 @@ class Guard(Asking):
     def _check(self, written: Iterable[str], definition: Statement | None = None) -> None:
         """Raises `StaleError`. An attached volume counts only for a write to it."""
         volumes = {"main", *written}
-        builds = definition is not None and definition.verb != "DROP"
+        builds = definition is not None and not drops_table(definition.sql)
         due = {fact for fact in self._pending(builds=builds) if fact.volume in volumes}
         if any(self._look(fact.volume, fact.pragma) != fact for fact in due):
             raise StaleError

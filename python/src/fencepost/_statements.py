@@ -3,6 +3,7 @@
 import re
 import sqlite3
 from collections.abc import Iterator
+from itertools import islice
 
 _COMMENT = r"--[^\n]*|/\*.*?(?:\*/|\Z)"
 _QUOTED = r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]"""
@@ -16,7 +17,7 @@ ASKS = ("SELECT", "VALUES")
 
 def verb(sql: str) -> str:
     """The first keyword, after any `WITH name(columns) AS (query), ...`."""
-    tokens = (match[1].upper() for match in _TOKEN.finditer(sql) if match[1])
+    tokens = _tokens(sql)
     last, depth = next(tokens, ""), 0
     if last != "WITH":
         return last
@@ -25,6 +26,14 @@ def verb(sql: str) -> str:
             return token
         last, depth = token, depth + (token == "(") - (token == ")")
     return ""
+
+
+def drops_table(sql: str) -> bool:
+    return list(islice(_tokens(sql), 2)) == ["DROP", "TABLE"]
+
+
+def _tokens(sql: str) -> Iterator[str]:
+    return (match[1].upper() for match in _TOKEN.finditer(sql) if match[1])
 
 
 def assigns(sql: str) -> bool:
