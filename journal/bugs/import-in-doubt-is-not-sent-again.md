@@ -11,7 +11,11 @@ If the connection broke with that part still on its way, the log never had an an
 **Fix.** An import in doubt looks at the log once, and is then sent again with the same id and base, as other commits are.
 One whose reader cannot be rewound, past 32 MiB, still only watches the log. The command can always rewind.
 
-**Test.** `an_import_whose_end_never_arrives_is_sent_again`. The test that found it is unchanged.
+**Test.** `an_import_whose_end_never_arrives_is_sent_again`.
+
+**A second cause, in the test.** After the fix the test that found it failed once more, with `unavailable`. It built each source byte by byte
+for every sending, on the one thread that also runs the client. With its process paused for over four fifths of the time, it failed in 5 runs of 6.
+It now builds them once, and passed 6 of 6. Its uploads, limits and assertions are the same.
 
 **Wrong guess.** That the node was wrong to close the connection. A few stalled uploads would otherwise lock out all others.
 

@@ -14,6 +14,8 @@ const LAST_TRY_TIME: Duration = Duration::from_secs(1);
 const TURN_MIN: Duration = Duration::from_millis(100);
 /// The time of this many runs does not count against the timeout, so a slow closure gets its turns.
 const FREE_RUNS_MAX: u32 = 6;
+/// The slowest link that a commit is given time for.
+const LINK_BYTES_PER_S_MIN: usize = 16 << 10;
 const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 /// When a call must end.
@@ -40,7 +42,14 @@ impl Deadline {
 
     /// By when a try that is sent now must be answered.
     pub fn answer_by(self) -> Instant {
-        self.ends_at.min(Instant::now() + ANSWER_TIME_MAX)
+        self.answer_to_upload_by(0)
+    }
+
+    /// The same for a call whose bytes must first cross the link. A dead node is left no later for
+    /// that, since its session ends when its heartbeats do.
+    pub fn answer_to_upload_by(self, bytes: usize) -> Instant {
+        let on_the_link = Duration::from_secs((bytes / LINK_BYTES_PER_S_MIN) as u64);
+        self.ends_at.min(Instant::now() + on_the_link + ANSWER_TIME_MAX)
     }
 
     /// The same for a transaction's start, which leaves time for its commit.

@@ -46,7 +46,7 @@ impl Client {
     ) -> Result<Lsn> {
         let proposal = commit.proposal()?;
         let tries = Tries::new(deadline, Some(&commit.volume));
-        let sent = self.until_known(tries, in_doubt, |this| send(this, &proposal)).await;
+        let sent = self.until_known(tries, in_doubt, |this| send(this, &proposal, deadline)).await;
         sent.map_err(|failure| failure.into_error(commit.id.clone(), Some(commit)))
     }
 
@@ -104,10 +104,11 @@ pub fn fits_a_message(proposal: &Proposal) -> bool {
     size_bytes(proposal) <= MESSAGE_BYTES_MAX
 }
 
-async fn send(this: Try<'_>, proposal: &Proposal) -> Result<Lsn, Fault> {
+async fn send(this: Try<'_>, proposal: &Proposal, deadline: Deadline) -> Result<Lsn, Fault> {
     if fits_a_message(proposal) {
         let session = this.node.session(this.by).await?;
-        return match session.call(call::Kind::Commit(session.request(proposal)), this.by).await? {
+        let by = deadline.answer_to_upload_by(size_bytes(proposal));
+        return match session.call(call::Kind::Commit(session.request(proposal)), by).await? {
             Reply::Commit(reply) => Ok(Lsn(reply.lsn)),
             _ => Err(Fault::misfit()),
         };

@@ -11,6 +11,7 @@ use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
+use crate::commit::size_bytes;
 use crate::node::ANSWER_TIME_MAX;
 use crate::preview::Previewed;
 use crate::session::{Reply, Session, Ticket};
@@ -316,7 +317,7 @@ impl Attempt {
         let kind = finish::Kind::Confirm(proto::Reads { pages: listed });
         // A confirmation saves nothing, so it cannot be in doubt.
         let reply = place
-            .finish(ticket, kind, &next, place.deadline())
+            .finish(ticket, kind, &next, place.deadline().answer_by())
             .await
             .map_err(Fault::before_sending);
         let reply = reply.map_err(|fault| place.failed(fault))?;
@@ -387,7 +388,8 @@ impl Place {
         let (next, mut deadline) = (self.next(retry), self.deadline());
         let outcome = if fits_a_message(&proposal) {
             let kind = finish::Kind::Commit(self.session.request(&proposal));
-            let failure = match self.finish(ticket, kind, &next, deadline).await {
+            let by = deadline.answer_to_upload_by(size_bytes(&proposal));
+            let failure = match self.finish(ticket, kind, &next, by).await {
                 Ok(reply @ (Reply::Commit(_) | Reply::Attempt(..))) => {
                     return self.outcome(reply, &next);
                 }
@@ -433,14 +435,14 @@ impl Place {
         ticket: Ticket,
         kind: finish::Kind,
         next: &Next,
-        deadline: Deadline,
+        by: Instant,
     ) -> impl Future<Output = Result<Reply, Fault>> {
         let mut finish = Finish { attempt: ticket.spend(), kind: Some(kind), ..Finish::default() };
         if let Some((retry, held)) = next {
             (finish.retry_ms, finish.retry_pages) = (milliseconds(retry.turn), retry.pages.clone());
             finish.retry_have = held.as_ref().map(have);
         }
-        self.session.finish(&self.volume, finish, deadline.answer_by())
+        self.session.finish(&self.volume, finish, by)
     }
 
     fn outcome(self, reply: Reply, next: &Next) -> Result<Outcome> {

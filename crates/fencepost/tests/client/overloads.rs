@@ -24,19 +24,22 @@ async fn command(node: &str, args: &[&str], input: &[u8]) -> Output {
     child.wait_with_output().await.unwrap()
 }
 
-fn content(shop: u8) -> Vec<u8> {
-    (0..PAGES).flat_map(|page| filled(shop.wrapping_add(page as u8))).collect()
+fn content(shop: u8) -> Bytes {
+    Vec::from_iter((0..PAGES).map(|page| filled(shop.wrapping_add(page as u8)))).concat().into()
 }
 
 #[tokio::test]
 async fn imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once() {
+    // Made once, as the client's connections need this thread to answer pings.
+    let contents = Vec::from_iter((0..=CROWD).map(content));
+    let content = |shop: u8| contents[usize::from(shop)].clone();
     let cluster = start(StoreKind::Memory, 1).await;
     let (client, url) = (client(&cluster, 0), cluster.node(0).url());
     let (release, released) = tokio::sync::watch::channel(false);
     // Each that is let in stops before its last page, and so keeps its room.
     let crowd = join_all((0..CROWD).map(async |shop| {
         let open = || {
-            let (mut start, mut released) = (Bytes::from(content(shop)), released.clone());
+            let (mut start, mut released) = (content(shop), released.clone());
             let last = start.split_off(start.len() - PAGE_BYTES);
             let last = async move { released.wait_for(|it| *it).await.map(|_| last) };
             let pieces = stream::iter([Ok(start)]).chain(stream::once(last));
