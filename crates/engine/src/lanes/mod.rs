@@ -88,7 +88,12 @@ impl Lanes {
             .any(|hold| matches!(hold, Hold::Taking) || hold.running().is_some())
     }
 
-    /// The same, of one lane.
+    /// Waits until none does or is.
+    pub async fn has_none(&self) {
+        wait_for(&self.changed, || (!self.has_any()).then_some(())).await;
+    }
+
+    /// Whether this lane runs here or is being taken.
     pub fn has(&self, lane: Lane) -> bool {
         self.held
             .lock()

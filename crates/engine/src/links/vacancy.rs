@@ -187,10 +187,14 @@ impl Search<'_> {
                 Ringing::Gone | Ringing::Busy => return Ok(None),
             }
         }
-        if self.lets_others_go_first() || self.env.twins.was_fenced(self.lane, manifest.epoch) {
-            let superseded = self.linker.superseded(self.lane, manifest.epoch, 1.0);
-            if timeout(IDLE_NODES_LEAD, superseded).await.is_ok() {
-                return Ok(None);
+        let was_fenced = self.env.twins.was_fenced(self.lane, manifest.epoch);
+        if self.lets_others_go_first() || was_fenced {
+            tokio::select! {
+                biased;
+                () = self.linker.superseded(self.lane, manifest.epoch, 1.0) => return Ok(None),
+                // It has lost the race for its other lane, and so is one of the idle nodes.
+                () = self.linker.lanes.has_none(), if !was_fenced => {}
+                () = sleep(IDLE_NODES_LEAD) => {}
             }
         }
         self.env.twins.begins(self.lane, manifest.epoch.number + 1);

@@ -1,0 +1,8 @@
+# After an outage, an idle node left a lane to a busy one
+
+- **Found by:** `the_store_hangs_for_30_s`, once other changes had shifted its dice.
+- **How it showed:** One node took two lanes. One of them moved three seconds later, and the p99 was 110 ms against the usual 86.
+- **Cause:** A node that is taking one lane leaves the next to others for 700 ms. It went on waiting after it had lost the first.
+- **Fix:** The wait ends once the node has no lane.
+- **Test:** The same. It failed on 3 of 16 seeds, and now on none of them.
+- **Cost:** None.
