@@ -11,6 +11,6 @@
 **What could not simply change.** The feeds of rows in 0.5's clients ignore `expired`, and count on their other cursors being stored. A node that stored none would make `Feed::save` report a false success.
 So over gRPC the request has `all_or_none`, which `save_cursors` sets in Rust and Python. HTTP always has it. Feeds use `save_cursors_of_feed`, which replaces three copies of that rule.
 
-**Test.** The end of `test_history_expires_up_to_a_named_cursor_and_no_further`.
+**Test.** The end of `test_history_expires_up_to_a_named_cursor_and_no_further`. The outside check counted a save with 410 as stored, and now demands that it is not.
 
 **Cost.** One more round of reads, shared by shard, for a save with a volume that its node has not written for that consumer yet.

@@ -26,8 +26,9 @@ class Cursors:
     def possible(self, consumer: str, volume: str, entry: Entry) -> set[int | None]:
         """The cursors that it may have had during a request. `None` is no cursor."""
         saves = [save for save in self.saves[consumer][volume] if save["t0"] < entry["t1"]]
-        # A save that gets `expired` is stored all the same.
-        stored = [save for save in saves if save["status"] in (200, 410)]
+        # A save that gets `expired` stores nothing.
+        saves = [save for save in saves if save["status"] != 410]
+        stored = [save for save in saves if save["status"] == 200]
         removed = any(r["status"] == 200 and r["t1"] < entry["t0"] for r in self.removals[consumer])
         if removed and stored == saves:
             return {None}
