@@ -25,6 +25,11 @@ So a token carries the number of its subject's last revocation, and any higher n
 
 An author costs each of its commits one allocation, and its length and two bytes before compression. A token without a subject costs nothing. Neither was timed.
 
+## What is still trusted
+
+Whoever can read the bucket or a backup has the secret. To encrypt `identity`, every node would need a key from elsewhere, and losing that key would lock the cluster. Whoever can write the bucket can put an old `identity` back.
+A loopback node without tokens cannot tell a tunnel from a local program, and a prefix is a plain prefix.
+
 ## What a till can still do
 
 The extension commits pages, and a node cannot tell a sale's pages from a wipe without decoding each commit. So `--till` refuses what can be told for certain, and the manual lists the rest.

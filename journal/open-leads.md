@@ -11,7 +11,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 - `imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once` failed once in six runs on a loaded machine. It stalls its uploads for at least 4.6 s, and the node closed them as slow at 5.4 s, so they ended with unknown outcomes.
 - Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
-- The Rust client has given `unavailable` for a token that had ended, while nodes were failing.
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bugs/short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer.
 - On a machine whose free memory is fragmented, [a cold start](sale-threads-and-turns.md#the-cold-start-of-many-shops) spends much of its time getting huge pages. Admission does not see the wait for prefetch runs.
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bugs/stall-at-the-peak.md), and one listing without an answer.

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connection::{Connection, Outbox, SESSION};
 use crate::node::{Address, no_answer, silence};
 use crate::starts::{Ending, Next, Starts};
-use crate::{Bytes, VolumeName, error::Fault};
+use crate::{Bytes, ErrorKind, VolumeName, error::Fault};
 
 /// Takes in the previews of one start, as they arrive.
 pub type Previewer = Arc<dyn Fn(proto::Update) + Send + Sync>;
@@ -293,6 +293,8 @@ impl Router {
     async fn run(mut self, connection: Connection) {
         let mut decoded = Answers::default();
         self.fault = match connection.run(|message| self.receive(message, &mut decoded)).await {
+            // No other node would take the token either.
+            ended @ Fault::Answered(ErrorKind::Unauthenticated(_)) => ended,
             // A node that ends the session itself has answered every call that it started.
             Fault::Answered(why) => Fault::Unsent(why.to_string()),
             fault => fault,

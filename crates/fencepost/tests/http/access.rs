@@ -256,18 +256,21 @@ async fn frames_over_tls_end_when_their_token_expires_or_is_revoked() {
         let client = fencepost::Client::with_options(&url, options).unwrap();
         let feed = client.follow(Follow::new().prefix("v")).await?;
         assert_eq!(client.head("other").await.unwrap_err().code(), "forbidden");
-        Ok::<_, fencepost::Error>((feed, client.begin("v", &[], None).await?, client))
+        let attempts = [client.begin("v", &[], None).await?, client.begin("v", &[], None).await?];
+        Ok::<_, fencepost::Error>((feed, attempts, client))
     };
     assert_eq!(open("forged").await.err().unwrap().code(), "unauthenticated");
     let leaked = token(&site, "--prefix v --write");
     let revoked = open(&leaked).await.unwrap();
     let expired = open(&token(&site, "--prefix v --write --expires 4s")).await.unwrap();
     token(&site, &format!("--revoke {leaked}"));
-    for ((mut feed, attempt, client), why) in [(expired, "expired"), (revoked, "revoked")] {
+    for ((mut feed, [attempt, reader], client), why) in [(expired, "expired"), (revoked, "revoked")]
+    {
         let ended = feed.next().await.unwrap_err();
         let commit = fencepost::Commit::new("v", Lsn(0)).unwrap().page_count(1);
-        assert!(attempt.commit(commit, None).await.is_err());
-        for error in [ended, client.head("v").await.unwrap_err()] {
+        let unread = reader.confirm(Default::default(), None).await.err().unwrap();
+        let unsaved = attempt.commit(commit, None).await.err().unwrap();
+        for error in [ended, unread, unsaved, client.head("v").await.unwrap_err()] {
             assert!(
                 error.code() == "unauthenticated" && error.to_string().contains(why),
                 "{error}"

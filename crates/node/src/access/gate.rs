@@ -1,15 +1,21 @@
 //! Decides from a request's head whether it may come in, and with what grant.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::http::{HeaderMap, HeaderName, header, request::Parts, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
 use fencepost_bucket::{Identity, Store};
 use fencepost_core::{Error, Result};
+use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::policy::{Policy, no_token};
 use super::{Grant, Keys, Pass, Tokens};
+
+/// A read of the list or the identity is overdue this long after the last. That leaves the time to
+/// ask a few peers within the 10 s that a revocation takes.
+const OVERDUE: Duration = Duration::from_secs(6);
 
 /// A node's policy for clients. It lets programs on this machine do anything, until it demands
 /// tokens. It never goes back.
@@ -17,15 +23,18 @@ pub struct Gate {
     policy: Arc<Policy>,
     /// Whether it demands tokens before the store has issued one.
     is_guarded: bool,
+    /// The uptime at which the identity was last read.
+    identified_at: Mutex<Duration>,
     _watch: AbortOnDropHandle<()>,
 }
 
 impl Gate {
     /// A gate that is not guarded from the start will be once the store has issued a token.
     pub fn new(store: Store, tokens: Tokens, is_guarded: bool) -> Self {
+        let identified_at = tokens.read_at.into();
         let policy = Arc::new(Policy::new(store, tokens));
         let _watch = AbortOnDropHandle::new(tokio::spawn(policy.clone().watch()));
-        Self { policy, is_guarded, _watch }
+        Self { policy, is_guarded, identified_at, _watch }
     }
 
     /// Takes it as proved that the store has issued a token, even if the bucket does not show that.
@@ -40,8 +49,32 @@ impl Gate {
 
     /// Takes in the identity, if it could be read, and ends the streams of retired secrets' tokens.
     pub fn refresh(&self, keys: &Keys, identity: Option<&Identity>) {
-        identity.inspect(|identity| keys.update(identity));
-        self.policy.retire_secrets_before(keys.live()[0].number);
+        if let Some(identity) = identity {
+            keys.update(identity);
+            *self.identified_at.lock() = self.policy.store.host().uptime();
+        }
+        self.policy.retire_secrets_before(*keys.in_force().start());
+    }
+
+    /// Whether a token may have ended that the bucket has not told it of in time.
+    pub(crate) fn is_behind(&self) -> bool {
+        let read_at = Duration::min(*self.identified_at.lock(), *self.policy.listed_at.lock());
+        self.policy.issued.is_cancelled() && self.policy.store.host().uptime() > read_at + OVERDUE
+    }
+
+    /// The tokens that have ended, for a peer that is behind.
+    pub(crate) fn tell(&self, keys: &Keys) -> Bytes {
+        let ended = (keys.first_listed(), self.policy.revoked());
+        postcard::to_stdvec(&ended).expect("the list has no unsized sequences").into()
+    }
+
+    /// Takes in what a peer [tells](Gate::tell).
+    pub(crate) fn hear(&self, keys: &Keys, told: &[u8]) {
+        if let Ok((first_secret, revoked)) = postcard::from_bytes(told) {
+            self.policy.revoke(revoked);
+            keys.retire_before(first_secret);
+            self.refresh(keys, None);
+        }
     }
 
     pub(crate) async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {

@@ -79,11 +79,10 @@ impl Grant {
         if self.write || self.till { Ok(()) } else { Err(Error::Forbidden(why.into())) }
     }
 
-    /// An upload counts, as nothing but its client's word tells it from an import.
     pub(crate) fn may_replace(&self, volume: &VolumeName) -> Result<()> {
         self.may_write(volume)?;
-        let why = "a till's token cannot delete, empty, restore or import a volume, or upload a \
-                   large commit; `fencepost token --write` issues one that can";
+        let why = "a till's token cannot delete, empty, restore or import a volume; \
+                   `fencepost token --write` issues one that can";
         if self.write { Ok(()) } else { Err(Error::Forbidden(why.into())) }
     }
 

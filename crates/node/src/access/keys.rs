@@ -101,6 +101,18 @@ impl Keys {
         }
     }
 
+    /// The number of the oldest secret that the identity still has, whatever the clock says.
+    pub(super) fn first_listed(&self) -> u32 {
+        self.0.read().secrets[0].number
+    }
+
+    /// Takes in a retirement that a peer has read.
+    pub(super) fn retire_before(&self, first: u32) {
+        let mut ring = self.0.write();
+        let first = first.min(ring.newest().number);
+        ring.secrets.retain(|secret| secret.number >= first);
+    }
+
     /// The secrets that have not retired, the oldest first.
     pub(super) fn live(&self) -> Vec<Secret> {
         self.0.read().live().to_vec()

@@ -41,9 +41,13 @@ impl Pass {
         self.held()?.may_replace(volume)
     }
 
+    pub(crate) fn may_commit(&self, proposal: &Proposal) -> Result<()> {
+        self.held()?.may_commit(proposal)
+    }
+
     /// Checks a client's proposal, and names its author.
     pub(crate) fn endorse(&self, proposal: &mut Proposal) -> Result<()> {
-        self.held()?.may_commit(proposal)?;
+        self.may_commit(proposal)?;
         proposal.attributes.set_author(self.subject());
         Ok(())
     }

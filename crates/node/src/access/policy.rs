@@ -18,11 +18,13 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Policy {
-    store: Store,
+    pub store: Store,
     /// Cancelled once the store has issued a token. It never goes back.
     pub issued: CancellationToken,
     /// The uptime at which the last read began that found no sign of a token.
     open_at: Mutex<Duration>,
+    /// The same for the last read that found the list.
+    pub listed_at: Mutex<Duration>,
     /// Held by the one request that is renewing the lease.
     renewing: tokio::sync::Mutex<()>,
     ended: watch::Sender<Ended>,
@@ -52,7 +54,14 @@ impl Policy {
             issued.cancel();
         }
         let ended = watch::Sender::new(Ended { revoked: tokens.revoked, first_secret: 0 });
-        Self { store, issued, open_at: tokens.read_at.into(), renewing: Default::default(), ended }
+        Self {
+            store,
+            issued,
+            open_at: tokens.read_at.into(),
+            listed_at: tokens.read_at.into(),
+            renewing: Default::default(),
+            ended,
+        }
     }
 
     pub fn retire_secrets_before(&self, first: u32) {
@@ -127,9 +136,23 @@ impl Policy {
     }
 
     async fn read_list(&self) -> Result<bool> {
+        let began = self.store.host().uptime();
         let Some(list) = Revoked::read(&self.store).await? else { return Ok(false) };
-        self.ended.send_if_modified(|it| std::mem::replace(&mut it.revoked, list) != it.revoked);
+        self.revoke(list);
+        *self.listed_at.lock() = began;
         Ok(true)
+    }
+
+    /// Lists arrive in any order, from the bucket and from peers, so none takes a revocation back.
+    pub fn revoke(&self, mut list: Revoked) {
+        self.ended.send_if_modified(|it| {
+            list.merge(it.revoked.clone());
+            std::mem::replace(&mut it.revoked, list) != it.revoked
+        });
+    }
+
+    pub fn revoked(&self) -> Revoked {
+        self.ended.borrow().revoked.clone()
     }
 
     /// Whether a grant that was admitted still holds.

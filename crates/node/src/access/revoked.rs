@@ -83,6 +83,15 @@ impl Revoked {
         self.tokens.entry(expires_s).or_default().insert(token);
     }
 
+    /// Adds the revocations that only `other` has.
+    pub(super) fn merge(&mut self, other: Self) {
+        other.tokens.into_values().flatten().for_each(|token| self.add(token));
+        for (subject, last) in other.subjects {
+            let own = self.subjects.entry(subject).or_default();
+            *own = last.max(*own);
+        }
+    }
+
     /// Edits the stored list, and waits until the nodes have read it.
     async fn change(store: &Store, edit: impl Fn(&mut Self)) -> Result<()> {
         loop {
@@ -124,8 +133,7 @@ pub async fn last_revocation(store: &Store, subject: &Author) -> Result<u64> {
 pub fn merge_revoked(older: &[u8], newer: Bytes) -> Result<Bytes> {
     let (old, new) = (Revoked::open(KEY, older)?, Revoked::open(KEY, &newer)?);
     let mut merged = new.clone();
-    old.tokens.into_values().flatten().for_each(|token| merged.add(token));
-    merged.subjects.extend(old.subjects.into_iter().filter(|(it, last)| *last > new.last_of(it)));
+    merged.merge(old);
     Ok(if merged == new { newer } else { merged.seal() })
 }
 

@@ -322,7 +322,7 @@ impl Caller {
         checked_with: u32,
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Lsn> {
-        self.grant().may_replace(&proposal.volume)?;
+        self.grant().may_commit(&proposal)?;
         let sketch = imports::sketch_for(&proposal, checked_with);
         let bytes = UPLOAD_BYTES + sketch.as_ref().map_or(0, |sketch| sketch.bytes_max());
         let (proposal, hold) = (proposal.checked()?, Arc::new(self.client().transfer(bytes)?));

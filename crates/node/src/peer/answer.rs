@@ -1,17 +1,19 @@
 //! The side of the transport that is dialled.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
-use fencepost_service::{Peer, Versions};
+use fencepost_service::Versions;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::trust::Trust;
-use super::{CALL_ROUTE, CONNECT_ROUTE, COSTS_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
+use super::{
+    CALL_ROUTE, CONNECT_ROUTE, COSTS_ROUTE, ENDED_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE,
+};
 use super::{
     INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames, membership::Card,
 };
@@ -24,24 +26,25 @@ pub async fn answer(
     sql: Arc<Sql>,
     request: Request,
 ) -> Result<Response> {
-    let Parts { peer, keys, address, membership, .. } = parts;
+    let Parts { keys, address, membership, .. } = parts;
     let (trust, version) = check(request.headers(), keys, address)?;
     let card = Card::read(request.headers());
     let card = card.ok_or_else(|| Error::Invalid("the peer does not say who it is".into()))?;
     if !membership.admits(&card).await? {
         return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
     }
-    let response = serve(peer.clone(), node, sql, (trust, version), request)?;
+    let response = serve(parts, node, sql, (trust, version), request)?;
     Ok(([membership.card().header()], [(VERSION_HEADER, version)], response).into_response())
 }
 
 fn serve(
-    peer: Arc<dyn Peer>,
+    parts: &Parts,
     node: Arc<Node>,
     sql: Arc<Sql>,
     (trust, version): (Trust, u32),
     request: Request,
 ) -> Result<Response> {
+    let (peer, gate, keys) = (parts.peer.clone(), parts.gate.clone(), parts.keys.clone());
     let until = (node.stopping.child_token(), trust.clone());
     match request.uri().path() {
         CONNECT_ROUTE => {
@@ -58,6 +61,7 @@ fn serve(
         SQL_ROUTE => serve_calls(request, until, move |it| sql.clone().answer_peer(it)),
         COSTS_ROUTE => serve_calls(request, until, diagnosis::costs_for_peer),
         SAVES_ROUTE => serve_calls(request, until, move |it| node.clone().save_for_peer(it)),
+        ENDED_ROUTE => serve_calls(request, until, move |_| ready(gate.tell(&keys))),
         _ => return Err(Error::Invalid("there is no such route for peers".into())),
     }
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE)];

@@ -1,12 +1,14 @@
 //! The side of the transport that dials.
 
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::{io, time::Duration};
 
 use async_trait::async_trait;
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, Response, StatusCode, header};
 use bytes::Bytes;
 use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Versions};
+use futures::StreamExt;
 use hyper::{body::Incoming, client::conn::http1::SendRequest, upgrade::Upgraded};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -51,6 +53,8 @@ pub struct PeerNetwork {
     tls: Tls,
     membership: Arc<Membership>,
     idle: IdleLines,
+    /// The address of each link that it has dialled, for as long as that is open.
+    linked: Mutex<Vec<Weak<str>>>,
     warned: Mutex<Option<Instant>>,
 }
 
@@ -63,6 +67,7 @@ impl PeerNetwork {
             tls,
             membership,
             idle: IdleLines::default(),
+            linked: Mutex::default(),
             warned: Mutex::default(),
         }
     }
@@ -87,6 +92,12 @@ impl PeerNetwork {
         let answer = line.ask(question, patience).await.map_err(Unanswered::Sent)?;
         loan.answered(line);
         Ok(answer)
+    }
+
+    /// One of the nodes to which it has a link. Consecutive turns give each of them.
+    pub(super) fn linked_peer(&self, turn: usize) -> Option<Arc<str>> {
+        let peers = Vec::from_iter(self.linked.lock().iter().filter_map(Weak::upgrade));
+        Some(peers[turn.checked_rem(peers.len())?].clone())
     }
 
     /// Makes a connection. If the other node does not know this one yet, looks for its mark and
@@ -174,7 +185,14 @@ impl Network for PeerNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let trust = Trust::dialling(&self.keys, &self.address, address);
         let (socket, version) = self.open(CONNECT_ROUTE, address).await?;
-        Ok(frames::connection(socket, trust, version))
+        let Connection { sink, stream } = frames::connection(socket, trust, version);
+        let (address, mut linked) = (Arc::<str>::from(address), self.linked.lock());
+        linked.retain(|it| it.strong_count() > 0);
+        linked.push(Arc::downgrade(&address));
+        let stream = stream.inspect(move |_| {
+            let _held = &address;
+        });
+        Ok(Connection { sink, stream: stream.boxed() })
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {

@@ -76,7 +76,18 @@ impl Membership {
 
     /// Deletes the mark.
     pub async fn leave(&self) {
-        drop(tokio::time::timeout(LEAVE_PATIENCE, self.store.delete(&[key(self.mark)])).await);
+        self.delete(&[self.mark]).await;
+    }
+
+    /// This process's mark.
+    pub fn mark(&self) -> u128 {
+        self.mark
+    }
+
+    /// Deletes the marks of processes that have ended, and says whether they are gone.
+    pub async fn delete(&self, marks: &[u128]) -> bool {
+        let keys = Vec::from_iter(marks.iter().copied().map(key));
+        matches!(tokio::time::timeout(LEAVE_PATIENCE, self.store.delete(&keys)).await, Ok(Ok(_)))
     }
 
     /// The card for a request, or for the reply to a peer.

@@ -5,6 +5,7 @@
 mod answer;
 mod calls;
 mod dial;
+mod ended;
 mod frames;
 mod idle;
 mod membership;
@@ -15,6 +16,7 @@ mod trust;
 pub use answer::answer;
 pub use calls::patience;
 pub use dial::{PeerNetwork, Unanswered};
+pub use ended::hear_of_ended_tokens;
 pub use membership::Membership;
 pub use roll::Enrolled;
 pub use saves::Savers;
@@ -28,6 +30,7 @@ pub const SQL_ROUTE: &str = "/peer/sql";
 /// A call for what a volume's SQL has cost on that node.
 pub const COSTS_ROUTE: &str = "/peer/costs";
 const SAVES_ROUTE: &str = "/peer/saves";
+const ENDED_ROUTE: &str = "/peer/ended";
 const UPGRADE: &str = "fencepost-peer";
 
 const FROM_HEADER: &str = "fencepost-peer-from";

@@ -1,9 +1,10 @@
 //! What each process says of itself in its mark, so that an upgrade can tell who would be left behind.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use fencepost_bucket::{Listed, Store, envelope::FORMAT_VERSION};
+use fencepost_bucket::envelope::{FORMAT_VERSION, written_format};
+use fencepost_bucket::{Listed, Store};
 use fencepost_core::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ pub(super) const FOLDER: &str = "nodes/";
 const READS_AT_ONCE: usize = 64;
 
 /// A node that has started, and has not stopped cleanly.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Enrolled {
     /// What it advertises.
     pub address: String,
@@ -30,18 +31,14 @@ impl Enrolled {
         serde_json::to_vec(&own).expect("a mark is plain JSON").into()
     }
 
-    /// The last one at each address. If the store's times cannot tell, the older release counts.
-    pub async fn list(store: &Store) -> Result<Vec<Self>> {
-        let read = async |Listed { key, .. }| {
-            let (mark, time) = futures::try_join!(store.get(&key), store.modified(&key))?;
-            // Release 0.4 left only a line of text. It can be no peer of a later one.
-            let node = mark.and_then(|mark| serde_json::from_slice::<Self>(&mark.bytes).ok());
-            Result::<_>::Ok(node.map(|node| (time, node)))
-        };
+    /// Each release at each address, since nodes behind NAT may share one. It leaves out those that
+    /// cannot read the store, which have exited.
+    pub async fn list(store: &Store) -> Result<BTreeSet<Self>> {
+        let read = async |Listed { key, .. }| store.get(&key).await;
         let reads = stream::iter(store.list(FOLDER).await?).map(read).buffered(READS_AT_ONCE);
-        let mut nodes = Vec::from_iter(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
-        nodes.sort_by_key(|(time, node)| (*time, Reverse(node.format)));
-        let by_address = nodes.into_iter().map(|(_, node)| (node.address.clone(), node));
-        Ok(BTreeMap::from_iter(by_address).into_values().collect())
+        let marks = reads.try_collect::<Vec<_>>().await?.into_iter().flatten();
+        // Release 0.4 left only a line of text. It can be no peer of a later one.
+        let nodes = marks.filter_map(|mark| serde_json::from_slice::<Self>(&mark.bytes).ok());
+        Ok(nodes.filter(|node| node.format >= written_format()).collect())
     }
 }

@@ -80,6 +80,16 @@ def test_each_interface_names_the_author_and_lets_a_till_only_sell(start_cluster
     assert cluster.run("log", "shop").count(f"by {TILL}") == 6
 
 
+def test_a_till_may_commit_more_than_fits_in_one_message(start_cluster, extension):
+    cluster = start_cluster(nodes=1, latency="0")
+    token = cluster.run("token", "--volume", "shop", "--till").strip()
+    with closing(fencepost.connect("shop", nodes=cluster.urls, token=token)) as db, db:
+        db.execute("CREATE TABLE photos AS SELECT randomblob(34 << 20) AS photo")
+    assert str(34 << 20) in cluster.run(
+        "sql", "shop", "SELECT length(photo) FROM photos", "--token", token
+    )
+
+
 def test_a_revoked_subject_stays_out_after_a_recovery_but_can_get_a_new_token(
     start_cluster, eventually
 ):

@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
+from unittest.mock import patch
 
 import pytest
 
@@ -108,6 +109,21 @@ def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_clus
     assert post(cluster.nodes[1], COMMITS, {"base": 1}, other) == 200
 
 
+@pytest.mark.parametrize(("end", "fault"), [("revocation", "hang"), ("retirement", "outage")])
+def test_a_token_also_ends_on_a_node_that_has_peers_but_no_bucket(start_cluster, end, fault):
+    cluster = start_cluster(nodes=1)
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="edge"):
+        cluster.add_node("--no-lanes")
+    edge, leaked = cluster.nodes[1], cluster.run("token", "--volume", "shop", "--write").strip()
+    assert post(edge, COMMITS, COMMIT, leaked) == 200
+    if end == "retirement":
+        cluster.run("token", "--rotate", "--overlap", "30d")
+    other = cluster.run("token", "--all", "--write").strip()
+    cluster.set_store_faults({"kind": fault, "client": "edge"})
+    cluster.run("token", *(["--retire"] if end == "retirement" else ["--revoke", leaked]))
+    assert [post(edge, COMMITS, {"base": 1}, token) for token in (leaked, other)] == [401, 200]
+
+
 @pytest.mark.parametrize("cure", ["restore", "delete"])
 def test_a_damaged_list_of_revoked_tokens_is_cured_as_the_manual_says(start_cluster, cure):
     cluster = start_cluster(nodes=1)
@@ -166,7 +182,7 @@ def test_a_switch_that_is_off_issues_no_token_for_everything(start_cluster, bina
     cluster = start_cluster(nodes=1)
     command = [binary, "token", "--store", cluster.store_url, "--write"]
     done = subprocess.run(command, env={**cluster.env, variable: "false"}, capture_output=True)
-    assert (done.returncode, done.stdout) == (1, b"")
+    assert (done.returncode, done.stdout) == (2, b"")
 
 
 def test_a_node_without_the_bucket_serves_no_read_without_a_token(start_cluster):

@@ -1,6 +1,7 @@
 """Nodes are replaced one at a time, by a build that is one ahead in protocol and format."""
 
 import subprocess
+import time
 from urllib.error import HTTPError
 
 import pytest
@@ -91,6 +92,30 @@ def test_a_node_that_was_taken_for_dead_stops_once_the_upgrade_is_finished(
     eventually(lambda: len(cluster.keys("nodes/")) == 1)
     eventually(lambda: "upgrade Fencepost" in frozen.log.read_text())
     assert "77" in cluster.run("sql", "shop", "SELECT id FROM sales")
+
+
+def test_an_upgrade_waits_for_each_of_two_nodes_with_one_address(start_cluster, next_release):
+    cluster = start_cluster(nodes=1)
+    for _ in range(2):
+        cluster.add_node("--no-lanes", "--advertise", f"127.0.0.1:{cluster.store.port}")
+    for node in cluster.nodes:
+        with pytest.raises(AssertionError, match="cannot read format"):
+            run(cluster, next_release, "upgrade", "--finish")
+        node.stop()
+        # The store's times, which are in seconds, now tell the new node's mark from the old one's.
+        time.sleep(1)
+        node.binary = next_release
+        node.start()
+    run(cluster, next_release, "upgrade", "--finish")
+
+
+def test_a_node_that_once_crashed_leaves_nothing_behind_when_it_stops(start_cluster):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    node.kill()
+    node.start()
+    node.stop()
+    assert f":{node.port} " not in cluster.run("upgrade")
 
 
 def test_a_node_that_reads_its_bucket_but_has_no_sequencer_is_not_ready(start_cluster):

@@ -4,6 +4,7 @@ mod disk;
 mod first_token;
 mod hangup;
 mod identity;
+mod last_mark;
 mod log;
 mod memory;
 mod options;
@@ -17,7 +18,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::access::{Gate, Keys, Tokens};
-use fencepost_node::{Membership, Parts, PeerNetwork, Server};
+use fencepost_node::{Membership, Parts, PeerNetwork, Server, hear_of_ended_tokens};
 use futures::future::try_join;
 
 pub use options::Args;
@@ -69,6 +70,8 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let (membership, address) = (Membership::new(store.clone()), args.address(server.address()));
+    // A node without a disk does without it, and an upgrade may then need --gone.
+    let mut note = last_mark::Note::open(&args.cache_dir, &address, &membership);
     let (identity, tokens) = tokio::select! {
         joined = join(&store, &membership, &address) => joined?,
         () = &mut stop => return Ok(()),
@@ -79,10 +82,12 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     tokio::spawn(hangups.reload(tls.clone()));
     let network = PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
     let network = Arc::new(network);
-    let engine = Engine::start(config(&args, &memory, &address, &identity), store.clone(), network);
+    let engine =
+        Engine::start(config(&args, &memory, &address, &identity), store.clone(), network.clone());
     let (service, peer) = (engine.clone(), engine.clone());
     let gate = Arc::new(Gate::new(store.clone(), tokens, args.is_guarded()));
     first_token::remember(&args.cache_dir, &identity, &gate);
+    tokio::spawn(hear_of_ended_tokens(network, gate.clone(), keys.clone()));
     server.open(Parts {
         service,
         peer,
@@ -95,6 +100,9 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     });
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
+    if let Ok(note) = &mut note {
+        _ = note.delete_earlier(&membership).await;
+    }
     let ending = tokio::select! {
         () = stop => Ok(()),
         outdated = identity::follow(&store, &keys, &gate) => Err(outdated.into()),

@@ -1,0 +1,29 @@
+//! Carries revocations and retirements to a node that cannot read the bucket.
+//!
+//! Such a node still commits, and reads new commits, over its links. So it asks the nodes at their
+//! other ends which tokens have ended. One without links can serve only what it has cached.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+
+use super::{ENDED_ROUTE, PeerNetwork, patience};
+use crate::access::{Gate, Keys};
+
+const ASK_GAP: Duration = Duration::from_secs(1);
+
+/// Never ends. It asks one peer after the other, and waits for none.
+pub async fn hear_of_ended_tokens(network: Arc<PeerNetwork>, gate: Arc<Gate>, keys: Keys) {
+    for turn in 0.. {
+        tokio::time::sleep(ASK_GAP).await;
+        if gate.is_behind()
+            && let Some(peer) = network.linked_peer(turn)
+        {
+            let (network, gate, keys) = (network.clone(), gate.clone(), keys.clone());
+            tokio::spawn(async move {
+                let answer = network.post(ENDED_ROUTE, &peer, Bytes::new(), patience(&[])).await;
+                answer.map(|answer| gate.hear(&keys, &answer))
+            });
+        }
+    }
+}
