@@ -24,6 +24,8 @@ pub struct PartWriter {
 
 enum Body {
     Frame(Bytes),
+    /// A merge by release 0.5 copies a large block of the log unread, and would take its label along.
+    Unlabelled(Bytes),
     Elsewhere(Elsewhere),
 }
 
@@ -32,6 +34,7 @@ impl Body {
     fn stored_size(&self) -> usize {
         match self {
             Self::Frame(frame) => frame::stored_size(frame),
+            Self::Unlabelled(frame) => frame.len(),
             Self::Elsewhere(_) => 0,
         }
     }
@@ -69,7 +72,10 @@ impl PartWriter {
 
     /// Adds a block that is already framed.
     pub fn block(&mut self, section: Section, volume: &VolumeName, (about, frame): (About, Bytes)) {
-        self.push(section, volume, (about, Body::Frame(frame)));
+        let is_copied =
+            section == Section::Log && about.weight_bytes as usize >= self.tuning.block_bytes;
+        let body = if is_copied { Body::Unlabelled(frame) } else { Body::Frame(frame) };
+        self.push(section, volume, (about, body));
     }
 
     /// Lists a block of the log that stays in the object of an input.
@@ -160,14 +166,18 @@ impl PartWriter {
         let blocks = self.runs.iter().flat_map(|run| &run.blocks);
         let blocks_bytes: usize = blocks.map(|(_, body)| body.stored_size()).sum();
         let mut bytes = Vec::with_capacity(blocks_bytes + blocks_bytes / 16);
-        let mut append = |frame: &[u8]| frame::append(&mut bytes, frame, object, false);
-        let leaf = append(&self.leaf(&draft.earlier_logs));
+        let leaf = frame::append(&mut bytes, &self.leaf(&draft.earlier_logs), object, false);
+        let mut extent = leaf;
         for Run { section, volume, blocks } in &self.runs {
             draft.has_cuts |= *section == Section::Cuts;
             for (about, body) in blocks {
                 draft.weight_bytes += u64::from(about.weight_bytes);
-                let Body::Frame(frame) = body else { continue };
-                let extent = append(frame);
+                match body {
+                    Body::Frame(it) => _ = frame::append(&mut bytes, it, object, false),
+                    Body::Unlabelled(it) => bytes.extend_from_slice(it),
+                    Body::Elsewhere(_) => continue,
+                }
+                extent = extent.next(body.stored_size() as u32);
                 if draft.level == 0 && *section == Section::Log {
                     draft.earlier_logs.insert(volume.clone(), extent);
                 }
@@ -183,6 +193,7 @@ impl PartWriter {
         }
         ledger.uploads.extend(&self.uploads);
         ledger.forks.extend(self.forks.clone());
+        let mut append = |frame: &[u8]| frame::append(&mut bytes, frame, object, false);
         let index = match root.leaves[..] {
             [only] => Index::Leaf(only),
             _ => Index::Root(append(&frame::seal::<Root>(root, []))),
@@ -196,7 +207,7 @@ impl PartWriter {
         let (mut runs, mut elsewhere) = (Vec::new(), Vec::new());
         for &Run { section, ref volume, ref blocks } in &self.runs {
             elsewhere.extend(blocks.iter().filter_map(|(_, body)| match *body {
-                Body::Frame(_) => None,
+                Body::Frame(_) | Body::Unlabelled(_) => None,
                 Body::Elsewhere(place) => {
                     Some(earlier_logs.get(volume).copied().map_or(place, Elsewhere::At))
                 }

@@ -241,3 +241,24 @@ impl World {
         self.accept(0, Changes::Bulk(bulk.into()), &[write], Resize::Fit);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_release_0_5_merges_unread_is_sound_in_any_object() {
+    let mut world = World::new(8, 1, Tuning { fanout: 2, ..Tuning::default() });
+    let mut first_logs = Vec::new();
+    for _ in 0..2 {
+        for page in 0..20 {
+            let write = noise(&mut world, page);
+            world.commit(0, vec![write], Resize::Fit);
+        }
+        world.compact().await;
+        let [key] = world.keys().await.try_into().unwrap();
+        let mut rest = world.store.get(&key).await.unwrap().unwrap().bytes;
+        let mut frames = std::iter::repeat_with(|| {
+            rest.split_to(u32::from_le_bytes(rest[3..7].try_into().unwrap()) as usize)
+        });
+        first_logs.extend(frames.find(|frame| frame[0] == b'L'));
+    }
+    assert!(first_logs[0] == first_logs[1]);
+    world.assert_verifies().await;
+}
