@@ -9,7 +9,8 @@
 //! So nothing is signed with a secret that its reader may lack, and a client that has only the old
 //! token and authority works until the overlap ends.
 //!
-//! Both times are taken from the store's clock, since that of an operator's machine may be wrong.
+//! Both times go by the store's clock or the operator's, whichever is later. Either may be wrong, and
+//! only a time that is too early fails sales.
 
 use std::time::Duration;
 
@@ -27,8 +28,8 @@ const STORE_TICK: Duration = Duration::from_secs(1);
 /// Makes a new secret, and waits until the nodes know it. Gives the time at which all earlier ones
 /// have retired.
 pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Result<Timestamp> {
-    await_known(before, store_time(store).await?).await;
-    let now = store_time(store).await?;
+    await_known(before, later_time(store).await?).await;
+    let now = later_time(store).await?;
     let secret: [u8; 32] = rand::random();
     let known_at = after(now, NOTICE + STORE_TICK);
     let retires_at = after(known_at, overlap);
@@ -50,7 +51,7 @@ pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Resu
 /// Ends the overlap, and waits until the nodes know that. The former secrets are taken out of the
 /// identity, so no clock has a say.
 pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
-    await_known(before, store_time(store).await?).await;
+    await_known(before, later_time(store).await?).await;
     Identity::change(store, |identity| identity.rotation.0.former.clear()).await?;
     sleep(NOTICE).await;
     Ok(())
@@ -62,9 +63,8 @@ pub async fn await_known(identity: &Identity, now: Timestamp) {
     sleep(Duration::from_micros(left).min(NOTICE)).await;
 }
 
-/// A store that gives no times has none to go by.
-async fn store_time(store: &Store) -> Result<Timestamp> {
-    Ok(Some(store.time().await?).filter(|time| time.0 > 0).unwrap_or_else(|| store.host().now()))
+async fn later_time(store: &Store) -> Result<Timestamp> {
+    Ok(store.time().await?.max(store.host().now()))
 }
 
 fn retire_by(identity: &mut Identity, latest: Timestamp, now: Timestamp) {

@@ -103,7 +103,17 @@ def test_a_rotation_by_a_wrong_clock_has_its_overlap_and_can_be_retired(start_cl
     with pytest.raises(HTTPError, match="401"):
         list_volumes(url, old_token, None)
     end = datetime.fromisoformat(re.search(r"By (\S+),", answer)[1]).timestamp()
-    assert began < end - 24 * 3600 < ended + 2
+    assert began < end - 24 * 3600 < ended + 2 + max(int(skew), 0)
+
+
+def test_a_rotation_has_its_overlap_if_the_buckets_clock_is_behind(start_cluster):
+    cluster = start_cluster(nodes=1)
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    old_token, _ = issue(cluster, "old")
+    with patch.dict(cluster.env, LD_PRELOAD=str(library), FAKETIME="+300", DONT_FAKE_MONOTONIC="1"):
+        cluster.add_node("--no-lanes")
+        cluster.run("token", "--rotate", "--overlap", "200s")
+    assert list_volumes(cluster.urls[1], old_token, None)
 
 
 def test_a_node_with_only_a_retired_secret_loses_its_open_links(start_cluster):
