@@ -20,7 +20,7 @@ SORTS = ("paged", "mixed", "large", "resized", "deleted")
 OPEN_GAP_S = 3
 # In every third till the guard goes no further than this.
 STUCK_AT = 12
-SAVED = (200, 410)
+JUDGED = (200, 410)
 TRIMS_MIN = 2
 
 
@@ -144,7 +144,7 @@ class Tills:
             self._refusals.add((volume, saved["answer"]["oldest"]))
             if len(self._refusals) >= TRIMS_MIN:
                 self.met_retention.set()
-        if saved["status"] in SAVED:
+        if saved["status"] in JUDGED:
             positions(user, user.node(), name)
             for _ in range(user.rng.choice((1, 10))):
                 time.sleep(0.3)
