@@ -9,7 +9,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Possible stalls
 
-- `imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once` failed once in six runs on a loaded machine. It stalls its uploads for at least 4.6 s, and the node closed them as slow at 5.4 s, so they ended with unknown outcomes.
 - Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bugs/short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer.
 - On a machine whose free memory is fragmented, [a cold start](sale-threads-and-turns.md#the-cold-start-of-many-shops) spends much of its time getting huge pages. Admission does not see the wait for prefetch runs.
@@ -31,3 +30,14 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - `test_commits_that_a_takeover_loses_stay_out_of_the_cache[cold]` got `database is locked` once on a busy machine, and not in 32 more runs. Its node had probably left the lane by then.
 - `every_scenario_on_400_nodes` takes hours, and was [not finished](final-checks.md#the-slow-tests) for this release.
 - The fault tests in `network.rs` miss their 2 s when CPU is short. With main and d8fcd482 side by side on four cores of a busy machine, six failed in each, and main's `a_frozen_machine_of_the_store_fails_no_commit_and_deposes_nobody` saw its sequencer leave the lane. With CPU to spare, a cut edge's longest commit takes 1.2 s in both. `the_sequencer_loses_every_peer` has the least room, at 1.3 to 1.8 s.
+
+## From the checks of 0.6's fixes
+
+- One run under faults with nodes of 0.5 and 0.6 gave "no such table" once on a fork, and `EXPIRED` 18 times where nothing should expire. Neither came with new nodes alone. Not traced.
+- A cached query of a view answered once after `DROP VIEW` in the same transaction.
+- One Python script ended with a segmentation fault, and 16 more runs did not.
+- By reading, a real `migrate` deletes the forks of a dry run beside it, which might then pass falsely.
+- By reading, a put of an abandoned recovery can land after the next one has tidied up.
+- On a lone node, one writer that takes turns made half as many commits as with 0.5, in one run.
+- With a load of about 100 on 32 cores, three tests of `network.rs` missed their 2 s, `random_faults_overlap_under_heavy_load` did not catch up, and two answers of the outside check took 10.2 s.
+  `sales_wait_out_an_outage_but_not_past_their_timeout` got "too many writers wait", and `a_waiter_keeps_its_place_for_longer_than_one_request` another order.

@@ -469,16 +469,20 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A backup deleted a cluster that lay under its target](backup-sweeps-foreign-objects.md)
 - [A blank after a comma dropped a table's rows](blank-after-a-comma-drops-a-table.md)
 - [A bulk delete's reply aborted a node](bulk-delete-reply-aborts-node.md)
+- [A commit that needed over 11 s on its link never succeeded](commit-times-out-on-a-slow-link.md)
 - [`fencepost.connect` dropped a keyword, or opened no volume](connect-opens-no-volume.md)
 - [A sink or a replica stopped when its log could not be written](copies-stop-when-they-cannot-print.md)
 - [A daemon could not open any volume](daemon-child-opens-no-volume.md)
 - [`fencepost dev` passed another node's settings on](dev-inherits-no-lanes.md)
 - [`migrate` ran other tools' down migrations, and V10 before V2](down-migrations-are-run.md)
 - [An empty or false variable counted as given](empty-variable-counts-as-given.md)
+- [The Rust client gave `unavailable` for a token that had ended](ended-token-called-unavailable.md)
 - [An erased customer stayed in the bucket](erased-customer-stays-in-bucket.md)
 - [`migrate` ran `V1_2` before `V1.1`](flyway-separators-sort-apart.md)
 - [A folder's marker aborted every node](folder-marker-aborts-nodes.md)
 - [`fork --json` printed plain errors](fork-prints-plain-errors-with-json.md)
+- [A hot shop with tills of both kinds fell behind](hot-shop-with-mixed-tills-falls-behind.md)
+- [After an outage, an idle node left a lane to a busy one](idle-node-leaves-a-lane-to-a-busy-one.md)
 - [An import whose end never arrived was left with an unknown outcome](import-in-doubt-is-not-sent-again.md)
 - [An index on the record of migrations lacked a row](index-on-the-record.md)
 - [The manual's way to migrate from Python hid every error](libsql-executescript-drops-errors.md)
@@ -494,6 +498,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A month was taken for a minute](month-is-taken-for-a-minute.md)
 - [A node deleted a user's folder named `blocks`](node-deletes-blocks.md)
 - [A node waited for ever on a store's bad certificate](node-waits-on-a-store-certificate.md)
+- [A revoked token went on committing through a node that had lost the bucket](node-without-the-bucket-hears-of-no-revocation.md)
 - [One thread could not write to one name in two clusters](one-name-in-two-clusters.md)
 - [An outage was reported as "no such table"](outage-called-no-such-table.md)
 - [A query of the past left out shops that had closed since](past-query-leaves-out-closed-shops.md)
@@ -511,7 +516,9 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A private authority, and a store that checks only MD5, were dead ends](store-settings-were-dead-ends.md)
 - [A table with the name of a pragma's function stopped feeds, or aborted nodes](table-hides-a-pragma.md)
 - [A table named `price_changes` stopped every rerun](table-name-stops-reruns.md)
+- [A till's transaction of over 32 MiB was forbidden](till-cannot-commit-a-large-transaction.md)
 - [Two refusals pointed the wrong way](two-refusals-point-the-wrong-way.md)
+- [An upgrade missed a running node, and waited for one that was gone](upgrade-counts-nodes-by-address.md)
 - [A volume's URI was taken for a local file's name](uri-taken-for-a-file.md)
 - [A `VACUUM` that lost its turn gave `SQLITE_BUSY`](vacuum-shortens-its-code.md)
 - [With a wrong region a node waited for ever](wrong-region-waits.md)

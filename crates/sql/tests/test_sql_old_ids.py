@@ -205,7 +205,9 @@ def test_a_resend_of_an_expired_sale_waits_for_no_turn(start_cluster):
         except HTTPError as error:
             return error.code == 410
 
-    wait_until(has_expired)
+    # A pass of retention may be a minute away.
+    while not has_expired():
+        time.sleep(0.1)
     with pytest.raises(SqlError, match=f"ALREADY_SAVED|{UNREADABLE}"):
         till.run(*sale("a", base=1))
 
