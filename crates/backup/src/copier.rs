@@ -21,8 +21,9 @@ pub const SEAL_BYTES: usize = 8;
 const FLYING_KIB_MAX: u32 = 384 << 10;
 /// What even the smallest object counts as, which bounds their number.
 const OBJECT_KIB_MIN: u32 = 4 << 10;
-/// What may be on its way until the link has shown that it carries more.
-const WINDOW_BYTES_FIRST: usize = 8 << 20;
+/// What may be on its way until the link has shown that it carries more. It has room for several
+/// parts of an upload, so that one which hangs does not keep the others waiting.
+const WINDOW_BYTES_FIRST: usize = 32 << 20;
 /// The least that an object counts as there, so that small ones soon widen the window.
 const SHARE_BYTES_MIN: usize = 128 << 10;
 /// A copy is quick if it takes no longer than this, and its bytes at that rate.
@@ -157,9 +158,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn any_link_is_kept_full_and_each_copy_ends_within_seconds() {
         for mib_per_s in [1, 10, 1000] {
+            // The first four set out before anything is known of the link.
+            let first_s = u64::from(34 / mib_per_s);
             let [all, slowest] = copy_over(mib_per_s, 10 * mib_per_s as usize).await;
             assert!(
-                all.as_secs() < 84 && slowest.as_secs() < 12,
+                all.as_secs() < 84 && slowest.as_secs() < first_s.max(12),
                 "{mib_per_s}: {all:?}, {slowest:?}"
             );
         }
