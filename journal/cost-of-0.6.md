@@ -24,5 +24,15 @@ That build has the current turns, the second clock, the labels on frames, and th
 
 Only the second pair had a quiet host. In it the fixes took 5% more CPU, and contended commits had a p99 that was 13 ms longer. One pair does not tell that from noise.
 
+So the benchmark ran again with all fixes (`6818efe0`), on a host that withheld at most 0.2%. No sale failed, and no answer was wrong.
+
+| | 0.5 | with all fixes |
+|---|---|---|
+| The nodes' CPU for a commit, µs | 181, 186, 185 | 190, 186, 183 |
+| p99 of a commit, ms | 81.5, 82.0, 82.2 | 81.9, 81.9, 80.7 |
+| p99 of a contended commit, ms | 90.0, 95.7, 96.6 | 94.1, 95.1, 87.8 |
+| Median read of a head, ms | 1.5, 1.6, 1.5 | 1.8, 1.6, 1.5 |
+| Reads of the bucket a second | 107, 101, 99 | 108, 111, 113 |
+
 The lone node's figure is the price of [the second clock](second-clock.md), and that of sales which only write is the price of [true counts](bugs/count-rests-on-an-unsaved-commit.md).
 Costs in the clients are in each bug's note.
