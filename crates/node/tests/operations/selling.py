@@ -14,6 +14,8 @@ SHOPS = 3
 TILLS_OF_A_SHOP = 2
 SALE_GAP_S = 0.02
 PROBE_GAP_S = 0.2
+# With a round trip, this is a silence after which an open transaction gives way to others.
+PAUSE_S = 0.4
 SALE = "INSERT INTO sales VALUES (?)"
 
 
@@ -41,11 +43,29 @@ class Access:
         return answer["baton"], answer["results"][-1]["response"]["result"]["rows"]
 
 
+class Pauses:
+    """Notices when this whole process stands still, as in a long collection of its garbage."""
+
+    def __init__(self):
+        self._ticked_at, self._paused_until = time.monotonic(), 0.0
+
+    def watch(self, is_over):
+        while not is_over.wait(SALE_GAP_S):
+            now = time.monotonic()
+            if now - self._ticked_at > PAUSE_S:
+                self._paused_until = now
+            self._ticked_at = now
+
+    def any_since(self, began):
+        return time.monotonic() - self._ticked_at > PAUSE_S or self._paused_until > began
+
+
 class Selling:
     """Leaving the block checks that no sale has failed, and that each is saved once.
 
-    No till repeats a sale. Those that use a client library give it all nodes. Those that send SQL
-    over HTTP go to any node whose `/readyz` passed its last probe, as behind a load balancer.
+    Tills that use a client library give it all nodes. Those that send SQL over HTTP go to any node
+    whose `/readyz` passed its last probe, as behind a load balancer. None repeats a sale, unless it
+    stood still inside that sale and then got `SQLITE_BUSY`, as the manual says of silent clients.
     """
 
     def __init__(self, urls, access=None, kinds=("pages", "driver", "http")):
@@ -58,7 +78,9 @@ class Selling:
         tills = [volume for volume in self.sold for _ in range(TILLS_OF_A_SHOP)]
         self._threads = [threading.Thread(target=self._till, args=[it]) for it in tills]
         self._last_sale_began = dict.fromkeys(self._threads, 0.0)
+        self._pauses = Pauses()
         if "http" in kinds:
+            self._threads.append(threading.Thread(target=self._pauses.watch, args=[self._is_over]))
             self._threads.append(threading.Thread(target=self._keep_probing))
 
     def __enter__(self):
@@ -68,6 +90,7 @@ class Selling:
         # A node that has never been probed stops without notice.
         self._probe()
         for thread in self._threads:
+            thread.daemon = True
             thread.start()
         self.await_sales("start")
         return self
@@ -124,10 +147,15 @@ class Selling:
     def _sales_by_http(self, volume, access):
         """Each takes two requests, so that one node must open what another has sealed."""
         while True:
-            sale = secrets.token_hex(8)
+            sale, began = secrets.token_hex(8), time.monotonic()
             insert = SALE.replace("?", f"'{sale}'")
             baton, _ = access.sql(secrets.choice(self.ready), volume, "BEGIN IMMEDIATE", insert)
-            access.sql(secrets.choice(self.ready), volume, "COMMIT", baton=baton)
+            try:
+                access.sql(secrets.choice(self.ready), volume, "COMMIT", baton=baton)
+            except AssertionError as refusal:
+                if "SQLITE_BUSY" in str(refusal) and self._pauses.any_since(began):
+                    continue
+                raise
             yield sale
 
     def _probe(self):
