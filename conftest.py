@@ -27,7 +27,9 @@ HTTP = build_opener(ProxyHandler({}))
 class Process:
     """A store or a node. It keeps its port when it is started again."""
 
-    def __init__(self, command: Sequence[str], env: dict[str, str], log: Path) -> None:
+    def __init__(
+        self, binary: Path, command: Sequence[str], env: dict[str, str], log: Path
+    ) -> None:
         # Bound and not listening, this keeps the port from being given to anyone else.
         self._reservation = socket.socket()
         self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -36,7 +38,7 @@ class Process:
         self.url = f"http://127.0.0.1:{self.port}"
         self.log = log
         # What the next start runs.
-        self.binary = BINARY
+        self.binary = binary
         self._command = [*command, "--listen", f"127.0.0.1:{self.port}"]
         self._env = env
         self._probe = "/healthz" if command[0] == "node" else "/_control/stats"
@@ -98,9 +100,11 @@ class Cluster(ExitStack):
 
     store_url = "s3://test/cluster"
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, release: Path = BINARY) -> None:
         super().__init__()
         self.folder = folder
+        # What new nodes run.
+        self.release = release
         self.nodes: list[Process] = []
         self.env = {k: v for k, v in os.environ.items() if not k.startswith(("AWS_", "FENCEPOST_"))}
 
@@ -109,7 +113,7 @@ class Cluster(ExitStack):
         return [node.url for node in self.nodes]
 
     def start(self, nodes: int, latency: str, node_args: Sequence[str] = ()) -> "Cluster":
-        self.store = self._spawn("store", ["store", "--memory", "--latency", latency])
+        self.store = self._spawn("store", BINARY, ["store", "--memory", "--latency", latency])
         self.store.wait_until_serving()
         self.env |= {
             "AWS_ENDPOINT_URL": self.store.url,
@@ -166,10 +170,10 @@ class Cluster(ExitStack):
     def _spawn_node(self, node_args: Sequence[str]) -> None:
         name = f"node-{len(self.nodes)}"
         place = ["--store", self.store_url, "--cache-dir", str(self.folder / name)]
-        self.nodes.append(self._spawn(name, ["node", *place, *node_args]))
+        self.nodes.append(self._spawn(name, self.release, ["node", *place, *node_args]))
 
-    def _spawn(self, name: str, command: Sequence[str]) -> Process:
-        process = Process(command, dict(self.env), self.folder / f"{name}.log")
+    def _spawn(self, name: str, binary: Path, command: Sequence[str]) -> Process:
+        process = Process(binary, command, dict(self.env), self.folder / f"{name}.log")
         self.callback(process.close)
         return process
 
@@ -212,8 +216,13 @@ def start_cluster(
 ) -> Iterator[Callable[..., Cluster]]:
     with ExitStack() as stack:
 
-        def start(nodes: int = 3, latency: str = "2-8", node_args: Sequence[str] = ()) -> Cluster:
-            own = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster")))
+        def start(
+            nodes: int = 3,
+            latency: str = "2-8",
+            node_args: Sequence[str] = (),
+            release: Path = binary,
+        ) -> Cluster:
+            own = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), release))
             return own.start(nodes, latency, node_args)
 
         yield start

@@ -1,0 +1,109 @@
+"""The real release 0.5 beside this one: its nodes, its clients, and what its commands stored."""
+
+import json
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+HERE = Path(__file__).parent
+RELEASE = HERE.parents[3] / ".tools/release-0.5"
+OLD = RELEASE / "fencepost"
+TILLS = """
+import sys, time
+from selling import Selling
+
+with Selling(sys.argv[1:]) as selling:
+    for step in sys.stdin:
+        while selling.ready != selling.urls:
+            time.sleep(0.2)
+        selling.await_sales(step.strip())
+"""
+
+pytestmark = pytest.mark.skipif(not OLD.exists(), reason="needs scripts/build-last-release")
+
+
+@contextmanager
+def old_tills(urls):
+    """Gives a function that waits for a new sale of each till. No sale may fail, or be lost."""
+    env = {
+        "PYTHONPATH": f"{RELEASE}/python:{HERE}",
+        "FENCEPOST_EXTENSION": f"{RELEASE}/libfencepost_sqlite.so",
+    }
+    command, pipe = [sys.executable, "-u", "-c", TILLS, *urls], subprocess.PIPE
+    with subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, text=True) as tills:
+
+        def await_sales(step):
+            print(step, file=tills.stdin, flush=True)
+            assert tills.stdout.readline().startswith(step)
+
+        assert tills.stdout.readline().startswith("start")
+        yield await_sales
+    assert tills.returncode == 0
+
+
+def run(cluster, binary, *args):
+    env = {"FENCEPOST_NODE": ",".join(cluster.urls), "FENCEPOST_STORE": cluster.store_url}
+    done = subprocess.run([binary, *args], env=env | cluster.env, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def replace(node, binary):
+    node.stop()
+    node.binary = binary
+    node.start()
+
+
+def test_no_sale_of_its_clients_fails_in_the_upgrade_or_on_the_way_back(start_cluster, binary):
+    node_args = ["--drain", "1s", "--min-lanes", "2"]
+    cluster = start_cluster(latency="20-80", node_args=node_args, release=OLD)
+    with old_tills(cluster.urls) as await_sales:
+        for version, release in [("0.6.", binary), ("0.5.", OLD), ("0.6.", binary)]:
+            assert version not in cluster.run("upgrade")
+            for node in cluster.nodes:
+                replace(node, release)
+                await_sales(f"{node.log.stem} to {version}")
+            assert cluster.run("upgrade").count(version) == len(cluster.nodes)
+    for node in cluster.nodes:
+        node.stop()
+    for release in OLD, binary:
+        run(cluster, release, "verify")
+
+
+def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
+    start_cluster, binary, tmp_path
+):
+    cluster = start_cluster(nodes=1, release=OLD)
+    lake, replica, audit = tmp_path / "lake", tmp_path / "shop.db", tmp_path / "audit"
+    cluster.run("sql", "shop", "CREATE TABLE sales(id INTEGER PRIMARY KEY)")
+    follow = ["follow", "shop", "--consumer", "audit", "--limit", "1", "--exec", f"cat >> {audit}"]
+    run(cluster, OLD, *follow)
+
+    for sale, release in enumerate([OLD, binary, OLD, binary], start=1):
+        replace(cluster.nodes[0], release)
+        run(cluster, release, "sql", "shop", f"INSERT INTO sales VALUES ({sale})")
+        run(cluster, release, *follow)
+        run(cluster, release, "sink", lake, "--prefix", "shop", "--consumer", "lake", "--once")
+        run(cluster, release, "replica", "shop", replica, "--once")
+        run(cluster, release, "backup", "--to", "s3://test/vault")
+
+        sales = list(range(1, sale + 1))
+        handled = [json.loads(line)["lsn"] for line in audit.read_text().splitlines()]
+        assert handled == [*sales, sale + 1]
+        rows = pq.read_table(lake / "sales")["after"].to_pylist()
+        assert sorted(row["id"] for row in rows) == sales
+        with closing(sqlite3.connect(replica)) as db:
+            assert [id for [id] in db.execute("SELECT id FROM sales")] == sales
+        other = binary if release == OLD else OLD
+        run(cluster, other, "recover", "--from", "s3://test/vault", "--store", f"s3://test/{sale}")
+
+    for sale, release in [(3, binary), (4, OLD)]:
+        cluster.nodes.pop().stop()
+        cluster.store_url, cluster.release = f"s3://test/{sale}", release
+        cluster.add_node()
+        assert f"[{sale}]" in cluster.run("sql", "shop", "SELECT json_array(count(*)) FROM sales")
