@@ -60,6 +60,13 @@ const IS_STOPPED: &str =
 const JOURNAL_PIECES: (&str, &str) =
     ("#define MEMJOURNAL_DFLT_FILECHUNKSIZE 1024", "#define MEMJOURNAL_DFLT_FILECHUNKSIZE 4608");
 
+/// A view that reads no table can vanish from its query's plan. SQLite would then take no lock for
+/// that query, and never prepare it again when the view changes.
+const VIEWS_READ_THE_SCHEMA: (&str, &str) = (
+    "if( sqlite3ViewGetColumnNames(pParse, pTab) ) return WRC_Abort;",
+    "@ if( IsView(pTab) ) sqlite3CodeVerifySchema(pParse, sqlite3SchemaToIndex(db, pTab->pSchema));",
+);
+
 /// SQLite's own call frees all of a connection's pages, and its pragma must be compiled each time.
 const TRIM_CACHE: &str = "
 void fencepost_trim_cache(sqlite3 *db, int pages){
@@ -121,7 +128,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let original = PathBuf::from(env::var("DEP_SQLITE3_INCLUDE")?).join("sqlite3.c");
     println!("cargo::rerun-if-changed={}", original.display());
     let mut source = fs::read_to_string(original)?;
-    for (old, new) in EDITS.into_iter().chain(SPLIT_ALONE).chain([JOURNAL_PIECES]) {
+    let single = [JOURNAL_PIECES, VIEWS_READ_THE_SCHEMA];
+    for (old, new) in EDITS.into_iter().chain(SPLIT_ALONE).chain(single) {
         assert_eq!(source.matches(old).count(), 1, "this SQLite needs another edit for `{old}`");
         source = source.replace(old, &new.replace('@', old));
     }

@@ -243,7 +243,16 @@ impl Pipeline<'_> {
     fn prepare<'s>(&mut self, sql: &'s str) -> Result<(Option<Statement>, &'s str), Stop> {
         let text = sql.strip_suffix('\0').unwrap_or(sql);
         let Some(rest) = after_read_only_begin(text) else {
-            return self.session.connection.prepare(sql).map_err(|stop| explain(stop, text));
+            let prepared = self.session.connection.prepare(sql);
+            // A pragma such as `index_list` also has its answer by now.
+            let has_looked = match &prepared {
+                Ok((Some(statement), _)) => statement.is_pragma_with_results(),
+                other => matches!(other, Err(Stop::Statement(_))),
+            };
+            if has_looked {
+                self.session.connection.count_as_read()?;
+            }
+            return prepared.map_err(|stop| explain(stop, text));
         };
         let (mut begin, _) = self.session.connection.prepare("BEGIN")?;
         begin.iter_mut().for_each(|begin| begin.begins_read_only = true);

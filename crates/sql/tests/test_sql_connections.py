@@ -129,3 +129,38 @@ def test_changes_belongs_to_its_stream(till, stream):
     till.run("DELETE FROM stock WHERE 0")
     (other := stream()).run(SELL)
     assert [it.one(f"{SELL} RETURNING changes()") for it in (till, stream(), other)] == [0, 0, 1]
+
+
+SET_VAT = "CREATE VIEW vat AS WITH rates(percent) AS (VALUES ({})) SELECT * FROM rates"
+VAT, RAISE_VAT = "SELECT * FROM vat", ["DROP VIEW vat", SET_VAT.format(25)]
+
+
+def test_a_view_of_no_table_follows_the_schema(till):
+    till.run(SET_VAT.format(20))
+    told = till.run("BEGIN IMMEDIATE", VAT, *RAISE_VAT, VAT, "COMMIT", VAT)
+    assert [rows for rows in told if rows] == [[(20,)], [(25,)], [(25,)]]
+    with pytest.raises(SqlError, match="no such table"):
+        till.run("BEGIN IMMEDIATE", VAT, "DROP VIEW vat", VAT)
+
+
+def test_a_sale_that_has_read_such_a_view_meets_its_change(till, stream):
+    till.run(SET_VAT.format(20))
+    assert till.run("BEGIN", VAT)[1] == [(20,)]
+    stream().run(*RAISE_VAT)
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        till.run(SELL, "COMMIT")
+
+
+def test_a_transaction_that_has_missed_a_table_stays_at_that_state(stream):
+    reader, writer = stream(), stream()
+    for it in reader, writer:
+        with pytest.raises(SqlError, match="no such table"):
+            it.run("BEGIN", TEA)
+    assert (lister := stream()).run("BEGIN", "PRAGMA index_list(stock)")[1] == []
+    stream().script(SHOP)
+    for it in reader, lister:
+        with pytest.raises(SqlError, match="no such table"):
+            it.run(TEA)
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        writer.run("CREATE TABLE first_opening(day)", "COMMIT")
+    assert reader.run("COMMIT", TEA)[1] == [(10,)]

@@ -238,6 +238,15 @@ impl Connection {
         Ok(())
     }
 
+    /// Ties an open transaction to its state. SQLite takes no lock to say "no such table", though that
+    /// tells of the state too.
+    pub fn count_as_read(&mut self) -> Result<(), Failure> {
+        if !self.is_autocommit() && !self.is_locked() {
+            self.try_own(c"PRAGMA schema_version")?;
+        }
+        Ok(())
+    }
+
     /// Has each FTS5 table drop what it has kept of an earlier state. It does that for a query, but
     /// not for an integrity check.
     pub fn refresh_full_text(&mut self) -> Result<(), Stop> {

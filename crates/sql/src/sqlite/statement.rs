@@ -39,6 +39,10 @@ impl Statement {
         unsafe { sys::sqlite3_stmt_isexplain(self.raw) != 0 }
     }
 
+    pub fn is_pragma_with_results(&self) -> bool {
+        !self.is_reusable && self.is_read_only() && self.column_count() > 0
+    }
+
     pub fn parameter_count(&self) -> usize {
         unsafe { sys::sqlite3_bind_parameter_count(self.raw) as usize }
     }

@@ -1,0 +1,10 @@
+# A query went on answering from a view that was gone (open in the extension)
+
+- **Found by:** a review of 0.6's fixes, by a model, which saw it once.
+- **How it showed:** A view held a rate as `WITH rates(percent) AS (VALUES (20)) SELECT * FROM rates`. After it was replaced, a node still answered 20, in that transaction and after it.
+  A transaction that had read the old rate could also commit after the change.
+- **Cause:** SQLite checks the schema of each database in a query's plan. Such a view reads no table, and is flattened away, so its query takes no lock and is never prepared again. A plain `SELECT 20` is not flattened, which is why my first test passed.
+- **Fix:** The nodes' SQLite counts each use of a view as a read of the schema. Dropping the cached statements at a `DROP` would have left the transaction unchecked.
+- **Tests:** `test_a_view_of_no_table_follows_the_schema` and `test_a_sale_that_has_read_such_a_view_meets_its_change`.
+- **Cost:** One more edit to SQLite's source.
+- **Open:** A program's own SQLite does the same on a local file, in 3.40 and in 3.54. Its statement calls no VFS, so the extension cannot know of it. Expected to fail: `test_a_kept_query_follows_a_view_of_no_table`.
