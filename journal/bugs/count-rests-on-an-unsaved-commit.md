@@ -8,7 +8,7 @@ Had the sequencer died then, those answers would have been of a state that never
 **Cause.** Both were exempt from waiting, on purpose: `COMMIT` would fail, and hot shops were faster so. But a program can act on a count before it commits, and a refused request never commits.
 
 **Fix.** A write in an open transaction waits as a row does, if it has read a page of an unsaved commit. A refusal that data can cause is sent once its turn's state is confirmed. If that is lost, a batch runs again.
-Refusals for want of time or memory say nothing of the data, and do not wait.
+Refusals for want of time or memory say nothing of the data, and do not wait. Under `unsaved/` [a gap was left](refusal-rests-on-an-unsaved-commit.md).
 
 **Rejected.** Running the write on the saved state as well, and waiting only if the results differ. On a hot shop each sale's new row has another id there.
 

@@ -1,7 +1,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from hrana import ITEMS, RICE, SHOP, SqlError, Stream, sequencer
+from hrana import ITEMS, LANES, RICE, SHOP, SLOTS, SqlError, Stream, sequencer
 
 
 @pytest.fixture
@@ -16,13 +16,19 @@ def till(stream):
     return stream().script(SHOP)
 
 
+@pytest.fixture(params=[SLOTS, LANES])
+def lane_fault(request):
+    """For what must wait while a commit is unsaved, whether or not its sequencer has proof."""
+    return {"kind": "slow_down", "path": request.param}
+
+
 @pytest.fixture
 def unsaved_rice(start_cluster, stream):
     """A cluster and its sequencer's index. A sale of rice waits there, as its put fails."""
     cluster = start_cluster(nodes=2)
     stream(on=cluster).script(SHOP)
     home = cluster.nodes.index(sequencer(cluster))
-    cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/00/0"})
+    cluster.set_store_faults({"kind": "slow_down", "path": SLOTS})
     with ThreadPoolExecutor(1) as pool:
         pool.submit(stream(home, cluster).run, RICE)
         # Closing the stream would wait for the rice, but a failed request drops its turn at once.

@@ -11,6 +11,9 @@ TEA = "SELECT count FROM stock WHERE item = 'tea'"
 SELL = "UPDATE stock SET count = count - 1 WHERE item = 'tea'"
 RICE = "INSERT INTO stock VALUES ('rice', 1)"
 ITEMS = "SELECT item AS exclusive FROM stock ORDER BY rowid"
+# Paths for the store's faults. While only its slots fail, a sequencer can still show that it is in
+# charge, and so start transactions. Without its manifest too, it can for one lease at most.
+SLOTS, LANES = "/lanes/00/0", "/lanes/"
 COUNT_TO = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {})"
 
 

@@ -10,7 +10,7 @@ from itertools import count
 
 import libsql
 import pytest
-from hrana import ITEMS, RICE, SELL, SHOP, TEA, SqlError, sequencer
+from hrana import ITEMS, LANES, RICE, SELL, SHOP, SLOTS, TEA, SqlError, sequencer
 
 
 def test_without_the_store_nothing_is_saved_or_shown(own_cluster, stream):
@@ -97,6 +97,7 @@ def test_an_expired_rollback_succeeds_only_if_all_that_was_seen_is_saved(
     till = stream(home, cluster, unsaved=True)
     with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):
         till.run("BEGIN", RICE)
+    cluster.set_store_faults({"kind": "slow_down", "path": LANES})
     if is_saved:
         cluster.set_store_faults()
         while stream(home, cluster).one("SELECT count(*) FROM stock") < 2:
@@ -114,6 +115,7 @@ def test_the_python_client_goes_on_after_a_rollback_that_fails(unsaved_rice, vol
     db = libsql.connect(f"{cluster.urls[home]}/v1/volumes/{volume}/sql/unsaved/")
     with pytest.raises(ValueError, match="SQLITE_CONSTRAINT"):
         db.execute(RICE)
+    cluster.set_store_faults({"kind": "slow_down", "path": LANES})
     cluster.nodes[home].kill()
     cluster.set_store_faults()
     cluster.nodes[home].start()
@@ -132,8 +134,11 @@ def test_the_python_client_goes_on_after_a_rollback_that_fails(unsaved_rice, vol
         ["BEGIN", ITEMS, "DELETE FROM shelves"],
     ],
 )
-def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, statements):
+def test_only_an_open_writer_is_shown_an_unsaved_commit(
+    unsaved_rice, stream, lane_fault, statements
+):
     cluster, home = unsaved_rice
+    cluster.set_store_faults(lane_fault)
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(stream(home, cluster, unsaved=True).run, *statements)
         # Whatever comes in this time must be a refusal of the whole request.
@@ -142,8 +147,10 @@ def test_only_an_open_writer_is_shown_an_unsaved_commit(unsaved_rice, stream, st
         cluster.nodes[home].kill()
 
 
-def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, stream):
-    cluster = start_cluster(nodes=1)
+@pytest.mark.parametrize(("nodes", "path"), [(1, SLOTS), (2, LANES)])
+def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, stream, nodes, path):
+    """A lease counts only if the manifest or another node's clock confirms it."""
+    cluster = start_cluster(nodes=nodes)
     till = stream(on=cluster).script(SHOP)
 
     def newest():
@@ -157,10 +164,11 @@ def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, strea
     with ThreadPoolExecutor(2) as pool:
         for _ in range(30):
             saved = till.one(TEA)
-            cluster.set_store_faults({"kind": "hang", "path": "/lanes/00/0"})
+            cluster.set_store_faults({"kind": "hang", "path": SLOTS})
             sale = pool.submit(till.run, SELL)
             while newest() == saved:
                 assert not sale.done()
+            cluster.set_store_faults({"kind": "hang", "path": path})
             answer = pool.submit(stream(on=cluster).run, "BEGIN READONLY", TEA)
             is_early = wait([answer], timeout=0.5).done
             cluster.set_store_faults()

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from hrana import RICE, SELL, SHOP, TEA, SqlError, Stream, naming, sequencer
+from hrana import LANES, RICE, SELL, SHOP, SLOTS, TEA, SqlError, Stream, naming, sequencer
 
 NAME = naming("a")
 
@@ -39,7 +39,7 @@ def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stre
         *(stream(first - n, own_cluster, unsaved=True) for n in (1, 2)),
     )
     assert late.one(TEA) == again.one(TEA) == 10
-    own_cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/00/0"})
+    own_cluster.set_store_faults({"kind": "slow_down", "path": SLOTS})
     with ThreadPoolExecutor(2) as pool:
         pool.submit(stream(first, own_cluster).run, SELL)
         # A failed request drops its turn at once, where ROLLBACK would wait for the lost sale.
@@ -49,6 +49,7 @@ def test_an_id_counts_in_a_commit_with_the_bytes_of_a_lost_one(own_cluster, stre
             with pytest.raises(SqlError, match="infinite"):
                 late.run("SELECT 9e999")
         assert late.baton
+        own_cluster.set_store_faults({"kind": "slow_down", "path": LANES})
         if state == "has given way":
             time.sleep(0.7)
         if is_in_flight:

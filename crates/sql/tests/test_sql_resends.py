@@ -171,8 +171,9 @@ def test_an_id_outlasts_a_takeover_a_compaction_and_every_cache(own_cluster, str
     assert stream(home, own_cluster).one(TEA) == 8
 
 
-def test_a_resend_applies_if_the_first_sending_is_lost(unsaved_rice, stream):
+def test_a_resend_applies_if_the_first_sending_is_lost(unsaved_rice, stream, lane_fault):
     cluster, home = unsaved_rice
+    cluster.set_store_faults(lane_fault)
     with ThreadPoolExecutor(2) as pool:
         # Whichever comes second finds the id in a commit that is not saved, and must not say it is.
         sent = [pool.submit(stream(home, cluster).run, *sale("a")) for _ in range(2)]

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from hrana import ITEMS, RICE, SELL, SHOP, SqlError
+from hrana import ITEMS, RICE, SELL, SHOP, SLOTS, SqlError
 
 LOOK = ["BEGIN IMMEDIATE", ITEMS]
 SALES, PRICES = "SELECT * FROM sales", "SELECT * FROM prices"
@@ -43,7 +43,7 @@ def shop(start_cluster, stream):
 
     def leave_unsaved(sql):
         before = state()
-        cluster.set_store_faults({"kind": "slow_down", "path": "/lanes/00/0"})
+        cluster.set_store_faults({"kind": "slow_down", "path": SLOTS})
         sale = pool.submit(stream(on=cluster).run, sql)
         while state() == before:
             assert not sale.done()
@@ -51,6 +51,22 @@ def shop(start_cluster, stream):
     with ThreadPoolExecutor(1) as pool:
         yield cluster, leave_unsaved
         cluster.nodes[0].kill()
+
+
+@pytest.fixture
+def held_back(shop, lane_fault):
+    """Makes a request that must wait for as long as the fault lasts. Gives its result or error."""
+    cluster, _ = shop
+
+    def ask(request, *arguments):
+        cluster.set_store_faults(lane_fault)
+        with ThreadPoolExecutor(1) as pool:
+            answer = pool.submit(request, *arguments)
+            assert not wait([answer], timeout=0.3).done
+            cluster.set_store_faults()
+            return answer.exception() or answer.result()
+
+    return ask
 
 
 @pytest.mark.parametrize(
@@ -64,16 +80,14 @@ def shop(start_cluster, stream):
     ],
     ids=["rows", "an error", "no change", "rows of its own write", "the schema"],
 )
-def test_what_rests_on_an_unsaved_commit_waits(shop, stream, unsaved, earlier, statements, told):
+def test_what_rests_on_an_unsaved_commit_waits(
+    shop, stream, held_back, unsaved, earlier, statements, told
+):
     cluster, leave_unsaved = shop
     leave_unsaved(unsaved)
     till = stream(on=cluster)
     till.run(*earlier)
-    with ThreadPoolExecutor(1) as pool:
-        answer = pool.submit(till.run, *statements)
-        assert not wait([answer], timeout=0.3).done
-        cluster.set_store_faults()
-        assert told in str(answer.exception() or answer.result())
+    assert told in str(held_back(till.run, *statements))
     till.run("COMMIT")
 
 
@@ -88,16 +102,26 @@ def test_what_rests_on_an_unsaved_commit_waits(shop, stream, unsaved, earlier, s
     ],
     ids=["no change but a trigger's", "a count", "a row's id", "a refusal", "columns"],
 )
-def test_what_tells_of_an_unsaved_commit_without_rows_waits(shop, stream, unsaved, asked, told):
+def test_what_tells_of_an_unsaved_commit_without_rows_waits(
+    shop, stream, held_back, unsaved, asked, told
+):
     cluster, leave_unsaved = shop
     till = stream(on=cluster).script(TRIGGER)
     leave_unsaved(unsaved)
     till.run("BEGIN IMMEDIATE", "SAVEPOINT keeps_the_turn")
-    with ThreadPoolExecutor(1) as pool:
-        answer = pool.submit(till.send, asked)
-        assert not wait([answer], timeout=0.3).done
-        cluster.set_store_faults()
-        assert told in str(answer.exception() or answer.result())
+    assert told in str(held_back(till.send, asked))
+
+
+@pytest.mark.parametrize(("unsaved", "earlier"), [(False, []), (True, []), (True, ["BEGIN"])])
+def test_a_refusal_waits_unless_a_rollback_can_take_it_back(
+    shop, stream, held_back, unsaved, earlier
+):
+    cluster, leave_unsaved = shop
+    stream(on=cluster).run("CREATE TABLE lots(item REFERENCES stock ON DELETE CASCADE, photo)")
+    leave_unsaved("INSERT INTO lots VALUES ('tea', zeroblob(9000))")
+    till = stream(on=cluster, unsaved=unsaved)
+    till.run(*earlier)
+    assert held_back(till.run, "DROP TABLE stock").code == "FOREIGN_KEYS"
 
 
 def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
@@ -115,9 +139,10 @@ def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
     other.run("COMMIT")
 
 
-def test_the_python_client_is_not_told_of_a_row_that_is_then_lost(shop, volume):
+def test_the_python_client_is_not_told_of_a_row_that_is_then_lost(shop, volume, lane_fault):
     cluster, leave_unsaved = shop
     leave_unsaved(RICE)
+    cluster.set_store_faults(lane_fault)
     url = f"{cluster.urls[0]}/v1/volumes/{volume}/sql/"
     command = [sys.executable, "-c", INSERT_AND_CLOSE, url]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as till:
@@ -127,7 +152,7 @@ def test_the_python_client_is_not_told_of_a_row_that_is_then_lost(shop, volume):
     assert told and "CONSTRAINT" not in told
 
 
-def test_the_rollback_of_an_ended_transaction_waits_for_what_it_saw(shop, stream):
+def test_the_rollback_of_an_ended_transaction_waits_for_what_it_saw(shop, stream, held_back):
     cluster, leave_unsaved = shop
     leave_unsaved(RICE)
     till = stream(on=cluster, unsaved=True)
@@ -135,8 +160,4 @@ def test_the_rollback_of_an_ended_transaction_waits_for_what_it_saw(shop, stream
     with pytest.raises(SqlError, match="infinite") as refusal:
         till.run("SELECT 9e999")
     till.baton = refusal.value.body["baton"]
-    with ThreadPoolExecutor(1) as pool:
-        rollback = pool.submit(till.run, "ROLLBACK")
-        assert not wait([rollback], timeout=0.3).done
-        cluster.set_store_faults()
-        rollback.result()
+    assert held_back(till.run, "ROLLBACK") == [[]]

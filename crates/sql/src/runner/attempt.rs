@@ -122,6 +122,8 @@ impl Attempt {
                     session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
                 }
                 session.is_prefetch = !is_real;
+                // Its baton names that turn's state, so its ROLLBACK will tell whether that is saved.
+                let rollback_tells = request.shows_unsaved && session.turn_ends_at().is_some();
                 let ran = session.start(source, deadline).and_then(|()| {
                     let mut pipeline = Pipeline {
                         session: &mut session,
@@ -141,7 +143,7 @@ impl Attempt {
                         undone = session.undone();
                         return Err(failure);
                     }
-                    Err(failure) if failure.may_tell_of_data() && !request.shows_unsaved => {
+                    Err(failure) if failure.may_tell_of_data() && !rollback_tells => {
                         refused_in = session.take_turn();
                         return Err(failure);
                     }
