@@ -7,3 +7,4 @@
 - **Not taken:** `rebuild` fails without content, and changes an index that has only some rows. FTS5's `secure-delete` makes the table unreadable for tills before SQLite 3.42. A new `ANALYZE` would replace statistics that a program has fixed.
 - **Test:** `tests/sqlites/test_erasing.py`.
 - **Cost:** Queries are planned without samples until the next `ANALYZE`. A feed gets the merge as rows of the index's own tables. The extension's `VACUUM` is SQLite's own, so for a large shop the manual names the two steps.
+- **Later:** [The samples of live rows stay](vacuum-undoes-analyze.md), and an index need not be opened.

@@ -31,6 +31,21 @@ def test_statistics_keep_no_sample_of_it(commands):
     assert commands.values("SELECT stat FROM sqlite_stat1") == ["60 1"]
 
 
+@pytest.mark.parametrize(("encoding", "tail"), [("UTF-8", ""), ("UTF-16be", "WITHOUT ROWID")])
+def test_the_samples_of_other_rows_stay(commands, file, encoding, tail):
+    shop = file(f"""PRAGMA encoding = '{encoding}';
+        CREATE TABLE t(name TEXT COLLATE NOCASE PRIMARY KEY, due REAL, "a b") {tail};
+        CREATE INDEX by_due ON t(due, "a b" DESC);
+        CREATE INDEX by_term ON t(length(name) DESC, lower(name) COLLATE RTRIM);
+        INSERT INTO t VALUES ('thé', 2, x'00ff'), ('7', -0.1, -70000), ('nil', 0, NULL),
+            ('one', 1e300, '1'), ('Gone', 1, 1)""")
+    assert commands.run("import", commands.volume, shop)[0] == 0
+    samples = "SELECT count(*) FROM sqlite_stat4 GROUP BY idx"
+    assert commands.values(f"ANALYZE; VACUUM; {samples}") == [5] * 3
+    commands.values("UPDATE t SET name = 'gone ', due = 3 WHERE due = 1")
+    assert commands.values(f"VACUUM; {samples}") == [4] * 3
+
+
 @pytest.mark.parametrize(
     ("module", "remove"),
     [
@@ -50,10 +65,35 @@ def test_a_full_text_index_keeps_no_word_of_it(commands, module, remove):
     assert commands.values(f"""SELECT rowid FROM "by name" WHERE email MATCH '{kept}'""") == [1]
 
 
+@pytest.mark.parametrize(
+    ("module", "own"),
+    [
+        ("fts5(email, tokenize=porter)", "porter"),
+        ("fts4(email, tokenize=porter, prefix='18', order=DESC)", "porter"),
+        ("fts3(email, tokenize porter)", "porter"),
+        ("fts4(content=people)", "people"),
+    ],
+)
+def test_nor_does_one_that_only_its_program_can_open(commands, till, module, own):
+    def edit(old, new):
+        till.executescript(f"""PRAGMA writable_schema = ON; BEGIN; CREATE TABLE {new}_edit(a);
+            UPDATE sqlite_schema SET sql = replace(sql, '{old}', '{new}') WHERE name = 'notes';
+            COMMIT; PRAGMA writable_schema = RESET""")
+
+    commands.values(f"""CREATE TABLE people(email); INSERT INTO people VALUES ('ann'), ('xyzzq');
+        CREATE VIRTUAL TABLE notes USING {module};
+        INSERT INTO notes(rowid, email) SELECT rowid, email FROM people;
+        INSERT INTO notes(rowid, email) VALUES (3, 'ann'); DELETE FROM notes WHERE rowid = 2""")
+    edit(own, "unknown")
+    commands.values("VACUUM")
+    assert commands.run("export", commands.volume, path := commands.folder / "head.db")[0] == 0
+    assert path.read_bytes().count(b"xyzzq") == 1
+    edit("unknown", own)
+    assert commands.values("SELECT rowid FROM notes WHERE notes MATCH 'ann' ORDER BY 1") == [1, 3]
+    assert module in commands.values("SELECT sql FROM sqlite_schema WHERE name = 'notes'")[0]
+
+
 def test_it_names_an_index_that_it_cannot_clear(commands, till):
-    till.executescript("""CREATE VIRTUAL TABLE notes USING fts5(text, tokenize=porter);
-        INSERT INTO notes VALUES ('tea'); DELETE FROM notes; PRAGMA writable_schema = ON;
-        CREATE VIRTUAL TABLE memos USING fts4(text, tokenize=porter);
-        UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'own')""")
+    till.executescript("CREATE VIRTUAL TABLE notes USING fts4(text); DROP TABLE notes_segdir")
     code, printed = commands.run("sql", commands.volume, "VACUUM")
     assert code == 1 and "full-text index" in printed and "'optimize'" in printed, printed

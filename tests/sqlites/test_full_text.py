@@ -80,6 +80,67 @@ def test_only_the_indexed_results_of_a_view_count(commands, till, refusal, conte
         assert commands.values("SELECT rowid FROM search('tea')") == [-1]
 
 
+TOTALS = "SELECT id, {} AS text, kg * 2.5 AS total FROM items"
+JAM = "SELECT 0 AS id, 'jam' AS text, 0 AS total"
+ADDED = "TRIGGER added AFTER INSERT ON items BEGIN INSERT INTO search"
+
+
+@pytest.mark.parametrize("indexed", ["name", "price"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "VIEW shelf(id, text, total) AS SELECT id, {}, kg * 2.5 AS text FROM items",
+        f"VIEW shelf AS {JAM} UNION ALL SELECT id, {{}}, kg * 2.5 AS text FROM items",
+        f"VIEW shelf AS WITH t(id, b, total) AS MATERIALIZED ({TOTALS}) SELECT *, b text FROM t",
+        "VIEW shelf(id, a, b, c, text, total) AS SELECT *, {}, kg * 2.5 FROM items",
+        f"{ADDED} VALUES (new.{{}}, new.kg * 2.5); END",
+        f"{ADDED} VALUES (CASE WHEN new.kg * 2.5 > 1 THEN new.{{}} || '' END, 0); END",
+        f"{ADDED} VALUES (iif(new.kg * 2.5 < 1, '', new.{{}}), 0); END",
+        f"{ADDED} VALUES ((SELECT {{}} FROM items WHERE kg * 2.5 > 1), 0); END",
+        f"{ADDED} SELECT column1, 0 FROM (VALUES (''), (new.{{}})); END",
+    ],
+    ids=["list", "union", "with", "star", "unindexed", "case", "iif", "where", "values"],
+)
+def test_results_count_by_their_places_and_not_by_conditions(
+    commands, till, refusal, source, indexed
+):
+    content = "shelf, content_rowid=id" if "VIEW" in source else "''"
+    commands.values(f"""{ITEMS}
+        CREATE VIRTUAL TABLE search USING fts5(text, total UNINDEXED, content={content});
+        CREATE {source.format(indexed)}""")
+    insert = "INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 1.1 * 1.1)"
+    if indexed == "price":
+        assert "SQL over HTTP" in refusal(insert)
+    else:
+        assert till.execute(insert).rowcount == 1
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        "CREATE VIRTUAL TABLE search USING fts4(content=items)",
+        """CREATE VIEW shelf(id, a, text, b) AS SELECT * FROM items;
+        CREATE VIRTUAL TABLE search USING fts5(text, content=shelf, content_rowid=id)""",
+        f"""CREATE VIEW shelf AS {JAM} UNION SELECT * FROM (SELECT id, price + 0, 0 FROM items);
+        CREATE VIRTUAL TABLE search USING fts5(text, content=shelf, content_rowid=id)""",
+    ],
+    ids=["fts4", "list", "union"],
+)
+def test_a_column_counts_that_the_index_gets_without_its_name(commands, refusal, schema):
+    commands.values(ITEMS + schema)
+    assert "SQL over HTTP" in refusal("INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 1)")
+
+
+def test_only_the_part_of_a_document_that_is_walked_counts(commands, till, refusal):
+    commands.values(f"""{ITEMS} CREATE VIRTUAL TABLE search USING fts5(tag, content='');
+        CREATE {ADDED} SELECT value FROM json_each(new.name, '$.tags'); END""")
+    insert, long = "INSERT INTO items(name) VALUES ('{%s}')", "51.50735091234567"
+    till.execute(insert % f'"north": {long}, "tags": ["tea", 2.5], "at": [{long}]')
+    assert commands.values("SELECT count(*) FROM search('tea')") == [1]
+    for tags in long, f'[["tea"], {long}]', f'{{"tags": 1, "north": {long}}}':
+        assert "SQL over HTTP" in refusal(insert % f'"tags": {tags}'), tags
+
+
 def test_a_till_leaves_a_node_s_real_alone_and_still_sells(commands, till, refusal):
     commands.values(f"{shop()} INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 9)")
     till.executescript("UPDATE items SET kg = 1.1 * 1.1; INSERT INTO items VALUES (2, 'jam', 2, 1)")

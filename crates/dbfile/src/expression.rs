@@ -7,7 +7,7 @@
 //! `tests/sqlites/test_listed_expressions.py` runs the list on each SQLite at hand.
 
 use crate::conversion::{leading_number, misprinted};
-use crate::json::{self, Scalar};
+use crate::json;
 use crate::literal::{is_number, is_short_number, is_short_text};
 use crate::uses::{Source, Use, Uses};
 use crate::words::{is, unquoted};
@@ -423,7 +423,7 @@ impl<'a> Parser<'a, '_> {
 
 /// No row shows a constant. That matters if it may serve as a document with more than short numbers.
 fn literal(word: &str, kind: Kind) -> Value<'_> {
-    let is_plain = |(_, scalar): (_, Scalar<'_>)| {
+    let is_plain = |json::Member { scalar, .. }| {
         let is_short = |it: &str| it.len() < 10 && is_short_number(it.trim_start_matches('-'));
         !scalar.bytes().iter().any(|byte| b"\\{[".contains(byte))
             && leading_number(scalar.bytes()).is_none_or(|(number, _)| is_short(number))

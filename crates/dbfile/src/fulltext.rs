@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::lineage::{Lineage, Sources, Tangled};
+use crate::results::matched;
 use crate::schema::Entry;
 use crate::words::{folded, is, lexemes, list, quoted, tokens};
 
@@ -52,33 +53,35 @@ impl<'a> FullTexts<'a> {
         let sources = match option("content").next() {
             None => {
                 let own = |(at, it)| if is_fts5 { format!("c{at}") } else { format!("c{at}{it}") };
-                self.of_content(&format!("{name}_content"), indexed.map(own))
+                self.of_content(&format!("{name}_content"), indexed.map(own).map(|it| quoted(&it)))
             }
             // Such a table removes a row without its values, or cannot remove any.
             Some(_) if option("contentless_delete").any(|it| it == "1") => return None,
             Some(content) if content.is_empty() && !is_fts5 => return None,
+            // FTS4 then has all the columns of its content.
+            Some(content) if columns.is_empty() => {
+                let sources = self.of_content(&content, ["*".into()].into_iter());
+                sources.and_then(|it| self.with_triggers(it, &name, &[&["*"]], |_| true))
+            }
             Some(content) => {
-                let indexed = HashSet::from_iter(indexed.map(|(_, name)| name.clone()));
-                let sources = self.of_content(&content, indexed.iter().cloned());
-                sources.and_then(|sources| self.with_triggers(sources, &name, &indexed))
+                let indexed = HashSet::<_>::from_iter(indexed.map(|(_, name)| name.clone()));
+                let sources = self.of_content(&content, indexed.iter().map(|it| quoted(it)));
+                let is_indexed = |name| indexed.contains(&name);
+                sources.and_then(|it| self.with_triggers(it, &name, &columns, is_indexed))
             }
         };
         Some((format!("{name}_{}", if is_fts5 { "data" } else { "segdir" }), sources))
     }
 
+    /// `columns` are quoted, or `*`.
     fn of_content(
         &mut self,
         table: &str,
         columns: impl Iterator<Item = String>,
     ) -> Result<Sources, Tangled> {
-        let (columns, mut sources) =
-            (Vec::from_iter(columns.map(|it| quoted(&it))), Sources::new());
-        self.lineage.trace(
-            columns.iter().map(String::as_str).collect(),
-            &[],
-            table,
-            &mut sources,
-        )?;
+        let (columns, mut sources) = (Vec::from_iter(columns), Sources::new());
+        let words = Vec::from_iter(columns.iter().map(String::as_str));
+        self.lineage.trace(words.chunks(1).collect(), &[], table, &mut sources)?;
         Ok(sources)
     }
 
@@ -86,20 +89,16 @@ impl<'a> FullTexts<'a> {
         &mut self,
         mut sources: Sources,
         name: &str,
-        indexed: &HashSet<String>,
+        columns: &[&[&str]],
+        is_indexed: impl Fn(String) -> bool,
     ) -> Result<Sources, Tangled> {
         for (table, words) in self.inserts.remove(name).unwrap_or_default() {
-            let columns = words.strip_prefix(&["("]).map(list).unwrap_or_default();
-            let is_indexed = |at: usize| {
-                let name = columns.get(at).and_then(|column| column.first());
-                name.is_none_or(|name| indexed.contains(&folded(name)))
-            };
-            let results = self.lineage.results(&words)?;
-            let printed = results.iter().filter(|it| {
-                it.place.is_some_and(|at| is_indexed(at) || it.words.last() == Some(&"*"))
-            });
-            let printed = printed.flat_map(|it| it.words.iter().copied()).collect();
-            self.lineage.trace(printed, &words, table, &mut sources)?;
+            let columns = words.strip_prefix(&["("]).map_or_else(|| columns.to_vec(), list);
+            let is_indexed = |it: &&[&str]| it.first().is_some_and(|name| is_indexed(folded(name)));
+            let rows = self.lineage.rows(&words)?;
+            let results = rows.iter().flat_map(|row| matched(row, &columns));
+            let printed = results.filter(|(_, columns)| columns.iter().any(is_indexed));
+            self.lineage.trace(printed.map(|it| it.0).collect(), &words, table, &mut sources)?;
         }
         Ok(sources)
     }
@@ -116,6 +115,20 @@ fn module<'a, 'b>(words: &'a [&'b str]) -> Option<(bool, &'a [&'b str])> {
 /// Whether a `CREATE VIRTUAL TABLE` makes a full-text index.
 pub fn is_full_text(sql: &str) -> bool {
     module(&Vec::from_iter(tokens(sql).take_while(|word| *word != "("))).is_some()
+}
+
+/// A statement for the same index of FTS3 or FTS4 that is good only for merging its segments. It names
+/// no tokenizer, function or content, so any SQLite can open it.
+pub fn for_merging(name: &str, sql: &str) -> Option<String> {
+    let words = lexemes(sql);
+    let (_, arguments) = module(&words).filter(|(is_fts5, _)| !is_fts5)?;
+    let module = words.iter().skip_while(|word| !is(word, "USING")).nth(1)?;
+    let shapes_segments =
+        |item: &&[&str]| matches!(item, [key, "=", ..] if is(key, "order") || is(key, "prefix"));
+    let kept = list(arguments).into_iter().filter(shapes_segments);
+    let kept = String::from_iter(kept.flat_map(|item| [", ".into(), item.concat()]));
+    let (table, column) = (quoted(name), quoted(&format!("{name}_words")));
+    Some(format!("CREATE VIRTUAL TABLE {table} USING {module}({column}{kept})"))
 }
 
 /// The table that a statement inserts into, and the words after its name.

@@ -13,8 +13,14 @@ pub enum Scalar<'a> {
     Bare(&'a [u8]),
 }
 
-/// A scalar, after the one before it. That is its key if it has one.
-pub type Member<'a> = (&'a [u8], Scalar<'a>);
+/// A scalar, and its place in its document.
+pub struct Member<'a> {
+    /// Its key, if it has one. Otherwise this may be the scalar before it.
+    pub key: &'a [u8],
+    pub scalar: Scalar<'a>,
+    /// The arrays and objects around it.
+    pub depth: usize,
+}
 
 impl<'a> Scalar<'a> {
     pub fn bytes(self) -> &'a [u8] {
@@ -27,7 +33,7 @@ impl<'a> Scalar<'a> {
 pub fn members(mut rest: &[u8]) -> impl Iterator<Item = Member<'_>> {
     // All else is a sign, one of JSON5's many spaces, or part of a key that no shared index names.
     let is_bare = |byte: &u8| byte.is_ascii_alphanumeric() || b"+-._$".contains(byte);
-    let mut last: &[u8] = &[];
+    let (mut last, mut depth): (&[u8], usize) = (&[], 0);
     std::iter::from_fn(move || {
         let mut key: &[u8] = &[];
         let scalar = loop {
@@ -52,12 +58,14 @@ pub fn members(mut rest: &[u8]) -> impl Iterator<Item = Member<'_>> {
                     break Scalar::Bare(rest.split_off(..length)?);
                 }
                 [b':', after @ ..] => (key, rest) = (last, after),
-                [b'[', after @ ..] => (key, rest) = (&[], after),
+                [b'[', after @ ..] => (key, depth, rest) = (&[], depth + 1, after),
+                [b'{', after @ ..] => (depth, rest) = (depth + 1, after),
+                [b']' | b'}', after @ ..] => (depth, rest) = (depth.saturating_sub(1), after),
                 [_, after @ ..] => rest = after,
             }
         };
         last = scalar.bytes();
-        Some((key, scalar))
+        Some(Member { key, scalar, depth })
     })
 }
 
@@ -87,16 +95,20 @@ pub fn may_be_binary(mut blob: &[u8]) -> bool {
 /// Those of JSONB, keys included.
 pub fn binary_members(mut rest: &[u8]) -> impl Iterator<Item = Member<'_>> {
     let mut last: &[u8] = &[];
+    // The bytes that follow each array or object that has begun.
+    let mut open = Vec::new();
     std::iter::from_fn(move || {
         let scalar = loop {
+            while open.pop_if(|after| *after >= rest.len()).is_some() {}
             match header(&mut rest)? {
                 (..7, size) => break Scalar::Bare(rest.split_off(..size)?),
                 (8 | 9, size) => break Scalar::Text(rest.split_off(..size)?),
                 (7 | 10, size) => break Scalar::Raw(rest.split_off(..size)?),
-                _ => {}
+                (_, size) => open.push(rest.len().saturating_sub(size)),
             }
         };
-        Some((std::mem::replace(&mut last, scalar.bytes()), scalar))
+        let key = std::mem::replace(&mut last, scalar.bytes());
+        Some(Member { key, scalar, depth: open.len() })
     })
 }
 

@@ -21,6 +21,8 @@ mod lineage;
 mod literal;
 pub mod rare;
 pub mod records;
+mod results;
+pub mod samples;
 mod schema;
 pub mod sketch;
 mod stored;
@@ -31,7 +33,7 @@ pub mod words;
 
 pub use catalog::{Catalog, Decimals};
 pub use draft::Draft;
-pub use fulltext::{inserts_into, is_full_text};
+pub use fulltext::{for_merging, inserts_into, is_full_text};
 pub use schema::{Schema, is_other_dialect, root_page};
 pub use stored::Rewrite;
 pub use table::Owner;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use crate::column::virtual_columns;
 use crate::expression::is_plain_path;
 use crate::literal::is_number;
+use crate::results::{self, Row, is_star, matched, without_conditions};
 use crate::schema::Entry;
 use crate::uses::{Source, Use, Uses};
 use crate::words::{folded, is, lexemes, list, unquoted};
@@ -31,11 +32,20 @@ pub struct Lineage<'a> {
     steps: usize,
 }
 
-/// One result of a `SELECT`, or one of some `VALUES`.
-pub struct Item<'a, 'b> {
-    /// Its number among the statement's results. `None` in a subquery.
-    pub place: Option<usize>,
-    pub words: &'a [&'b str],
+/// What each name may stand for. Those under `*` may go by any name.
+type Meanings<'a, 'b> = BTreeMap<String, Vec<Meaning<'a, 'b>>>;
+
+struct Meaning<'a, 'b> {
+    words: &'a [&'b str],
+    /// The number of the query whose result it is.
+    query: Option<usize>,
+}
+
+impl Meaning<'_, '_> {
+    /// A `*` may stand for any column or result, except those beside it.
+    fn is_beside(&self, other: &Self) -> bool {
+        self.query.is_some() && self.query == other.query
+    }
 }
 
 impl<'a> Lineage<'a> {
@@ -49,29 +59,15 @@ impl<'a> Lineage<'a> {
         if self.steps <= STEPS_MAX { Ok(()) } else { Err(Tangled) }
     }
 
-    /// Those of a statement and of its subqueries.
-    pub fn results<'b, 'c>(&mut self, words: &'b [&'c str]) -> Result<Vec<Item<'b, 'c>>, Tangled> {
-        let (mut items, mut depth, mut has_values) = (Vec::new(), 0, false);
-        for (at, word) in words.iter().enumerate() {
-            has_values = is(word, "VALUES") || (has_values && !(depth == 0 && is(word, "SELECT")));
-            let (rest, is_outer) = (&words[at + 1..], depth == 0);
-            depth += i32::from(*word == "(") - i32::from(*word == ")");
-            let own = match *word {
-                "(" if has_values && (is_outer || is(words[at - 1], "VALUES")) => list(rest),
-                _ if is(word, "SELECT") => list(before_from(rest)),
-                _ => continue,
-            };
-            self.spend(own.iter().map(|words| words.len() + 1).sum())?;
-            let item = |(place, words)| Item { place: is_outer.then_some(place), words };
-            items.extend(own.into_iter().enumerate().map(item));
-        }
-        Ok(items)
+    /// The results of a statement, without those of its subqueries.
+    pub fn rows<'b, 'c>(&mut self, words: &'b [&'c str]) -> Result<Vec<Row<'b, 'c>>, Tangled> {
+        Ok(results::queries(words, |steps| self.spend(steps))?.pop().unwrap_or_default().rows)
     }
 
     /// Adds the uses of the `printed` results of a query, which may also name the columns of `table`.
     pub fn trace(
         &mut self,
-        printed: Vec<&str>,
+        printed: Row<'_, '_>,
         query: &[&str],
         table: &str,
         sources: &mut Sources,
@@ -94,42 +90,30 @@ impl<'a> Lineage<'a> {
             }
         }
 
-        let (mut words, mut meanings) = (printed, HashMap::<_, Vec<_>>::new());
-        for (name, expression) in tables.iter().flat_map(|(_, words)| virtual_columns(words)) {
-            meanings.entry(name).or_default().extend(expression);
+        let mut meanings = self.meanings(&queries)?;
+        for (name, words) in tables.iter().flat_map(|(_, words)| virtual_columns(words)) {
+            meanings.entry(name).or_default().push(Meaning { words, query: None });
         }
-        // Such a result stands for all columns.
-        let mut takes_all = words.last() == Some(&"*");
-        words.pop_if(|word| *word == "*");
-        for (number, query) in queries.iter().enumerate() {
-            // A list of names, or an earlier `SELECT`, names results by their places.
-            let is_renamed = query.windows(3).any(|it| {
-                let is_list =
-                    it[0] == ")" && is(it[1], "AS") && (it[2] == "(" || is(it[2], "SELECT"));
-                is_list || is(it[0], "UNION")
-            });
-            for Item { place, words: item } in self.results(query)? {
-                match item.last() {
-                    _ if number == 0 && place.is_some() => {}
-                    Some(&"*") => takes_all |= is_renamed,
-                    Some(_) if is_renamed || takes_all => words.extend(item),
-                    Some(name) => meanings.entry(folded(name)).or_default().extend(item),
-                    None => {}
+        let mut unseen = meanings.remove("*").unwrap_or_default();
+        unseen.extend(printed.into_iter().map(|words| Meaning { words, query: None }));
+        let mut columns = tables.iter().flat_map(|(_, words)| names(words));
+        let (mut words, mut seen) = (Vec::new(), HashSet::new());
+        while let Some(meaning) = unseen.pop() {
+            if is_star(meaning.words) {
+                seen.extend(&mut columns);
+                self.spend(meanings.values().map(|all| all.len() + 1).sum())?;
+                for all in meanings.values_mut() {
+                    unseen.extend(all.extract_if(.., |it| !it.is_beside(&meaning)));
                 }
+                continue;
             }
-            for at in (0..query.len()).filter(|at| walks_json(query[*at])) {
-                let document = list(query.get(at + 2..).unwrap_or_default());
-                self.spend(document.iter().map(|words| words.len() + 1).sum())?;
-                words.extend(query[at..=at].iter().chain(document[0]));
+            self.spend(meaning.words.len())?;
+            let shown = without_conditions(meaning.words);
+            for name in names(&shown) {
+                unseen.extend(meanings.remove(&name).unwrap_or_default());
+                seen.insert(name);
             }
-        }
-        let all = tables.iter().filter(|_| takes_all).flat_map(|(_, words)| names(words));
-        (unseen, seen) = (names(&words).chain(all).collect(), HashSet::new());
-        while let Some(name) = unseen.pop() {
-            let meaning: Vec<&str> = meanings.remove(&name).unwrap_or_default();
-            unseen.extend(names(&meaning));
-            words.extend(meaning);
-            seen.insert(name);
+            words.extend(shown);
         }
 
         let uses = uses(&words, seen);
@@ -139,23 +123,66 @@ impl<'a> Lineage<'a> {
         }
         Ok(())
     }
+
+    /// Those of some statements, but for the first one's own results.
+    fn meanings<'b, 'c>(
+        &mut self,
+        statements: &'b [Vec<&'c str>],
+    ) -> Result<Meanings<'b, 'c>, Tangled> {
+        let (mut meanings, mut queries) = (Meanings::new(), Vec::new());
+        for (number, statement) in statements.iter().enumerate() {
+            queries.extend(results::queries(statement, |steps| self.spend(steps))?);
+            queries.pop_if(|_| number == 0);
+            for words in calls_that_walk_json(statement) {
+                self.spend(words.len())?;
+                for name in ["value", "atom"] {
+                    meanings.entry(name.into()).or_default().push(Meaning { words, query: None });
+                }
+            }
+        }
+        for (number, query) in queries.iter().enumerate() {
+            for row in &query.rows {
+                // A `*` in the header itself renames nothing.
+                let renames = !std::ptr::eq(&row[..], query.header());
+                let results = matched(row, query.header());
+                for (words, entries) in results.filter(|(it, _)| renames || !is_star(it)) {
+                    self.spend(entries.len())?;
+                    for entry in entries {
+                        let meaning = Meaning { words, query: Some(number) };
+                        meanings.entry(results::name(entry)).or_default().push(meaning);
+                    }
+                }
+            }
+        }
+        Ok(meanings)
+    }
 }
 
 fn names(words: &[&str]) -> impl Iterator<Item = String> {
     words.iter().filter(|word| !word.starts_with('\'')).map(|word| folded(word))
 }
 
-fn before_from<'a, 'b>(words: &'a [&'b str]) -> &'a [&'b str] {
-    let mut depth = 0;
-    let own = words.iter().take_while(|word| {
-        depth += i32::from(**word == "(") - i32::from(**word == ")");
-        depth > 0 || (depth == 0 && !["FROM", "UNION", "WHERE"].iter().any(|it| is(it, word)))
-    });
-    &words[..own.count()]
+/// Each call of `json_each` or `json_tree`, from its name to its last parenthesis.
+fn calls_that_walk_json<'a, 'b>(words: &'a [&'b str]) -> impl Iterator<Item = &'a [&'b str]> {
+    let walks = |at: &usize| is(words[*at], "json_each") || is(words[*at], "json_tree");
+    (0..words.len()).filter(walks).map(|at| {
+        let length: usize = arguments(&words[at..]).iter().map(|it| it.len() + 1).sum();
+        &words[at..words.len().min(at + 2 + length)]
+    })
 }
 
-fn walks_json(word: &str) -> bool {
-    is(word, "json_each") || is(word, "json_tree")
+fn arguments<'a, 'b>(call: &'a [&'b str]) -> Row<'a, 'b> {
+    list(call.get(2..).unwrap_or_default())
+}
+
+/// The part of a document that such a call walks.
+fn walked(call: &[&str]) -> Source {
+    match arguments(call)[..] {
+        [_, [path]] if path.starts_with('\'') && is_plain_path(&unquoted(path)) => {
+            Source::within(&unquoted(path))
+        }
+        _ => Source::member(""),
+    }
 }
 
 /// What the printed expressions with these words may do with each of these columns.
@@ -169,12 +196,12 @@ fn uses(words: &[&str], columns: HashSet<String>) -> Uses {
     };
     let columns = columns.iter().map(|name| Source::Column(name.as_str().into()));
     let mut uses = Uses::from_iter(columns.clone().map(|column| (how, column)));
-    let takes_any = words.iter().any(|word| walks_json(word));
-    if takes_any || has(&["->>", "json_extract", "jsonb_extract"]) {
+    let walked = Vec::from_iter(calls_that_walk_json(words).map(walked));
+    if !walked.is_empty() || has(&["->>", "json_extract", "jsonb_extract"]) {
         let texts = words.iter().filter(|it| it.starts_with('\'')).map(|it| unquoted(it));
         let paths = texts.filter(|text| text.contains(char::is_alphanumeric));
         let paths = paths.map(|path| if is_plain_path(&path) { path } else { String::new() });
-        for member in paths.chain(takes_any.then(String::new)).map(|it| Source::member(&it)) {
+        for member in paths.map(|it| Source::member(&it)).chain(walked) {
             uses.extend([(Use::Extract, member.clone()), (how, member)]);
         }
         uses.extend(columns.map(|column| (Use::Parse, column)));

@@ -170,18 +170,28 @@ impl Risk {
     }
 
     fn in_members<'a>(&self, mut all: impl Iterator<Item = Member<'a>>, build: Build<'_>) -> Found {
-        all.find_map(|(key, scalar)| {
+        // For each of the `others`, the depth of its key, while the scalars are below that.
+        let mut entered = vec![None; self.others.len()];
+        all.find_map(|Member { key, scalar, depth }| {
             match scalar {
                 Scalar::Bare(word) if is_infinity(word) => return Some("JSON with Infinity"),
                 Scalar::Text(text) if let Some(found) = rare_escape(text) => return Some(found),
                 _ => {}
             }
-            let is_named = |name: &str| {
+            let is_named = |key: &[u8], name: &str| {
                 key[key.len().saturating_sub(name.len())..].eq_ignore_ascii_case(name.as_bytes())
             };
-            self.others.iter().find_map(|(how, source)| match source {
-                Source::Member(name) if is_named(name) => self.in_scalar(*how, scalar, build),
-                _ => None,
+            self.others.iter().zip(&mut entered).find_map(|((how, source), entered)| {
+                let is_used = match source {
+                    Source::Member(name) => is_named(key, name),
+                    Source::Within(_) if entered.is_some_and(|own| own < depth) => true,
+                    Source::Within(name) => {
+                        *entered = is_named(scalar.bytes(), name).then_some(depth);
+                        is_named(key, name)
+                    }
+                    _ => false,
+                };
+                is_used.then(|| self.in_scalar(*how, scalar, build))?
             })
         })
     }

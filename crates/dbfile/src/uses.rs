@@ -15,6 +15,8 @@ pub enum Source {
     Column(Arc<str>),
     /// By the last key of its path, in lower case. An empty one stands for any place in a document.
     Member(Arc<str>),
+    /// The same, with all that the member holds if it is an array or an object.
+    Within(Arc<str>),
     /// A function has cut or joined it, so that no row shows it.
     Made,
 }
@@ -64,7 +66,16 @@ impl Use {
 impl Source {
     /// The member at a [plain path](crate::expression::is_plain_path).
     pub fn member(path: &str) -> Self {
-        let key = path.trim_end_matches('"').rsplit(['.', '"', ']', '$']).next();
-        Self::Member(key.unwrap_or_default().to_ascii_lowercase().into())
+        Self::Member(last_key(path))
     }
+
+    /// All that is at such a path, or below it.
+    pub fn within(path: &str) -> Self {
+        Self::Within(last_key(path))
+    }
+}
+
+fn last_key(path: &str) -> Arc<str> {
+    let key = path.trim_end_matches('"').rsplit(['.', '"', ']', '$']).next();
+    key.unwrap_or_default().to_ascii_lowercase().into()
 }

@@ -4,6 +4,7 @@ use std::ffi::{CStr, CString, c_int};
 use std::ptr::{null, null_mut};
 use std::rc::Rc;
 
+use fencepost_core::Error;
 use fencepost_dbfile::catalog;
 use fencepost_dbfile::file::file;
 use libsqlite3_sys as sys;
@@ -245,6 +246,16 @@ impl Connection {
             self.try_own(c"PRAGMA schema_version")?;
         }
         Ok(())
+    }
+
+    /// Runs a statement that writes to `sqlite_schema`, which no client's may.
+    pub(super) fn edit_schema(&mut self, edit: &str) -> Result<(), Failure> {
+        let script = CString::new(format!("PRAGMA writable_schema = ON; {edit}"));
+        let script = script.map_err(|_| Error::Invalid("the schema has a NUL character".into()))?;
+        self.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 0);
+        let edited = self.run_own(&script);
+        self.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
+        edited.and_then(|()| self.look_afresh())
     }
 
     /// Has each FTS5 table drop what it has kept of an earlier state. It does that for a query, but

@@ -3,11 +3,12 @@
 //! A full-text index keeps a deleted row's words until its segments are merged, and statistics keep
 //! samples of each index. Neither step changes the result of a query.
 
-use fencepost_dbfile::is_full_text;
+use fencepost_dbfile::samples::{Field, query_of_row};
 use fencepost_dbfile::words::{quoted, tokens};
+use fencepost_dbfile::{for_merging, is_full_text};
 
 use super::Connection;
-use crate::failure::Stop;
+use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
 
 const TABLES: &str = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table'
@@ -29,29 +30,70 @@ impl Connection {
     }
 
     fn scrub(&mut self) -> Result<(), Stop> {
-        let (Some(mut list), mut tables) = (self.prepare(TABLES)?.0, Vec::new()) else {
-            return Ok(());
-        };
-        while self.step(&mut list)? {
-            if let [Value::Text { value: name }, Value::Text { value: sql }] =
-                [list.value(0)?, list.value(1)?]
-            {
-                tables.push((name, is_full_text(&sql)));
-            }
-        }
-        for (name, is_full_text) in tables {
-            if is_full_text {
-                self.merge_segments(&name)?;
+        for table in self.rows(TABLES)? {
+            let [name, sql] = table.each_ref().map(text);
+            if is_full_text(sql) {
+                self.merge_segments(name, sql)?;
+            } else if name == "sqlite_stat4" {
+                self.drop_samples_of_lost_rows()?;
             } else if name.starts_with("sqlite_stat") {
-                self.first_value(&format!("DELETE FROM {}", quoted(&name)))?;
+                // No current SQLite reads these older samples.
+                self.first_value(&format!("DELETE FROM {}", quoted(name)))?;
             }
         }
         Ok(())
     }
 
-    fn merge_segments(&mut self, index: &str) -> Result<(), Stop> {
+    /// The others stay, since plans rest on them.
+    fn drop_samples_of_lost_rows(&mut self) -> Result<(), Stop> {
+        for [rowid] in self.rows("SELECT rowid || '' FROM sqlite_stat4")? {
+            let rowid = text(&rowid);
+            match self.has_row_of_sample(rowid) {
+                Ok(true) => {}
+                // The index may need a function or a collation of its program.
+                Ok(false) | Err(Stop::Statement(_)) => {
+                    self.first_value(&format!("DELETE FROM sqlite_stat4 WHERE rowid = {rowid}"))?;
+                }
+                Err(stop) => return Err(stop),
+            }
+        }
+        Ok(())
+    }
+
+    fn has_row_of_sample(&mut self, rowid: &str) -> Result<bool, Stop> {
+        let about = format!(
+            "SELECT tbl, (SELECT sql FROM sqlite_schema WHERE type = 'index' AND name = idx), sample
+             FROM sqlite_stat4 WHERE rowid = {rowid}"
+        );
+        let Some([table, sql, Value::Blob { value }]) = self.rows(&about)?.pop() else {
+            return Ok(false);
+        };
+        let fields = self.rows(&format!(
+            "SELECT cid, name FROM sqlite_stat4 AS sample, pragma_index_xinfo(idx)
+             WHERE sample.rowid = {rowid} ORDER BY seqno"
+        ))?;
+        let layout = Vec::from_iter(fields.iter().map(|[number, name]| match number {
+            Value::Integer { value: -1 } => Field::Rowid,
+            Value::Integer { value: -2 } => Field::Expression,
+            _ => Field::Column(text(name).into()),
+        }));
+        let query = query_of_row(text(&table), text(&sql), &layout, &value);
+        query.map_or(Ok(false), |query| Ok(self.first_value(&query)?.is_some()))
+    }
+
+    fn merge_segments(&mut self, index: &str, sql: &str) -> Result<(), Stop> {
         let merge = format!("INSERT INTO {0}({0}) VALUES ('optimize')", quoted(index));
-        self.first_value(&merge).map(drop).map_err(|mut stop| {
+        let merged = match (self.first_value(&merge), for_merging(index, sql)) {
+            // It cannot be opened, as with a tokenizer of its program, or without its content.
+            (Err(Stop::Statement(_)), Some(bare)) => {
+                self.declare(index, &bare)?;
+                let merged = self.first_value(&merge);
+                self.declare(index, sql)?;
+                merged
+            }
+            (merged, _) => merged,
+        };
+        merged.map(drop).map_err(|mut stop| {
             if let Stop::Statement(error) = &mut stop {
                 error.message = format!(
                     "the full-text index {index:?} may keep words of deleted rows, and a node cannot \
@@ -62,4 +104,30 @@ impl Connection {
             stop
         })
     }
+
+    /// Replaces a table's statement. A failure ends the request, so that no stand-in is saved.
+    fn declare(&mut self, table: &str, sql: &str) -> Result<(), Failure> {
+        let [table, sql] = [table, sql].map(|text| text.replace('\'', "''"));
+        self.edit_schema(&format!(
+            "UPDATE sqlite_schema SET sql = '{sql}' WHERE type = 'table' AND name = '{table}'"
+        ))
+    }
+
+    fn rows<const N: usize>(&mut self, query: &str) -> Result<Vec<[Value; N]>, Stop> {
+        let (Some(mut query), mut rows) = (self.prepare(query)?.0, Vec::new()) else {
+            return Ok(Vec::new());
+        };
+        while self.step(&mut query)? {
+            let mut row = [const { Value::Null }; N];
+            for (column, value) in (0..).zip(&mut row) {
+                *value = query.value(column)?;
+            }
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+}
+
+fn text(value: &Value) -> &str {
+    if let Value::Text { value } = value { value } else { "" }
 }

@@ -1,0 +1,10 @@
+# The guard of full-text indexes refused ordinary rows, and missed two kinds
+
+- **Found by:** a review of [that guard](full-text-index-keeps-a-word.md), by a model. The model that fixed it found the two gaps.
+- **How it showed:** A view with a list of columns or a `UNION` computed a total, and only its name was indexed. The extension refused every row, where 0.5 took them.
+  It also refused reals that a trigger only tested in a `CASE`, gave to an `UNINDEXED` column, or left outside the part of a document that `json_each` walks.
+  And it let a rare real into `fts4(content=items)`, which takes all of its content's columns, and through `VALUES` in a subquery.
+- **Cause:** The trace went by names alone. Where places decide, it took all results, or in those two cases none.
+- **Fix:** `dbfile::results` matches each result with its name by its place, from both ends if there is a `*`. Conditions of `CASE`, `iif` and `WHERE` are left out. A path of `json_each` limits the members that count.
+- **Tests:** `test_results_count_by_their_places_and_not_by_conditions` and the two after it, in `tests/sqlites/test_full_text.py`. Each form is tried with a text, which must pass, and a rare real, which must not.
+- **Cost:** None. A `*` that is renamed still stands for all columns, so there an untidy real in any of them is left to the nodes.
