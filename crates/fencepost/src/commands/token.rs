@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_CA", group = "what", value_parser = BoolishValueParser::new())]
     ca: bool,
 
-    /// Issue no token, but have every node refuse this one. It takes 10 seconds.
+    /// Issue no token, but have every node refuse this one. It takes 19 seconds.
     #[arg(long, env = "FENCEPOST_TOKEN_REVOKE", group = "what", value_name = "TOKEN")]
     #[arg(hide_env_values = true)]
     revoke: Option<String>,
@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_OVERLAP", requires = "rotate", value_parser = values::period)]
     overlap: Option<Duration>,
 
-    /// Issue no token, but end that overlap. It takes 10 seconds.
+    /// Issue no token, but end that overlap. It takes 19 seconds.
     #[arg(long, env = "FENCEPOST_TOKEN_RETIRE", group = "what", value_parser = BoolishValueParser::new())]
     retire: bool,
 

@@ -8,7 +8,7 @@ use fencepost_core::{Author, Error, Result};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
-use super::{Grant, Keys, Scope, rotation::NOTICE};
+use super::{Grant, Keys, Scope, rotation::LAST_USE};
 
 const KEY: &str = "revoked";
 /// An entry stays this long after its token has expired, for nodes whose clocks are behind.
@@ -92,7 +92,7 @@ impl Revoked {
         }
     }
 
-    /// Edits the stored list, and waits until the nodes have read it.
+    /// Edits the stored list, and waits until no node has a request that the list forbids.
     async fn change(store: &Store, edit: impl Fn(&mut Self)) -> Result<()> {
         loop {
             let (mut list, condition) = match store.load::<Self>(KEY).await? {
@@ -103,14 +103,14 @@ impl Revoked {
             list.tokens.retain(|expires_s, _| expires_s.saturating_add(KEPT_S) > now_s);
             edit(&mut list);
             if let Race::Won(_) = store.put(KEY, list.seal(), condition).await? {
-                tokio::time::sleep(NOTICE).await;
+                tokio::time::sleep(LAST_USE).await;
                 return Ok(());
             }
         }
     }
 }
 
-/// Has every node of the store refuse a token, and returns once they do.
+/// Has every node of the store refuse a token, and returns once its last requests have ended.
 pub async fn revoke(store: &Store, keys: &Keys, token: &str) -> Result<()> {
     let Grant { scope, write, consumer, expires_s, till, subject, .. } = keys.check(token)?;
     let token = ((scope, write, consumer, expires_s), (till, subject));

@@ -18,10 +18,14 @@ use fencepost_bucket::{FormerSecret, Identity, Store};
 use fencepost_core::{Result, Timestamp};
 use tokio::time::sleep;
 
+use crate::api::DEADLINE;
+
 /// Nodes read the identity this often.
 pub const IDENTITY_LOOK_GAP: Duration = Duration::from_secs(5);
 /// All that can read the bucket have seen a change after this long.
-pub(super) const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
+const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
+/// After this long, the last requests that they let in before they saw it have ended too.
+pub(super) const LAST_USE: Duration = NOTICE.saturating_add(DEADLINE);
 /// The store rounds its times down to this.
 const STORE_TICK: Duration = Duration::from_secs(1);
 
@@ -53,7 +57,7 @@ pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Resu
 pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
     await_known(before, later_time(store).await?).await;
     Identity::change(store, |identity| identity.rotation.0.former.clear()).await?;
-    sleep(NOTICE).await;
+    sleep(LAST_USE).await;
     Ok(())
 }
 

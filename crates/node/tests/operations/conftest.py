@@ -1,5 +1,6 @@
 import random
 import socket
+import subprocess
 import time
 
 import pytest
@@ -17,6 +18,25 @@ def eventually():
         return found
 
     return poll
+
+
+@pytest.fixture
+def end_tokens(binary, eventually):
+    """Revokes or retires, and gives the nodes only the time that they are promised to need.
+
+    The command itself goes on to wait for running requests.
+    """
+
+    def end(cluster, *options, notice_s=10):
+        key = "identity" if "--retire" in options else "revoked"
+        before, command = cluster.s3("GET", key), [binary, "token", "--store", cluster.store_url]
+        with subprocess.Popen([*command, *options], env=cluster.env) as ending:
+            eventually(lambda: ending.poll() is not None or cluster.s3("GET", key) != before)
+            assert ending.returncode is None
+            ending.kill()
+        time.sleep(notice_s)
+
+    return end
 
 
 @pytest.fixture

@@ -29,7 +29,9 @@ def routes(url, access):
     return [lane["route"] for lane in access.send("GET", f"{url}/v1/status")["lanes"]]
 
 
-def test_no_sale_fails_in_a_rotation_and_then_the_old_keys_open_nothing(guarded, extension):
+def test_no_sale_fails_in_a_rotation_and_then_the_old_keys_open_nothing(
+    guarded, extension, end_tokens
+):
     cluster = guarded
     old_token, old_authority = issue(cluster, "old")
     with (
@@ -51,7 +53,7 @@ def test_no_sale_fails_in_a_rotation_and_then_the_old_keys_open_nothing(guarded,
         selling.await_sales("new tokens")
         assert routes(cluster.urls[2], selling.access) == ["direct"]
 
-        cluster.run("token", "--retire")
+        end_tokens(cluster, "--retire")
         retired_by = time.monotonic()
         with pytest.raises(fencepost.Error, match="retired secret"):
             for _ in feed:
@@ -116,7 +118,7 @@ def test_a_rotation_has_its_overlap_if_the_buckets_clock_is_behind(start_cluster
     assert list_volumes(cluster.urls[1], old_token, None)
 
 
-def test_a_node_with_only_a_retired_secret_loses_its_open_links(start_cluster):
+def test_a_node_with_only_a_retired_secret_loses_its_open_links(start_cluster, end_tokens):
     cluster = start_cluster(nodes=1)
     with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="stolen"):
         cluster.add_node("--no-lanes")
@@ -129,7 +131,7 @@ def test_a_node_with_only_a_retired_secret_loses_its_open_links(start_cluster):
     cluster.run("token", "--rotate", "--overlap", "30d")
     with fencepost.Client(stolen, token=old_token) as thief:
         assert thief.commit("shop", 1, page) == 2
-    cluster.run("token", "--retire")
+    end_tokens(cluster, "--retire")
     with fencepost.Client(stolen, token=old_token, timeout=3) as thief:
         with pytest.raises((fencepost.Unavailable, fencepost.OutcomeUnknown)):
             thief.commit("shop", 2, page)

@@ -91,7 +91,7 @@ def test_a_till_may_commit_more_than_fits_in_one_message(start_cluster, extensio
 
 
 def test_a_revoked_subject_stays_out_after_a_recovery_but_can_get_a_new_token(
-    start_cluster, eventually
+    start_cluster, eventually, end_tokens
 ):
     cluster = start_cluster(nodes=1)
 
@@ -107,8 +107,8 @@ def test_a_revoked_subject_stays_out_after_a_recovery_but_can_get_a_new_token(
 
     stolen, other = [issue("maria"), issue("Maria", "--till"), issue("ann", "--till")], issue("ann")
     before = json.loads(cluster.run("backup", "--to", "s3://test/vault", "--json"))["as_of"]
-    cluster.run("token", "--revoke", stolen[2])
-    cluster.run("token", "--revoke-subject", "MARIA\r\n")
+    end_tokens(cluster, "--revoke", stolen[2], notice_s=0)
+    end_tokens(cluster, "--revoke-subject", "MARIA\r\n", notice_s=0)
     tokens, expected = [*stolen, other, issue("maria")], [False, False, False, True, True]
     eventually(lambda: not works(stolen[0]))
     assert list(map(works, tokens)) == expected

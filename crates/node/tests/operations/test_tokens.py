@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from http.client import HTTPConnection
 from unittest.mock import patch
 
@@ -49,7 +50,9 @@ def post(node, path, body, token=""):
 
 
 @pytest.mark.parametrize("end", ["expiry", "revocation"])
-def test_a_request_that_is_still_arriving_ends_with_its_token(start_cluster, eventually, end):
+def test_a_request_that_is_still_arriving_ends_with_its_token(
+    start_cluster, eventually, end_tokens, end
+):
     cluster = start_cluster(nodes=1, node_args=["--guard", "--private-network"])
     [node], life = cluster.nodes, "4s" if end == "expiry" else "1h"
     token = cluster.run("token", "--all", "--write", "--expires", life).strip()
@@ -60,15 +63,44 @@ def test_a_request_that_is_still_arriving_ends_with_its_token(start_cluster, eve
             request.keep_alive()
         return post(node, SQL, {"requests": []}, token) == 401
 
-    with ThreadPoolExecutor() as operator:
-        if end == "revocation":
-            operator.submit(cluster.run, "token", "--revoke", token)
-        eventually(has_ended)
-        assert [finish() for finish in begun] == [401] * len(BODIES)
+    if end == "revocation":
+        end_tokens(cluster, "--revoke", token, notice_s=0)
+    eventually(has_ended)
+    assert [finish() for finish in begun] == [401] * len(BODIES)
+
+
+@pytest.mark.long
+def test_nothing_is_saved_for_a_token_once_its_revocation_has_returned(
+    start_cluster, extension, eventually
+):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", "CREATE TABLE sales(pence)")
+    leaked, own = (
+        cluster.run("token", "--all", "--write", "--subject", it).strip() for it in ("thief", "ann")
+    )
+    # It has then just read the list, and so is as late as can be to hear of a change.
+    node.stop()
+    node.start()
+    sale, sales = {"requests": [{"type": "sequence", "sql": "INSERT INTO sales VALUES (1)"}]}, []
+
+    def sell_until_refused():
+        sales.append(pool.submit(post, node, SQL, sale, leaked))
+        return post(node, SQL, {"requests": []}, leaked) == 401
+
+    with ThreadPoolExecutor(99) as pool, fencepost.Client(node.url, token=own) as client:
+        with closing(fencepost.connect("shop", node.url, token=own)) as rival:
+            rival.execute("BEGIN IMMEDIATE")
+            selling = pool.submit(eventually, sell_until_refused)
+            cluster.run("token", "--revoke", leaked)
+        assert selling.result() and 200 not in [it.result() for it in sales]
+        assert client.head("shop").lsn == 1
 
 
 @pytest.mark.parametrize("undo_later", [False, True])
-def test_a_restore_that_outlasts_its_token_saves_nothing(start_cluster, eventually, undo_later):
+def test_a_restore_that_outlasts_its_token_saves_nothing(
+    start_cluster, eventually, end_tokens, undo_later
+):
     cluster = start_cluster(nodes=1, latency="0")
     [node], path = cluster.nodes, "/v1/volumes/shop/restore"
     cluster.run("sql", "shop", "CREATE TABLE sales AS SELECT randomblob(2000000) AS pence")
@@ -83,7 +115,7 @@ def test_a_restore_that_outlasts_its_token_saves_nothing(start_cluster, eventual
     cluster.set_store_faults({"kind": "slow_down", "path": ".upload"})
     restore = {"id": "back", "base": 2, "lsn": 1, "undo_later": undo_later}
     assert post(node, path, restore, leaked) == 504
-    cluster.run("token", "--revoke-subject", "thief")
+    end_tokens(cluster, "--revoke-subject", "thief")
     cluster.set_store_faults()
     # The same request waits for the first one's work, and would get its commit.
     eventually(lambda: post(node, path, restore, own) == 200)
@@ -91,13 +123,13 @@ def test_a_restore_that_outlasts_its_token_saves_nothing(start_cluster, eventual
         assert [commit.author for commit in client.log("shop", after=2)] == ["ann"]
 
 
-def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_cluster):
+def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_cluster, end_tokens):
     cluster = start_cluster(nodes=2)
     leaked = cluster.run("token", "--volume", "shop", "--write").strip()
     other = cluster.run("token", "--all", "--write").strip()
     assert post(cluster.nodes[0], COMMITS, COMMIT, leaked) == 200
     with fencepost.Client(cluster.urls[1], token=leaked) as client, client.follow("shop") as feed:
-        cluster.run("token", "--revoke", leaked + "\r\n")
+        end_tokens(cluster, "--revoke", leaked + "\r\n")
         assert [post(node, SQL, {"requests": []}, leaked) for node in cluster.nodes] == [401, 401]
         revoked_at = time.monotonic()
         with pytest.raises(fencepost.Error, match="revoked"):
@@ -110,7 +142,9 @@ def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_clus
 
 
 @pytest.mark.parametrize(("end", "fault"), [("revocation", "hang"), ("retirement", "outage")])
-def test_a_token_also_ends_on_a_node_that_has_peers_but_no_bucket(start_cluster, end, fault):
+def test_a_token_also_ends_on_a_node_that_has_peers_but_no_bucket(
+    start_cluster, end_tokens, end, fault
+):
     cluster = start_cluster(nodes=1)
     with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="edge"):
         cluster.add_node("--no-lanes")
@@ -120,17 +154,19 @@ def test_a_token_also_ends_on_a_node_that_has_peers_but_no_bucket(start_cluster,
         cluster.run("token", "--rotate", "--overlap", "30d")
     other = cluster.run("token", "--all", "--write").strip()
     cluster.set_store_faults({"kind": fault, "client": "edge"})
-    cluster.run("token", *(["--retire"] if end == "retirement" else ["--revoke", leaked]))
+    end_tokens(cluster, *(["--retire"] if end == "retirement" else ["--revoke", leaked]))
     assert [post(edge, COMMITS, {"base": 1}, token) for token in (leaked, other)] == [401, 200]
 
 
 @pytest.mark.parametrize("cure", ["restore", "delete"])
-def test_a_damaged_list_of_revoked_tokens_is_cured_as_the_manual_says(start_cluster, cure):
+def test_a_damaged_list_of_revoked_tokens_is_cured_as_the_manual_says(
+    start_cluster, end_tokens, cure
+):
     cluster = start_cluster(nodes=1)
     [node] = cluster.nodes
     leaked = cluster.run("token", "--volume", "shop", "--write").strip()
     other = cluster.run("token", "--all", "--write").strip()
-    cluster.run("token", "--revoke", leaked)
+    end_tokens(cluster, "--revoke", leaked, notice_s=0)
     node.stop()
     whole = cluster.s3("GET", "revoked")
     cluster.s3("PUT", "revoked", whole[:-1])
@@ -140,7 +176,7 @@ def test_a_damaged_list_of_revoked_tokens_is_cured_as_the_manual_says(start_clus
         cluster.s3("PUT", "revoked", whole)
     else:
         cluster.s3("DELETE", "revoked")
-        cluster.run("token", "--revoke", leaked)
+        end_tokens(cluster, "--revoke", leaked, notice_s=0)
     node.start()
     assert [post(node, COMMITS, COMMIT, token) for token in ("", leaked, other)] == [401, 401, 200]
 
