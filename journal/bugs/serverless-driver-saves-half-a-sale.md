@@ -29,7 +29,7 @@ A baton of another store, or of a stream with only stored SQL, gets the status a
 **What a model that tested the fix found.**
 
 - The refusal of a stream's first request had no baton. The shell of 0.4 takes that for a stranger's answer, and exited with "unknown" for a token that only reads. It now has a new stream's baton.
-- If the bucket is out for both a `COMMIT` and its `ROLLBACK`, the deprecated `transaction()` never rolls back again, and its connection fails until the program does. That is left, with a line in the manual.
+- If the bucket is out for both a `COMMIT` and its `ROLLBACK`, the deprecated `transaction()` never rolls back again, and its connection fails until the program does. That was left, and is [fixed since](refused-rollback-stops-a-connection.md).
   A free baton after a refused rollback would let Python's drivers, which still believe in their transaction, commit each later statement alone.
   Taking `BEGIN` for a rollback would put the rest of one sale into another's transaction on a shared connection.
 

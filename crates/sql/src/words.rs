@@ -19,12 +19,26 @@ pub fn will_write(requests: &[StreamRequest]) -> bool {
 
 /// Whether the first words say so, as those of most sales do. SQLite then need not be asked.
 fn plainly_write(requests: &[StreamRequest]) -> bool {
+    first_statement(requests).is_some_and(plainly_writes)
+}
+
+/// Whether the first thing that the requests run is a BEGIN.
+pub fn start_with_begin(requests: &[StreamRequest]) -> bool {
+    let first = requests.iter().position(|it| run_statements(std::slice::from_ref(it)));
+    let sql = match &requests[first.unwrap_or_default()..] {
+        [StreamRequest::Sequence(sequence), ..] => sequence.sql.as_deref(),
+        requests => first_statement(requests),
+    };
+    sql.is_some_and(|sql| starts(sql, &["BEGIN"]))
+}
+
+fn first_statement(requests: &[StreamRequest]) -> Option<&str> {
     let first = match requests.first() {
         Some(StreamRequest::Execute(execute)) => Some(&execute.stmt),
         Some(StreamRequest::Batch(batch)) => batch.batch.steps.first().map(|step| &step.stmt),
         _ => None,
     };
-    first.and_then(|stmt| stmt.sql.as_deref()).is_some_and(plainly_writes)
+    first.and_then(|stmt| stmt.sql.as_deref())
 }
 
 /// The same for one text. With `false` it may write too.

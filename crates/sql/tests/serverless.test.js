@@ -51,3 +51,16 @@ test("the first batch of a connection is told its code", async () => {
   await assert.rejects(open().batch(once, "write"), { code: "ALREADY_SAVED" });
   await assert.rejects(open().batch(["SELECT 9e999"]), { code: "INVALID", message: /infinite/ });
 });
+
+test("transaction() goes on after both its COMMIT and its ROLLBACK were refused", async (t) => {
+  const [send, before] = [fetch, await left(db)];
+  const refused = (url, request) => send(url, { ...request, headers: { ...request.headers, Authorization: "Bearer x" } });
+  const unlucky = db.transaction(async () => {
+    await db.run("UPDATE stock SET n = 0");
+    t.mock.method(globalThis, "fetch", refused, { times: 2 });
+  });
+  await assert.rejects(unlucky, { code: "UNAUTHENTICATED" });
+  await assert.rejects(db.run("UPDATE stock SET n = 0"), { code: "STREAM_EXPIRED" });
+  await db.transaction(sale())(db);
+  assert.equal(await left(other), before - 1);
+});

@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use fencepost_core::{Error, Result};
 use fencepost_outcome::BatonState;
-use fencepost_sql::{Baton, Failure};
+use fencepost_sql::{Baton, Failure, hrana::StreamRequest, start_with_begin};
 
 use super::refusal::Refused;
 use crate::access::Keys;
@@ -13,6 +13,19 @@ use crate::access::Keys;
 const SPENT: char = '~';
 /// Starts a spent baton whose transaction may have been saved.
 const IN_DOUBT: char = '?';
+/// Ends a baton whose ROLLBACK was refused. Its client has given that transaction up, and may try no
+/// second time, so a BEGIN starts the next one.
+const GIVEN_UP: char = '!';
+
+/// What a refused request was meant to do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Aim {
+    /// To leave a new transaction open, with work in it.
+    Begin,
+    /// Only to give its transaction up.
+    RollBack,
+    Other,
+}
 
 /// `holder` is the address of the node that holds the stream, if one does.
 pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
@@ -22,16 +35,18 @@ pub fn seal(keys: &Keys, mut baton: Baton, holder: Option<&str>) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(keys.seal(content))
 }
 
-/// The baton with which a client goes on after a refusal, if it can, and what it is told. `begins`
-/// says whether the request was meant to leave a new transaction open.
+/// The baton with which a client goes on after a refusal, if it can, and what it is told.
 pub fn after_refusal(
     sent: String,
     refused: Refused,
-    begins: bool,
+    aim: Aim,
     keys: Option<&Keys>,
 ) -> (Option<String>, Failure) {
     let is_ended = matches!(refused, Refused::Ended(_));
     let (Refused::Ended(mut failure) | Refused::Unended(mut failure)) = refused;
+    let begins = aim == Aim::Begin;
+    let is_given_up = aim == Aim::RollBack || (is_given_up(&sent) && !begins);
+    let sent = String::from(sent.trim_end_matches(GIVEN_UP));
     let bare = sent.trim_start_matches([SPENT, IN_DOUBT]);
     let id = match unchecked(bare) {
         Some(Baton::Held { number, is_open: true, .. }) => number.commit_id(),
@@ -50,22 +65,40 @@ pub fn after_refusal(
     if state == BatonState::InDoubt && !is_unknown && !failure.is_expired() {
         failure = Failure::unknown(id);
     }
-    let next = match state.after_refusal(is_unknown, is_ended) {
+    let mut next = match state.after_refusal(is_unknown, is_ended) {
         BatonState::Live => sent,
         BatonState::Spent => format!("{SPENT}{bare}"),
         BatonState::InDoubt => format!("{IN_DOUBT}{bare}"),
     };
+    next.extend(is_given_up.then_some(GIVEN_UP));
     (Some(next), failure)
+}
+
+/// The baton with which these requests run. It is the one that was `sent`, unless that is given up
+/// and they begin another transaction.
+pub fn renewed_for(requests: &[StreamRequest], sent: String, keys: &Keys) -> String {
+    match (is_given_up(&sent) && start_with_begin(requests)).then(|| open(keys, &sent)) {
+        Some(Ok((Baton::Held { settings, .. }, _))) => seal(keys, Baton::Free(settings), None),
+        _ => sent,
+    }
 }
 
 /// Whether it seems to be of a stream that some node holds. Its signature is not checked.
 pub fn seems_held(text: &str) -> bool {
-    matches!(unchecked(text), Some(Baton::Held { .. }))
+    matches!(unchecked(text), Some(Baton::Held { .. })) && !is_given_up(text)
 }
 
 fn unchecked(text: &str) -> Option<Baton> {
-    let sealed = BASE64_URL_SAFE_NO_PAD.decode(text.trim_start_matches([SPENT, IN_DOUBT])).ok()?;
+    let sealed = BASE64_URL_SAFE_NO_PAD.decode(unmarked(text)).ok()?;
     Some(postcard::take_from_bytes(&sealed).ok()?.0)
+}
+
+fn unmarked(text: &str) -> &str {
+    text.trim_matches([SPENT, IN_DOUBT, GIVEN_UP])
+}
+
+fn is_given_up(text: &str) -> bool {
+    text.ends_with(GIVEN_UP)
 }
 
 fn state_of(text: &str) -> BatonState {
@@ -85,8 +118,7 @@ pub fn open(keys: &Keys, text: &str) -> Result<(Baton, Option<String>)> {
     if text.chars().eq([SPENT]) {
         return Ok(Default::default());
     }
-    let text = text.trim_start_matches([SPENT, IN_DOUBT]);
-    let sealed = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+    let sealed = BASE64_URL_SAFE_NO_PAD.decode(unmarked(text)).unwrap_or_default();
     let decode = |content| {
         let ((mut baton, holder), rest): ((Baton, _), _) =
             postcard::take_from_bytes(content).ok()?;

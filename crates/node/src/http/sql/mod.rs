@@ -256,10 +256,10 @@ impl Sql {
                     Some(outline) => outline,
                     None => Outline::of_body(endpoint, searched, &body).await,
                 };
-                let begins = refusal::begins(&body).await;
+                let aim = refusal::aim(endpoint, &body).await;
                 let lsn = Box::pin(self.lsn_for_next_id(&volume, &refused)).await;
                 let header = lsn.map(|lsn| [(LSN_HEADER, lsn.0)]);
-                (header, Outline { begins, ..outline }.refuse(refused, Some(&self.keys)))
+                (header, Outline { aim, ..outline }.refuse(refused, Some(&self.keys)))
                     .into_response()
             }
         })
@@ -353,6 +353,7 @@ impl Sql {
         let decode = move || {
             let PipelineReqBody { baton: sent_baton, requests } =
                 requests::decode(endpoint, &body)?;
+            let sent_baton = sent_baton.map(|it| baton::renewed_for(&requests, it, &sql.keys));
             let is_spent = sent_baton.as_deref().is_some_and(baton::is_spent);
             let (baton, mut holder) = sent_baton
                 .as_ref()

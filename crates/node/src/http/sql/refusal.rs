@@ -11,11 +11,12 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_core::Error;
-use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest};
+use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest, only_roll_back};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::baton::Aim;
 use super::searched::{SEARCH_TIME_MAX, SQL_KEY, Searched, fields};
 use super::{Endpoint, baton, cursor, off_thread_if, requests};
 use crate::access::Keys;
@@ -24,6 +25,8 @@ use crate::http::{Refusal, error};
 
 /// What is kept of a body whose sender has not been let in.
 const UNREAD_BYTES_MAX: usize = 16 << 10;
+/// A longer body is not decoded to see whether it only rolls back, since refusals must be cheap.
+const ROLLBACK_BYTES_MAX: usize = 1 << 10;
 /// A request with more parts gets only the code in each result. If it was never decoded, it gets
 /// one result, which its client takes for an error too.
 const MESSAGES_MAX: usize = 256;
@@ -44,8 +47,7 @@ pub struct Outline {
     pub parts: Option<usize>,
     /// Whether it is known not to close its stream.
     pub goes_on: bool,
-    /// Whether it was meant to leave a new transaction open.
-    pub begins: bool,
+    pub aim: Aim,
 }
 
 impl Outline {
@@ -59,14 +61,15 @@ impl Outline {
         }
         let count = |it: Parts| it.batch.map_or(it.requests, |batch| batch.requests).len();
         let baton = searched.clone().baton().await;
-        let begins = if body.is_empty() { searched.seems_to_begin() } else { begins(body).await };
+        let seems_to_begin = body.is_empty() && searched.seems_to_begin();
+        let aim = if seems_to_begin { Aim::Begin } else { aim(endpoint, body).await };
         // With no baton at all, its client's next statement would start a new stream.
         let stays = || !body.is_empty() && memchr::memmem::find(body, b"\"close\"").is_none();
-        let baton = baton.or_else(|| (begins && stays()).then(String::new));
+        let baton = baton.or_else(|| (aim == Aim::Begin && stays()).then(String::new));
         // Without a baton the refusal has no parts.
         let parts = baton.as_ref().and_then(|_| serde_json::from_slice(body).ok()).map(count);
         let parts = parts.filter(|count| (1..=MESSAGES_MAX).contains(count));
-        Self { endpoint, baton, parts, goes_on: false, begins }
+        Self { endpoint, baton, parts, goes_on: false, aim }
     }
 
     /// Of a request that starts a stream, and was passed on undecoded.
@@ -83,7 +86,7 @@ impl Outline {
             _ => requests.len(),
         };
         let goes_on = !requests.iter().any(|request| matches!(request, StreamRequest::Close(_)));
-        Self { endpoint, baton, parts: Some(parts), goes_on, begins: false }
+        Self { endpoint, baton, parts: Some(parts), goes_on, aim: Aim::Other }
     }
 
     /// A node that is still starting has no `keys`.
@@ -92,7 +95,7 @@ impl Outline {
         let first =
             || keys.filter(|_| self.goes_on).map(|it| baton::seal(it, Baton::default(), None));
         let (baton, failure) = match self.baton.or_else(first) {
-            Some(sent) => baton::after_refusal(sent, refused, self.begins, keys),
+            Some(sent) => baton::after_refusal(sent, refused, self.aim, keys),
             None => match refused {
                 Refused::Ended(failure) | Refused::Unended(failure) => (None, failure),
             },
@@ -134,10 +137,20 @@ impl Outline {
     }
 }
 
+/// The body need not be valid.
+pub async fn aim(endpoint: Endpoint, body: &Bytes) -> Aim {
+    let decoded = (body.len() <= ROLLBACK_BYTES_MAX).then(|| requests::decode(endpoint, body));
+    match decoded {
+        Some(Ok(decoded)) if only_roll_back(&decoded.requests) => Aim::RollBack,
+        _ if begins(body).await => Aim::Begin,
+        _ => Aim::Other,
+    }
+}
+
 /// Whether a body's SQL would leave a new transaction open, with work in it. The body need not be valid.
 ///
 /// After a lone BEGIN has failed, drivers know of no transaction, and their `rollback` sends nothing.
-pub async fn begins(body: &Bytes) -> bool {
+async fn begins(body: &Bytes) -> bool {
     let (body, mut nesting) = (body.clone(), Nesting::default());
     off_thread_if(body.len() > SMALL_BYTES_MAX, move || {
         // Turso's drivers add that query to each cursor.

@@ -1,0 +1,9 @@
+# A refused `ROLLBACK` stopped a connection of Turso's driver for good
+
+- **Found by:** an independent test of the clients, by a model. It stood in the known issues of 0.5.
+- **How it showed:** The bucket was out for the `COMMIT` and the `ROLLBACK` of a `transaction()`. Each later `transaction()` failed at its `BEGIN`.
+- **Cause:** Only a `ROLLBACK` that succeeded freed the stream, and that driver sends none after a failed `BEGIN`.
+- **Fix:** The refusal of a `ROLLBACK` marks its baton as given up, and a request that starts with `BEGIN` then gets a fresh stream. Any other statement fails as before, and a repeated `COMMIT` or `ROLLBACK` gets its outcome.
+  Letting every `BEGIN` pass would not do, since a driver may send its own in the middle of a sale.
+- **Test:** "transaction() goes on after both its COMMIT and its ROLLBACK were refused", in `serverless.test.js`.
+- **Cost:** A node of 0.5 calls a marked baton invalid, and so ends that stream.
