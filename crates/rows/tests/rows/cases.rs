@@ -191,6 +191,8 @@ fn a_change_of_schema_gives_no_rows_and_reads_none_unless_it_adds_or_drops_a_col
              WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3000)
              INSERT INTO t SELECT n, printf('%100d', n), -n FROM r"
         ));
+        let own_pages = rig.bytes().len() / fencepost_core::PAGE_BYTES - 1;
+        rig.run("CREATE INDEX by_y ON t(y); CREATE TABLE other AS SELECT * FROM t");
         for (sql, rows, rewrites) in [
             ("ALTER TABLE t ADD a REAL DEFAULT 7", 0, false),
             ("ALTER TABLE t ADD b; ALTER TABLE t RENAME x TO z", 0, false),
@@ -202,10 +204,11 @@ fn a_change_of_schema_gives_no_rows_and_reads_none_unless_it_adds_or_drops_a_col
             let commit = rig.commit(sql);
             rig.volume.pages_read.store(0, Relaxed);
             assert_eq!(rig.check(&commit)[0].rows.len(), rows, "{table}: {sql}");
-            // Each of the rig's two readers looks once for a column that was cut off.
-            let looks = 2 * commit.page_count_before * u32::from(sql.contains(" ADD "));
+            // Each of the rig's two readers looks once for a column that was cut off. None can do
+            // with less: see `any_leaf_can_decide_the_rows_of_an_added_column`.
+            let looks = 2 * own_pages * usize::from(sql.contains(" ADD "));
             let read = rig.volume.pages_read.load(Relaxed);
-            assert!(rewrites || read < 20 + looks as usize, "{table}: {sql}");
+            assert!(rewrites || read < 20 + looks, "{table}: {sql}");
         }
     }
 }

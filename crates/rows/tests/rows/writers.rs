@@ -77,6 +77,28 @@ fn replace_gives_a_delete_and_an_insert_where_an_upsert_gives_an_update() {
     );
 }
 
+#[test]
+fn sqlites_own_triggers_see_replace_as_those_deletes_and_inserts() {
+    let mut rig = Rig::new("PRAGMA recursive_triggers = ON");
+    rig.run(
+        "CREATE TABLE t(k TEXT PRIMARY KEY, v); INSERT INTO t VALUES ('a', 1), ('b', 1), ('c', 1)",
+    );
+    rig.db.execute_batch("CREATE TEMP TABLE seen(what)").unwrap();
+    for (op, row) in [("delete", "old"), ("insert", "new"), ("update", "new")] {
+        let note = format!("INSERT INTO seen VALUES (format('{op} k=%Q v=%d ', {row}.k, {row}.v))");
+        let trigger = format!("CREATE TEMP TRIGGER on_{op} AFTER {op} ON t BEGIN {note}; END");
+        rig.db.execute_batch(&trigger).unwrap();
+    }
+    let rows = rig.run("REPLACE INTO t VALUES ('a', 1), ('b', 2)");
+    let told = rows.iter().map(|row| match (&row.before, &row.after) {
+        (Some(before), None) => format!("delete {}", crate::rig::text(before)),
+        (None, Some(after)) => format!("insert {}", crate::rig::text(after)),
+        _ => "update".into(),
+    });
+    assert_eq!(Vec::from_iter(told), rig.names("SELECT what FROM seen ORDER BY what"));
+    assert_eq!(rows.len(), 4);
+}
+
 /// Cuts the last column off a table with these rows, adds the rows 1 to 3,000, and alters it.
 fn cut(tail: &str, rows: &str, change: &str) {
     let mut rig = Rig::new("");
@@ -104,6 +126,35 @@ fn a_column_that_was_cut_from_a_statement_comes_back_with_its_values() {
 fn so_does_one_that_only_the_last_row_has() {
     for tail in ["", " WITHOUT ROWID"] {
         cut(tail, "VALUES (9000, 1, 3)", "ALTER TABLE t ADD z DEFAULT 0");
+    }
+}
+
+/// So a reader that leaves out one leaf is wrong for some volume.
+#[test]
+fn any_leaf_can_decide_the_rows_of_an_added_column() {
+    // Each row fills a leaf. Only `long` is written while the table has a third column.
+    let add_column = |long: u32| {
+        let mut rig = Rig::new("");
+        rig.run(&format!(
+            "BEGIN; CREATE TABLE t(x INTEGER PRIMARY KEY, w);
+             WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 24)
+             INSERT INTO t SELECT n, zeroblob(3000) FROM r;
+             ALTER TABLE t ADD y; UPDATE t SET y = 99 WHERE x = {long};
+             PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, ', y)', ')');
+             COMMIT; PRAGMA writable_schema = RESET"
+        ));
+        let commit = rig.commit("ALTER TABLE t ADD z DEFAULT 0");
+        (rig.check(&commit)[0].rows.len(), commit.changes.content(), rig.volume.states.remove(1))
+    };
+    let (rows, plain_changes, plain_pages) = add_column(0);
+    assert_eq!(rows, 0);
+    let mut leaves = std::collections::BTreeSet::new();
+    for long in 1..=24 {
+        let (rows, changes, pages) = add_column(long);
+        let differing =
+            Vec::from_iter((0..pages.len()).filter(|at| pages[*at] != plain_pages[*at]));
+        assert_eq!((rows, changes, differing.len()), (1, plain_changes, 1));
+        assert!(leaves.insert(differing[0]));
     }
 }
 
