@@ -138,7 +138,7 @@ impl Database {
 
     /// From now on a transaction may add a column, fill it and cut it, which no statement then shows.
     pub fn expect_schema_edits(&mut self) {
-        self.indexes.may_edit_schema = true;
+        self.indexes.may_edit_schema |= !self.is_opening;
     }
 
     /// Refuses a draft that another SQLite would misread. Gives the catalog of its schema, if that is new.

@@ -105,6 +105,8 @@ pub struct Database {
     serialized: Serialized,
     note: Note,
     untold: Untold,
+    /// Set while the extension has SQLite look at the state that came with the opening.
+    is_opening: bool,
     pub last_error: Option<String>,
 }
 
@@ -148,8 +150,20 @@ impl Database {
             serialized: Serialized::default(),
             note: Note::default(),
             untold: Untold::default(),
+            is_opening: false,
             last_error: None,
         })
+    }
+
+    /// Says whether there is a database to look at. Locks then need no fresh head, until the opening ends.
+    pub fn begin_opening(&mut self) -> bool {
+        let first = self.durable.state.first.as_deref();
+        self.is_opening = first.is_some_and(header::is_sqlite) && !self.connection.is_shared;
+        self.is_opening
+    }
+
+    pub fn end_opening(&mut self) {
+        self.is_opening = false;
     }
 
     pub fn name(&self) -> &str {
@@ -276,7 +290,7 @@ impl Database {
     }
 
     fn begin(&mut self) -> Result<Phase> {
-        if !self.is_live() {
+        if !self.is_live() || self.is_opening {
             return Ok(Phase::Reading);
         }
         let spare_wait = self.spare_wait();

@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{api, authorizer, methods, python, text};
+use super::{Connection, api, authorizer, methods, python, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -58,8 +58,26 @@ unsafe extern "C" fn opening(
 ) -> c_int {
     python::note_opening(db);
     unsafe {
+        learn_encoding(db);
         authorizer::install(db);
         register(db)
+    }
+}
+
+/// Until it has seen a schema, a newer SQLite loads that for any query, to learn the text encoding.
+/// So that `SELECT fencepost_error()` needs no node, it sees one now, and forgets all else of it.
+unsafe fn learn_encoding(db: *mut sys::sqlite3) {
+    unsafe {
+        if !volume(db, null()).is_ok_and(Database::begin_opening) {
+            return;
+        }
+        for sql in [c"SELECT 1", c"PRAGMA writable_schema = RESET"] {
+            // The program's first statement would meet the same failure, and is the one to report it.
+            if let Ok(statement) = Connection::of(&db).prepare(sql) {
+                (api().sqlite3_finalize)(statement);
+            }
+        }
+        volume(db, null()).into_iter().for_each(Database::end_opening);
     }
 }
 
