@@ -21,7 +21,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A node counts no memory for an idle connection. Only its limit on open files bounds their number.
 - A commit was lost with its lane, and the next writer then kept its turn open. The first writer's resend got no answer within its timeout, so the outcome stayed unknown. That is [fixed](bugs/resend-waits-behind-a-turn.md).
 - With 14 nodes under faults, on a machine with a load of 110 to 190, one answer in SQL took 10.01 s against the limit of 10, and several took 9.6 s. Runs on a quieter machine met the limit.
-- A refusal of a whole SQL request, such as that of a `DROP` with foreign keys, can rest on a commit that is then lost. It saves nothing.
 
 ## Tests
 
@@ -33,8 +32,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## From the checks of 0.6's fixes
 
-- One run under faults with nodes of 0.5 and 0.6 gave "no such table" once on a fork, and `EXPIRED` 18 times where nothing should expire. Neither came with new nodes alone. Not traced.
-- A cached query of a view answered once after `DROP VIEW` in the same transaction.
 - One Python script ended with a segmentation fault, and 16 more runs did not.
 - By reading, a real `migrate` deletes the forks of a dry run beside it, which might then pass falsely.
 - By reading, a put of an abandoned recovery can land after the next one has tidied up.
