@@ -1,7 +1,7 @@
 # A transaction was told "no such table", and then read that table (open in the extension)
 
 - **Found by:** a check of a record under faults, by a model. It came once, on a fork in a cluster of 0.5 and 0.6, so the upgrade was suspected.
-- **How it showed:** With the same load, but forks deleted and made thirty times as often, it came in 2 of 978 readers, on new nodes and with no fault. Each had missed a table of a deleted fork, and got its rows in its next request. A writer could likewise commit after it had missed a table that was there by then.
+- **How it showed:** With the same load, but forks deleted and made thirty times as often, it came in 2 of 978 readers, on new nodes and with no fault, and on 0.5 alone too. Each had missed a table of a deleted fork, and got its rows in its next request. A writer could likewise commit after it had missed a table that was there by then.
 - **Cause:** A transaction keeps its state from its first lock on. SQLite takes none to refuse a statement that it is preparing, or for a pragma on a table that it lacks.
 - **Fix:** In an open transaction, both now count as a read. The same load then passed.
 - **Test:** `test_a_transaction_that_has_missed_a_table_stays_at_that_state`.

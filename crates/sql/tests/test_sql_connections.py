@@ -156,7 +156,8 @@ def test_a_transaction_that_has_missed_a_table_stays_at_that_state(stream):
     for it in reader, writer:
         with pytest.raises(SqlError, match="no such table"):
             it.run("BEGIN", TEA)
-    assert (lister := stream()).run("BEGIN", "PRAGMA index_list(stock)")[1] == []
+    lister = stream()
+    assert lister.run("BEGIN", "PRAGMA index_list(stock)")[1] == []
     stream().script(SHOP)
     for it in reader, lister:
         with pytest.raises(SqlError, match="no such table"):

@@ -168,7 +168,7 @@ def test_a_reader_sees_no_unsaved_commit_whatever_its_words(start_cluster, strea
             sale = pool.submit(till.run, SELL)
             while newest() == saved:
                 assert not sale.done()
-            cluster.set_store_faults({"kind": "hang", "path": path})
+            cluster.set_store_faults(*({"kind": "hang", "path": it} for it in (SLOTS, path)))
             answer = pool.submit(stream(on=cluster).run, "BEGIN READONLY", TEA)
             is_early = wait([answer], timeout=0.5).done
             cluster.set_store_faults()

@@ -29,9 +29,13 @@ def end_tokens(binary, eventually):
 
     def end(cluster, *options, notice_s=10):
         key = "identity" if "--retire" in options else "revoked"
-        before, command = cluster.s3("GET", key), [binary, "token", "--store", cluster.store_url]
+
+        def stored():
+            return [cluster.s3("GET", found) for found in cluster.keys(key)]
+
+        before, command = stored(), [binary, "token", "--store", cluster.store_url]
         with subprocess.Popen([*command, *options], env=cluster.env) as ending:
-            eventually(lambda: ending.poll() is not None or cluster.s3("GET", key) != before)
+            eventually(lambda: ending.poll() is not None or stored() != before)
             assert ending.returncode is None
             ending.kill()
         time.sleep(notice_s)

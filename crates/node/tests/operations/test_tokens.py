@@ -82,7 +82,8 @@ def test_nothing_is_saved_for_a_token_once_its_revocation_has_returned(
     # It has then just read the list, and so is as late as can be to hear of a change.
     node.stop()
     node.start()
-    sale, sales = {"requests": [{"type": "sequence", "sql": "INSERT INTO sales VALUES (1)"}]}, []
+    insert = {"type": "sequence", "sql": "INSERT INTO sales VALUES (1)"}
+    sale, sales = {"requests": [insert, {"type": "close"}]}, []
 
     def sell_until_refused():
         sales.append(pool.submit(post, node, SQL, sale, leaked))
