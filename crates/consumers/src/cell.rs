@@ -1,4 +1,4 @@
-//! One object that is replaced by compare-and-swap, at most once a second.
+//! One object that is replaced by compare-and-swap, once a second unless saves have waited long.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -122,7 +122,7 @@ impl<T: Value> Cell<T> {
                 return Ok(Err(other));
             }
             let hold = turn.hold(&self.condition, self.time_at_age(WRITE_GAP));
-            let writable_at = self.time_at_age(WRITE_GAP + hold);
+            let writable_at = turn.unless_overdue(self.time_at_age(WRITE_GAP + hold));
             if writable_at > Instant::now() {
                 sleep_until(writable_at).await;
                 // Another node may have written meanwhile, which starts a new gap.

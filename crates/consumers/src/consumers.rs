@@ -297,6 +297,7 @@ impl Consumers {
         let mut turn = self.turns.lock().remove(&key).unwrap_or_default();
         loop {
             let mut batch = self.take_waiting(&key);
+            turn.begin_waiting();
             let verdicts = in_time(self.write_batch(&key, &mut turn, &mut batch)).await;
             for (index, save) in batch.into_iter().enumerate() {
                 let verdict =

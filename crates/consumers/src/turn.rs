@@ -4,6 +4,7 @@
 //!
 //! In an open race, one node can lose many times in a row, and its workers' leases run out. So a node
 //! holds back a little, and the more lately it has written, the longer. The nodes then go in a circle.
+//! Past seven nodes the circle would outlast a lease, so a node that has waited long writes out of turn.
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const ROUND: Duration = Duration::from_secs(7);
 const HOLD_PER_S: Duration = Duration::from_millis(80);
 /// A node that knows of no rival leaves only the room that a first one needs.
 const HOLD_ALONE: Duration = Duration::from_millis(100);
+/// Half of a worker's lease.
+const WAIT_MAX: Duration = Duration::from_secs(5);
 /// For this long after another node's write, it may want to write again.
 const RIVAL_FOR: Duration = Duration::from_secs(10);
 
@@ -26,9 +29,21 @@ pub struct Turn {
     wrote: Option<(Instant, Condition)>,
     /// When it last saw that another node had written since.
     rival_at: Option<Instant>,
+    /// When the saves that wait now are written, whatever the object's age.
+    overdue_at: Option<Instant>,
 }
 
 impl Turn {
+    /// Notes that saves wait from now on.
+    pub fn begin_waiting(&mut self) {
+        self.overdue_at = Some(Instant::now() + WAIT_MAX);
+    }
+
+    /// When it writes, if its turn comes `at` this time.
+    pub fn unless_overdue(&self, at: Instant) -> Instant {
+        self.overdue_at.map_or(at, |overdue_at| overdue_at.min(at))
+    }
+
     /// How long it holds back, if the object is at `version` and may be written at `free_at`.
     pub fn hold(&mut self, version: &Condition, free_at: Instant) -> Duration {
         let Some((wrote_at, own)) = &self.wrote else { return Duration::ZERO };

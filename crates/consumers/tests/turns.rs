@@ -1,6 +1,6 @@
 //! Busy workers of one consumer on several nodes, in virtual time.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
@@ -13,15 +13,21 @@ use fencepost_bucket::{
 use fencepost_consumers::{Consumers, Heartbeat, Peers};
 use fencepost_core::{Lsn, Share, VolumeName};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 /// Each request takes 20 to 80 ms.
-struct Uneven(MemoryBucket, Arc<dyn Host>);
+struct Uneven {
+    objects: MemoryBucket,
+    host: Arc<dyn Host>,
+    /// If set, it refuses writes until a second after the last.
+    writable_at: Mutex<Option<Instant>>,
+}
 
 impl Uneven {
     async fn wait(&self) {
-        sleep(Duration::from_millis(20) + self.1.jitter(Duration::from_millis(60))).await;
+        sleep(Duration::from_millis(20) + self.host.jitter(Duration::from_millis(60))).await;
     }
 }
 
@@ -33,7 +39,7 @@ impl Bucket for Uneven {
         part: Option<Range<u64>>,
     ) -> Result<Option<Object>, BucketError> {
         self.wait().await;
-        self.0.get(key, part).await
+        self.objects.get(key, part).await
     }
 
     async fn put_paced(
@@ -44,15 +50,22 @@ impl Bucket for Uneven {
         _pace: Pace,
     ) -> Result<Version, BucketError> {
         self.wait().await;
-        self.0.put(key, bytes, when).await
+        if *self.writable_at.lock() > Some(Instant::now()) {
+            return Err(BucketError::Throttled("too many writes of one key".into()));
+        }
+        let version = self.objects.put(key, bytes, when).await?;
+        if let Some(at) = &mut *self.writable_at.lock() {
+            *at = Instant::now() + Duration::from_secs(1);
+        }
+        Ok(version)
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
-        self.0.list(folder).await
+        self.objects.list(folder).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
-        self.0.delete(keys).await
+        self.objects.delete(keys).await
     }
 }
 
@@ -62,6 +75,7 @@ struct Cluster {
     nodes: OnceLock<Vec<Consumers>>,
     /// Those that no question reaches until this changes.
     silent: watch::Sender<BTreeSet<usize>>,
+    has_closed_ports: AtomicBool,
     asked_last: AtomicUsize,
     hub: OnceLock<usize>,
 }
@@ -80,6 +94,9 @@ impl Peers for Link {
 
     async fn ask(&self, address: &str, question: Bytes) -> Option<Bytes> {
         let (cluster, number) = (self.0.clone(), address.parse().unwrap());
+        if cluster.has_closed_ports.load(Relaxed) {
+            return None;
+        }
         if cluster.hub.get() != Some(&number) {
             cluster.asked_last.store(number, Relaxed);
         }
@@ -94,9 +111,10 @@ impl Peers for Link {
 
 impl Cluster {
     fn new(node_count: usize) -> Arc<Self> {
-        let bucket = Arc::new(Uneven(MemoryBucket::default(), Arc::new(VirtualHost::new(0))));
-        let (nodes, silent, asked_last, hub) = Default::default();
-        let cluster = Arc::new(Self { bucket, nodes, silent, asked_last, hub });
+        let (objects, writable_at) = Default::default();
+        let bucket = Arc::new(Uneven { objects, host: Arc::new(VirtualHost::new(0)), writable_at });
+        let (nodes, silent, has_closed_ports, asked_last, hub) = Default::default();
+        let cluster = Arc::new(Self { bucket, nodes, silent, has_closed_ports, asked_last, hub });
         let link = |number: usize| Arc::new(Link(cluster.clone(), number.to_string()));
         let node = |number| Consumers::new(cluster.store()).among(link(number));
         cluster.nodes.get_or_init(|| (0..node_count).map(node).collect());
@@ -104,7 +122,7 @@ impl Cluster {
     }
 
     fn store(&self) -> Store {
-        Store::new(self.bucket.clone(), self.bucket.1.clone())
+        Store::new(self.bucket.clone(), self.bucket.host.clone())
     }
 
     fn node(&self, number: usize) -> &Consumers {
@@ -125,7 +143,10 @@ impl Cluster {
                 let node = self.node(route(number, lsn.0 as usize));
                 if let Ok(given) = node.heartbeat("orders", cursors, heartbeat).await {
                     let is_settled = began.elapsed() > Duration::from_secs(60);
-                    assert!(given == share || !is_settled, "a live worker's share has changed");
+                    assert!(
+                        given == share || !is_settled,
+                        "a live worker's share has changed, among {workers}"
+                    );
                     share = given;
                     sleep(Duration::from_millis(900)).await;
                 }
@@ -159,9 +180,28 @@ async fn workers_keep_their_shares_through_any_number_of_nodes_that_reach_only_a
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a live worker's share has changed")]
 async fn workers_keep_their_shares_through_many_nodes_that_reach_nobody() {
+    for node_count in [8, 16, 33, 64] {
+        let cluster = Cluster::new(node_count);
+        cluster.silent.send_replace((0..node_count).collect());
+        cluster.work(node_count, 180, |worker, _| worker).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_they_do_if_those_nodes_refuse_each_other_at_once() {
+    for node_count in [8, 16, 33, 64] {
+        let cluster = Cluster::new(node_count);
+        cluster.has_closed_ports.store(true, Relaxed);
+        cluster.work(node_count, 180, |worker, _| worker).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a live worker's share has changed")]
+async fn so_they_do_on_a_store_that_takes_one_write_a_second() {
     let cluster = Cluster::new(16);
+    *cluster.bucket.writable_at.lock() = Some(Instant::now());
     cluster.silent.send_replace((0..16).collect());
     cluster.work(16, 180, |worker, _| worker).await;
 }
