@@ -51,15 +51,10 @@ impl Sequencer {
 
     /// Refuses a commit that cannot wait for other writers' turns, or no longer.
     ///
-    /// Only a conflict ends a writer's doubt, so it gets one where that can hold for every copy: a
-    /// tip is good for this tenure alone, and a strict commit only until the next.
+    /// Only a conflict ends a writer's doubt, so it gets one where that can hold for every copy.
     pub(super) fn refuse_as_blocked(&mut self, submission: Submission) {
         let Submission { asker, proposal, .. } = &submission;
-        if proposal.base.tip.is_some()
-            && proposal.is_strict()
-            && let Some(volume) = self.volume_mut(&proposal.volume)
-        {
-            volume.recalls.add(proposal.id.clone(), Lsn::EMPTY, volume.tip().lsn);
+        if self.volume_mut(&proposal.volume).is_some_and(|volume| volume.bar(proposal)) {
             return self.submit(Submission { yields: false, ..submission });
         }
         let why = "other writers hold turns on these pages; nothing was committed";

@@ -144,6 +144,40 @@ fn the_commit_of_a_lapsed_turn_is_refused_for_good_if_the_next_turn_lasts() {
     assert_eq!(rig.answers([resent, overtaken]), ["conflict", "Stale"]);
 }
 
+/// Sends a commit again while another writer keeps its page for long, and gives the answer.
+fn resend_behind_a_long_turn(rig: &mut Rig, proposal: Proposal) -> String {
+    rig.turn(8, &[0]);
+    let resent = rig.commit(proposal);
+    for _ in 0..24 {
+        rig.wait(LAPSE / 2);
+        rig.request(Request::Renew(shop(), 8));
+    }
+    let probe = rig.sequencer.poll_probe().unwrap();
+    rig.sequencer.probe_found_nothing(probe);
+    rig.answers([resent]).concat()
+}
+
+#[test]
+fn so_is_one_that_lists_its_reads_although_later_commits_leave_those_alone() {
+    let (mut rig, late) = (Rig::new(), sale("a", in_turn(1, 7, 0), 0));
+    assert_eq!(resend_behind_a_long_turn(&mut rig, late.clone()), "conflict");
+    rig.request(Request::Release(shop(), 8));
+    let other = rig.commit(sale("b", Lsn(1), 5));
+    rig.store();
+    let copies = [rig.attempt(late.clone(), None), rig.commit(late)];
+    let rerun = rig.attempt(sale("a", in_turn(2, 9, 0), 0), None);
+    rig.store();
+    assert_eq!(rig.answers(copies), ["Stale", "conflict"]);
+    assert_eq!(rig.answers([other, rerun]), ["saved 2", "saved 3"]);
+}
+
+#[test]
+#[should_panic(expected = "it stays in doubt")]
+fn a_commit_of_no_turn_is_settled_behind_a_long_turn() {
+    let answer = resend_behind_a_long_turn(&mut Rig::new(), sale("a", Lsn(1), 0));
+    assert_ne!(answer, "overloaded", "it stays in doubt");
+}
+
 #[test]
 fn only_so_many_commits_wait_for_a_turn() {
     let mut rig = Rig::new();
