@@ -1,11 +1,11 @@
 //! Some keys of the store hang, for every node. The lane goes on selling where it is.
 
-use std::{collections::BTreeSet, sync::OnceLock};
+use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
 
 use fencepost_core::Lane;
 use fencepost_log::Manifest;
-use fencepost_sim::world::{Fate, Kind, Request, dice, ms};
-use fencepost_sim::{Clients, script};
+use fencepost_sim::world::{Fate, Kind, Request, dice, ms, now};
+use fencepost_sim::{Clients, outcomes, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -22,10 +22,64 @@ async fn freeze(
     trap.release().await;
 }
 
+fn slot_of(request: Request<'_>) -> Option<u64> {
+    request.key.strip_prefix("lanes/")?.split('/').nth(2)?.parse().ok()
+}
+
 /// Three slots in every four.
 fn is_a_frozen_slot(request: Request<'_>) -> bool {
-    let name = request.key.strip_prefix("lanes/").and_then(|key| key.split('/').nth(2));
-    name.and_then(|name| name.parse().ok()).is_some_and(|slot: u64| !slot.is_multiple_of(4))
+    slot_of(request).is_some_and(|slot| !slot.is_multiple_of(4))
+}
+
+const LONG_FREEZE_MS: u64 = 20_000;
+
+/// The longest time without a saved sale, through a freeze. Sales must soon go on once it has ended.
+async fn longest_stall(
+    clients: &Clients,
+    node: usize,
+    fits: impl Fn(Request<'_>) -> bool + Send + 'static,
+) -> Duration {
+    let sales = async {
+        let (node, began) = (clients.cluster.node(node), now());
+        let (mut saved_at, mut longest) = (began, ms(0));
+        while saved_at - began < ms(LONG_FREEZE_MS + 5000) {
+            let sold = clients.sell(&node, &shop()).await.unwrap();
+            longest = longest.max(now() - saved_at);
+            assert!(longest < ms(LONG_FREEZE_MS + 3000), "the stall outlasts the freeze");
+            match sold {
+                Ok(_) => saved_at = now(),
+                Err(_) => sleep(ms(50)).await,
+            }
+        }
+        longest
+    };
+    futures::join!(freeze(clients, LONG_FREEZE_MS, fits), sales).1
+}
+
+#[test]
+#[should_panic(expected = "the known stall")]
+fn a_lane_sells_past_eight_frozen_slots_in_a_row() {
+    let stalls = outcomes(three_nodes, async |clients| {
+        let ((_, others), first) = (open_shop(&clients).await, OnceLock::new());
+        let epoch = format!("/{}/", manifest(&clients.cluster).await.epoch);
+        let is_in_the_run = move |request: Request<'_>| {
+            let slot = slot_of(request).filter(|_| request.key.contains(&epoch));
+            slot.is_some_and(|slot| slot.wrapping_sub(*first.get_or_init(|| slot)) < 8)
+        };
+        longest_stall(&clients, others[0], is_in_the_run).await
+    });
+    assert!(stalls.iter().all(|stall| *stall < ms(8000)), "the known stall: {stalls:?}");
+}
+
+#[test]
+#[should_panic(expected = "the known stall")]
+fn a_lane_is_taken_while_its_manifest_is_frozen() {
+    let stalls = outcomes(three_nodes, async |clients| {
+        let ((old, others), key) = (open_shop(&clients).await, Manifest::key(Lane::FIRST));
+        clients.cluster.kill(old);
+        longest_stall(&clients, others[0], move |request| request.key == key).await
+    });
+    assert!(stalls.iter().all(|stall| *stall < ms(8000)), "the known stall: {stalls:?}");
 }
 
 #[test]
