@@ -66,7 +66,7 @@ impl Compactor {
         };
         self.hand_over(standby).await?;
         self.ailments.offered_at = Instant::now();
-        // So long a log takes more time to read than a hand-over allows.
+        // Commits would be refused before the standby has read so long a log.
         if is_failing && waiting_bytes > BACKLOG_BYTES {
             let why = "this node cannot write segments; check its path to the object store";
             return Err(Error::Unavailable(why.into()).into());

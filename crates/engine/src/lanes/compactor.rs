@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::ailments::Ailments;
 use super::flush::{Flush, Reached, Written};
+use super::hand_over::Offer;
 use super::jobs::{Done, Holding, Jobs};
 use super::pacers::{BACKLOG_BYTES, Pacers};
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
@@ -46,6 +47,7 @@ pub struct Compactor {
     pub(super) transfers: Transfers,
     pub(super) ailments: Ailments,
     pub(super) flush: Option<Flush>,
+    pub(super) offer: Option<Offer>,
     pacers: Arc<Pacers>,
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
@@ -75,6 +77,7 @@ impl Compactor {
             transfers: Transfers::new(lane.clone()),
             ailments: Ailments::new(),
             flush: None,
+            offer: None,
             lane,
             manifest,
             fences,
@@ -109,6 +112,7 @@ impl Compactor {
         loop {
             tokio::select! {
                 biased;
+                ready = Offer::answer(&mut self.offer) => self.leave_for(ready).await?,
                 Some(order) = orders.recv() => self.obey(order).await?,
                 arrivals = self.transfers.arrivals() => self.adopt(arrivals).await?,
                 written = Flush::written(&mut self.flush) => self.save_flush(written).await?,

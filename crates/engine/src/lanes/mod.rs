@@ -10,6 +10,7 @@ mod doubts;
 mod drive;
 mod fitness;
 mod flush;
+mod hand_over;
 mod jobs;
 mod moves;
 mod pacers;
@@ -22,9 +23,9 @@ mod start;
 mod transfers;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::{collections::BTreeMap, time::Duration};
 
 use fencepost_core::{Lane, Result};
 use fencepost_log::{Manifest, Takeover};
@@ -40,9 +41,6 @@ use retention::Retention;
 pub use roots::identity_damage;
 pub use running::Running;
 use start::Arrival;
-
-/// How long a node that is ready for a lane waits for its sequencer's fence.
-const HAND_OVER_PATIENCE: Duration = Duration::from_secs(3);
 
 enum Hold {
     Taking,
@@ -154,7 +152,7 @@ impl Lanes {
             let (read, arrivals) = futures::join!(takeover.read_log(), arrivals);
             arrivals.iter().find_map(Arrival::unread).map_or(read, Err)?;
             let fenced = ready.send(takeover.nonce()).is_ok()
-                && takeover.await_fence(HAND_OVER_PATIENCE).await?;
+                && takeover.await_fence(hand_over::FENCE_PATIENCE).await?;
             Ok(fenced.then_some((takeover, arrivals)))
         }));
         nonce.await.ok()

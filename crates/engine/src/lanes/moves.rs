@@ -1,4 +1,4 @@
-//! Planned moves: of shards between lanes, and of a lane between nodes.
+//! Planned moves of shards between lanes.
 //!
 //! A moving shard's volumes wait for five round trips to the bucket. The giver needs three: for the
 //! last slot, the last segments and its manifest. The receiver needs two, to read that manifest and
@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fencepost_core::{Lane, Shard};
-use fencepost_log::{Claim, Content, Fence, FenceKind, Manifest, Slot, give_notice};
-use futures::future::{join, try_join_all};
+use fencepost_log::{Claim, Manifest, give_notice};
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::compactor::{Compactor, Flushed};
@@ -17,8 +17,8 @@ use super::doubts::close_if_in_doubt;
 use super::{Departure, flush::Flush, flush::Reached, start::Arrival};
 use crate::transport::{Call, Order, call};
 
-/// How long a successor may take to read the log. Commits go on meanwhile.
-const RECEIVE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a giver tries to tell a receiver what is coming.
+const FORETELL_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a node that is stopping waits for the segments of a lane that no other node takes.
 const LAST_FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a move waits for open SQL transactions, while others wait for their turns.
@@ -151,8 +151,11 @@ impl Compactor {
         let (env, order) = (self.lane.env.clone(), Order::Expect { from: self.lane.lane, shards });
         self.lane.spawn(async move {
             drop(
-                timeout(RECEIVE_PATIENCE, call::<()>(&*env.network, &home, Call::Order(to, order)))
-                    .await,
+                timeout(
+                    FORETELL_PATIENCE,
+                    call::<()>(&*env.network, &home, Call::Order(to, order)),
+                )
+                .await,
             );
         });
     }
@@ -199,24 +202,8 @@ impl Compactor {
         }
     }
 
-    /// Returns `Ok` if the successor is not ready, and the lane goes on here.
-    pub(super) async fn hand_over(&mut self, successor: String) -> Result<(), Departure> {
-        let (env, lane) = (self.lane.env.clone(), self.lane.lane);
-        let ready = timeout(
-            RECEIVE_PATIENCE,
-            call::<Option<u64>>(&*env.network, &successor, Call::Receive(lane)),
-        );
-        let Ok(Some(Some(nonce))) = ready.await else { return Ok(()) };
-        self.await_unlocked(Shard::all().collect()).await;
-        let slots = self.close(Shard::all(), Some(successor));
-        let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });
-        let fence = Slot { position: self.lane.epoch.slot(slots), content };
-        drop(join(fence.create(&env.store, lane), self.lane.drained(slots)).await);
-        Err(Departure::HandedOver)
-    }
-
     /// Lets the transactions end that hold a whole volume. Their clients cannot run them again.
-    async fn await_unlocked(&mut self, mut shards: Vec<Shard>) {
+    pub(super) async fn await_unlocked(&mut self, mut shards: Vec<Shard>) {
         let deadline = Instant::now() + UNLOCK_PATIENCE;
         loop {
             self.lane.with(|core| shards.retain(|shard| core.sequencer.prepare_to_close(*shard)));
@@ -228,7 +215,11 @@ impl Compactor {
     }
 
     /// Stops answering for shards, and returns how many slots hold their last commits.
-    fn close(&self, shards: impl Iterator<Item = Shard>, leaving_for: Option<String>) -> u64 {
+    pub(super) fn close(
+        &self,
+        shards: impl Iterator<Item = Shard>,
+        leaving_for: Option<String>,
+    ) -> u64 {
         self.lane.with(|core| {
             shards.for_each(|shard| core.sequencer.close(shard));
             core.leaving_for = leaving_for;

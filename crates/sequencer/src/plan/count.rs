@@ -87,9 +87,10 @@ impl LaneCount {
         self.surplus.filter(|_| now >= since + delay).map(|_| most)
     }
 
-    /// A change holds commits back, and their burst would look like a rise.
+    /// A change holds commits back, and their burst would look like a rise. Lanes that are short keep
+    /// their last look, or a change that keeps failing would never let them grow.
     pub fn forget_trend(&mut self) {
-        self.recent.clear();
+        self.recent.truncate(usize::from(self.short_looks > 0));
     }
 
     pub fn shards_moved(&mut self, is_count_kept: bool) {

@@ -214,7 +214,9 @@ impl Planner {
 
 /// If many lanes are full, how many would leave those half full.
 fn relief(lanes: &[LaneLoad], hubs: &[Hub]) -> Option<f64> {
-    let refusing = lanes.iter().filter(|lane| lane.refuses());
+    // Clients hold their starts back for seconds before any is refused, and a second lane costs little.
+    let is_short = |lane: &&LaneLoad| lane.refuses() || (lane.load.is_full && lanes.len() == 1);
+    let refusing = lanes.iter().filter(is_short);
     let full = Vec::from_iter(refusing.map(|lane| lane.load.shortfall()));
     let wanted = 2.0 * full.iter().sum::<f64>() + (lanes.len() - full.len()) as f64;
     (full.len() * FEW_LANES > lanes.len() && !are_most_late(hubs)).then_some(wanted)

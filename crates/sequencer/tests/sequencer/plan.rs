@@ -587,3 +587,22 @@ fn a_bulk_load_that_lasts_gets_lanes_while_they_make_it_faster() {
         assert_eq!(cluster.homes.len(), lanes);
     }
 }
+
+#[test]
+fn a_hand_over_that_keeps_failing_does_not_keep_lanes_from_being_added() {
+    let mut cluster = Cluster::new(8);
+    let homes = cluster.homes.clone();
+    cluster.planner.shunned = homes.values().cloned().collect();
+    let is_split = (0..5).any(|_| {
+        cluster.homes = homes.clone();
+        cluster.look(&trade(15_000.0)) && cluster.homes.len() > 1
+    });
+    assert!(is_split);
+}
+
+#[test]
+fn a_lone_lane_that_rations_is_split_before_it_refuses_anything() {
+    let mut cluster = Cluster { is_slow: true, ..Cluster::new(8) };
+    assert!((0..3).any(|_| cluster.look(&trade(2400.0))));
+    assert_eq!((cluster.changes(&trade(2400.0)), cluster.homes.len()), (0, 2));
+}

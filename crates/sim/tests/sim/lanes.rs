@@ -1,9 +1,11 @@
 //! The lanes' settings, and moves of shards.
 
+use fencepost_consumers::LanePlan;
 use fencepost_core::Lane;
-use fencepost_sim::world::{Kind, Weather, ms, trace};
-use fencepost_sim::{Cluster, Setup, script};
+use fencepost_sim::world::{Fate, Kind, Request, Weather, ms, now, trace};
+use fencepost_sim::{Cluster, Setup, address, script};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -77,5 +79,29 @@ fn a_move_pauses_a_shop_for_five_round_trips_and_edges_read_no_manifest_for_it()
         // The last slot is that of the sale before, and this sale's own put takes its place.
         assert!(longest < ms(ROUND_TRIP_MS * 5 + 50), "{longest:?}");
         assert_eq!(reads.keys(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_lane_leaves_a_shunned_hub_although_its_log_takes_seconds_to_read() {
+    script(three_nodes, async |clients| {
+        let (cluster, (slow, others)) = (&clients.cluster, open_shop(&clients).await);
+        let reads_the_lane = move |request: Request<'_>| {
+            request.node != slow && request.kind == Kind::Get && request.key.starts_with("lanes/")
+        };
+        // The first reads after the manifest's bring the bulk of the log.
+        let bulk_at = Mutex::new(None);
+        cluster.store.intercept(move |request| {
+            let bulk_at = &mut *reads_the_lane(request).then(|| bulk_at.lock())?;
+            *bulk_at = (!request.key.ends_with("/manifest")).then(|| bulk_at.unwrap_or(now()));
+            (*bulk_at == Some(now())).then_some(Fate::ReplyLate(ms(2400)))
+        });
+        let store = cluster.operator();
+        let shun = |plan: &mut LanePlan| plan.shunned = vec![(address(slow), store.host().now())];
+        LanePlan::update(&store, shun).await.unwrap();
+        let has_left = || trace::counted("left the lane: handed over") > 0;
+        sell_until(&clients, others[0], "the lane was handed over", has_left).await;
+        assert!(timed(sell(&clients, others[0])).await.1 < ms(1000));
+        assert_ne!(sequencer(cluster).await, slow);
     });
 }
