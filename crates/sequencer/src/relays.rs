@@ -80,6 +80,16 @@ impl Followers {
         self.relay_of(link).is_some()
     }
 
+    /// Whether it has a relay of which nobody has complained.
+    pub fn has_sound_relay(&self, link: LinkId, now: Duration) -> bool {
+        self.relay_of(link).is_some_and(|relay| !self.shunned.has(relay, now))
+    }
+
+    /// Whether they are so many that relays are worth it.
+    pub fn are_many(&self, fan_out: FanOut) -> bool {
+        self.direct.len() + self.relayed.len() > fan_out.followers
+    }
+
     /// Makes the link a direct follower.
     pub fn add(&mut self, link: LinkId) {
         self.remove(link);
@@ -112,7 +122,7 @@ impl Followers {
         if is_busy {
             (self.commits, self.counted_from) = (0, now);
         }
-        is_busy && self.direct.len() + self.relayed.len() > fan_out.followers
+        is_busy && self.are_many(fan_out)
     }
 
     /// Hands direct followers to relays, and gives each with its relay. Relays are filled one after
@@ -125,7 +135,7 @@ impl Followers {
     ) -> Vec<(LinkId, LinkId)> {
         let mut ranked: Vec<_> = (self.direct.iter())
             .filter_map(|&link| {
-                let served = self.relayed.iter().filter(|(_, relay)| *relay == link).count();
+                let served = self.served_by(link).count();
                 let is_free = served == 0 && !self.kept_direct.has(link, now);
                 Some((is_free, self.shunned.has(link, now), rank(link)?, link, served))
             })
@@ -139,9 +149,40 @@ impl Followers {
             let free = iter::from_fn(|| ranked.pop_back_if(|(is_free, ..)| *is_free));
             assigned.extend(free.take(room).map(|(.., follower, _)| (follower, relay)));
         }
-        self.direct.retain(|link| assigned.iter().all(|(follower, _)| follower != link));
-        self.relayed.extend(&assigned);
+        self.hand_to_relays(&assigned);
         assigned
+    }
+
+    /// Hands the other relays to one, for a sequencer whose link is full. That one then serves up to
+    /// twice the fan-out, and no commit passes more than two relays.
+    pub fn gather<R: Ord>(
+        &mut self,
+        now: Duration,
+        fan_out: FanOut,
+        rank: impl Fn(LinkId) -> Option<R>,
+    ) -> Vec<(LinkId, LinkId)> {
+        let serves_relays =
+            |link| self.served_by(link).any(|follower| self.served_by(follower).next().is_some());
+        let ranked = self.direct.iter().filter_map(|&link| {
+            Some((self.shunned.has(link, now), !serves_relays(link), rank(link)?, link))
+        });
+        let Some((false, .., first)) = ranked.clone().min() else { return Vec::new() };
+        let room = (2 * fan_out.followers).saturating_sub(self.served_by(first).count());
+        let free = ranked.filter(|&(_, may_follow, _, link)| {
+            may_follow && link != first && !self.kept_direct.has(link, now)
+        });
+        let gathered = Vec::from_iter(free.take(room).map(|(.., link)| (link, first)));
+        self.hand_to_relays(&gathered);
+        gathered
+    }
+
+    fn hand_to_relays(&mut self, assigned: &[(LinkId, LinkId)]) {
+        self.direct.retain(|link| assigned.iter().all(|(follower, _)| follower != link));
+        self.relayed.extend(assigned);
+    }
+
+    fn served_by(&self, link: LinkId) -> impl Iterator<Item = LinkId> {
+        self.relayed.iter().filter(move |(_, relay)| *relay == link).map(|(follower, _)| *follower)
     }
 
     fn relay_of(&self, link: LinkId) -> Option<LinkId> {

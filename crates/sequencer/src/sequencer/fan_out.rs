@@ -20,7 +20,8 @@ impl Sequencer {
     }
 
     pub(super) fn assign_relays(&mut self, name: &VolumeName) {
-        let shard = self.shards.get_mut(&name.shard()).expect("it has just published a commit");
+        let is_link_full = self.is_congested();
+        let shard = self.shards.get_mut(&name.shard()).expect("the volume was just found in it");
         let volume = shard.volume(name);
         let lot = volume.head().checksum.0.iter().fold(0, |lot, byte| lot << 8 | u64::from(*byte));
         let rank = |link: LinkId| {
@@ -29,7 +30,11 @@ impl Sequencer {
             let rank = (is_behind, has_lanes, (link.0 ^ lot).wrapping_mul(SCRAMBLE));
             self.addresses.contains_key(&link).then_some(rank)
         };
-        for (link, relay) in volume.followers.assign(self.now, self.fan_out, rank) {
+        let mut assigned = volume.followers.assign(self.now, self.fan_out, rank);
+        if is_link_full {
+            assigned.extend(volume.followers.gather(self.now, self.fan_out, rank));
+        }
+        for (link, relay) in assigned {
             self.replies.push((link, Reply::Relay(name.clone(), self.addresses[&relay].clone())));
             let relayed = &mut self.relaying.entry(link).or_default().volumes;
             if !relayed.contains(name) {
@@ -55,7 +60,7 @@ impl Sequencer {
 /// One link's part in relaying.
 #[derive(Default)]
 pub(super) struct Relaying {
-    has_lanes: bool,
+    pub has_lanes: bool,
     /// Those that it follows through relays, and perhaps some that it no longer does.
     volumes: Vec<VolumeName>,
 }

@@ -47,7 +47,8 @@ impl Sequencer {
         shard.volumes.peek(&locate.volume, located).unwrap_or(Answer::NotHere)
     }
 
-    /// Each asker gets other ones first, so that no one node's link carries all copies.
+    /// Each asker gets other ones first, so that no one node's link carries all copies. Nodes that run
+    /// lanes come last, as all of a lane's sales would wait behind those.
     pub(super) fn writers(&mut self, name: &VolumeName, asker: LinkId) -> Answer {
         let Some(volume) = self.volume_mut(name) else { return Answer::Writers(Vec::new()) };
         let writers = volume.writers.clone();
@@ -55,7 +56,9 @@ impl Sequencer {
         let is_heard =
             |link: &LinkId| self.outflows.get(link).is_some_and(|it| !it.is_silent(self.now));
         let others = writers.into_iter().filter(|link| *link != asker && is_heard(link));
-        let addresses = others.filter_map(|link| self.addresses.get(&link).cloned());
+        let mut others = Vec::from_iter(others);
+        others.sort_by_key(|link| self.relaying.get(link).is_some_and(|node| node.has_lanes));
+        let addresses = others.into_iter().filter_map(|link| self.addresses.get(&link).cloned());
         Answer::Writers(addresses.take(WRITERS_NAMED).collect())
     }
 
@@ -127,14 +130,22 @@ impl Sequencer {
     }
 
     pub(super) fn follow(&mut self, link: LinkId, name: VolumeName, have: Option<Lsn>) {
+        let (now, fan_out) = (self.now, self.fan_out);
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(&name);
+        let wants_no_relay = volume.followers.has_sound_relay(link, now);
         volume.followers.add(link);
         let have = have.filter(|have| volume.is_in_reach(*have));
         let from = have.and_then(|have| volume.recent.state_at(have));
         let from = from.unwrap_or_else(|| volume.head());
-        let reply = Reply::Following(name, from, volume.durable);
+        let is_behind = volume.durable.since(from.lsn) >= fan_out.commits.into();
+        let needs_relay = is_behind && !wants_no_relay && volume.followers.are_many(fan_out);
+        let reply = Reply::Following(name.clone(), from, volume.durable);
         self.replies.push((link, reply));
+        // After a takeover or a late relay, all followers come at once, and each would be sent the backlog.
+        if needs_relay {
+            self.assign_relays(&name);
+        }
     }
 }
 

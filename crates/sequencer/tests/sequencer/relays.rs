@@ -249,3 +249,44 @@ fn cold_nodes_are_sent_to_different_writers_and_to_none_that_has_fallen_silent()
     });
     assert_eq!(named, ["n2 n3 n4", "n3 n4 n5", "n4 n5 n6", "n5 n6 n2"]);
 }
+
+#[test]
+fn a_writer_that_runs_a_lane_is_the_last_to_be_asked_for_copies() {
+    let mut crowd = Crowd::of(2..=4);
+    crowd.rig.sequencer.set_has_lanes(LinkId(2), true);
+    for node in 2..=4 {
+        let proposal = sale(&format!("by-{node}"), Lsn(1), node as PageNo).into();
+        let commit = Question::Commit { proposal, only_copy: true, place: None, peek: None };
+        crowd.request(node, Request::Ask(1, commit));
+    }
+    crowd.replies();
+    let named = crowd.ask(1, Question::Writers(shop()));
+    assert!(matches!(&named, Answer::Writers(it) if it == &["n3", "n4", "n2"]), "{named:?}");
+}
+
+#[test]
+fn a_crowd_that_is_behind_gets_relays_before_the_next_commit() {
+    let mut crowd = Crowd::of(2..=2);
+    crowd.rush();
+    for node in 3..=34 {
+        crowd.rig.sequencer.link_opened(LinkId(node), Some(format!("n{node}")));
+        crowd.request(node, Request::Follow(shop(), Some(Lsn(1))));
+    }
+    assert_eq!(crowd.relays().len(), 30);
+}
+
+#[test]
+fn a_full_link_carries_a_busy_volumes_commits_once() {
+    let mut crowd = Crowd::of(2..=45);
+    crowd.rush();
+    assert_eq!(crowd.direct().len(), 4);
+    [0, 200, 200].into_iter().for_each(|delay_ms| crowd.rig.tick_with_delay(delay_ms));
+    (0..RUSH as PageNo).for_each(|page| crowd.queue(&[page]));
+    crowd.rig.store();
+    crowd.head += RUSH as u64;
+    for _ in 0..30 {
+        crowd.rig.tick_with_delay(0);
+        crowd.replies();
+    }
+    assert_eq!(crowd.direct().len(), 1);
+}
