@@ -3,7 +3,7 @@
 //! The volume's sequencer lists a few nodes in the order in which they first needed the volume. A
 //! node passes its clients' SQL to the first of them that it can reach. If it can reach none, it
 //! joins the list. The second node of a busy volume is its *standby*, and keeps the pages warm.
-//! The two change places when the home is much shorter of CPU.
+//! The two change places when the home is much shorter of CPU. If both are, a guest becomes the standby.
 //!
 //! Nodes may disagree for a while, and then two of them take turns. Only inquiries matter for a
 //! right answer, and [`fencepost_outcome`] has their rules.
@@ -139,10 +139,11 @@ impl Directory {
             // A new sequencer's list is empty. Its seats are left to those who have the pages.
             let is_guest = !known.homes.contains(me) && known.homes.len() > known.failed.len();
             let is_ready = known.choose(me).is_none_or(|home| {
-                home.has_standby_here
-                    && self.replicas.get(volume).is_some_and(|it| self.pages.is_warm(&it))
+                let is_warm = self.replicas.get(volume).is_some_and(|it| self.pages.is_warm(&it));
+                home.has_standby_here && (is_warm || known.is_small)
             });
-            let may_swap = is_ready && known.pace.is_busy(Instant::now());
+            // A guest's figure can only make it the standby.
+            let may_swap = (is_ready || is_guest) && known.pace.is_busy(Instant::now());
             let late_percent = may_swap.then(|| self.env.lateness.percent());
             (known.seats_wanted(), is_guest.then_some(known.permit.tenure), late_percent)
         };

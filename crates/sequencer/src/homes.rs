@@ -1,6 +1,7 @@
 //! A volume's *homes*, the nodes that run its SQL. The list is only advice.
 //!
 //! A home that is short of CPU changes places with its standby, if that has the pages and more time.
+//! If both are short, a node that has time first takes the standby's place.
 
 use std::time::Duration;
 
@@ -15,13 +16,17 @@ use crate::LinkId;
 pub const HOME_LAPSE: Duration = Duration::from_secs(30);
 /// The home, its standby, and two for nodes that reach neither.
 const SEATS_MAX: usize = 4;
-/// A home gives way when its tasks cannot run for this much more of the time than its standby's.
+/// A home gives way when its tasks cannot run for twice as long as its standby's, and this much more.
 const LATE_PERCENT_MARGIN: u8 = 4;
+/// A new standby must fetch the whole volume, and one that makes any home late would tour all nodes.
+const NEW_STANDBY_GAP: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(crate) struct Homes {
     /// The home's comes first.
     seats: Vec<Seat>,
+    /// Until when the standby keeps its place, however late it is.
+    standby_kept_until: Duration,
     /// The head when the volume's followers were last told that its rows are wanted.
     rows_wanted_at: Option<Lsn>,
 }
@@ -50,6 +55,7 @@ impl Homes {
     ) -> impl Iterator<Item = LinkId> {
         self.seats.retain(|seat| is_linked(&seat.link) && now < seat.asked_at + HOME_LAPSE);
         let seat = Seat { link: asker, asked_at: now, late_percent };
+        let cold = Seat { late_percent: None, ..seat };
         match self.seats.iter().position(|seat| seat.link == asker) {
             Some(0) => self.renew_home(seat),
             Some(place) => {
@@ -58,17 +64,30 @@ impl Homes {
                 self.seats[place] =
                     Seat { late_percent: late_percent.map(|it| it.max(faded)), ..seat };
             }
-            None if self.seats.len() < wanted.min(SEATS_MAX) => self.seats.push(seat),
+            None if self.seats.len() < wanted.min(SEATS_MAX) => self.seats.push(cold),
+            None if late_percent.is_some_and(|own| self.would_be_relieved_by(own, now)) => {
+                (self.seats[1], self.standby_kept_until) = (cold, now + NEW_STANDBY_GAP);
+            }
             None => {}
         }
         self.seats.iter().map(|seat| seat.link)
+    }
+
+    /// Whether the home and its standby are both far later than this.
+    fn would_be_relieved_by(&self, late_percent: u8, now: Duration) -> bool {
+        let late = self
+            .seats
+            .iter()
+            .take(2)
+            .filter(|seat| seat.late_percent >= Some(far_later_than(late_percent)));
+        late.count() == 2 && now >= self.standby_kept_until
     }
 
     /// It gives way only when it asks itself, so it is the first to know, and tells its guests.
     fn renew_home(&mut self, home: Seat) {
         let both = home.late_percent.zip(self.seats.get(1).and_then(|seat| seat.late_percent));
         self.seats[0] = home;
-        if both.is_some_and(|(own, standby)| own.saturating_sub(standby) >= LATE_PERCENT_MARGIN) {
+        if both.is_some_and(|(own, standby)| own >= far_later_than(standby)) {
             self.seats.swap(0, 1);
         }
     }
@@ -85,6 +104,11 @@ impl Homes {
     pub fn are_rows_wanted(&self, head: Lsn) -> bool {
         self.rows_wanted_at.is_some_and(|at| head.since(at) < WANTED_COMMITS)
     }
+}
+
+/// The figures of two busy machines differ by chance, and the more so the busier they are.
+fn far_later_than(late_percent: u8) -> u8 {
+    late_percent.saturating_mul(2).saturating_add(LATE_PERCENT_MARGIN)
 }
 
 #[cfg(test)]

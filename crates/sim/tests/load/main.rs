@@ -7,6 +7,8 @@ mod chain;
 mod failures;
 mod full_links;
 mod growth;
+mod homes;
 mod large;
 mod peak;
 mod short_cpu;
+mod slow_hubs;
