@@ -604,5 +604,6 @@ fn a_hand_over_that_keeps_failing_does_not_keep_lanes_from_being_added() {
 fn a_lone_lane_that_rations_is_split_before_it_refuses_anything() {
     let mut cluster = Cluster { is_slow: true, ..Cluster::new(8) };
     assert!((0..3).any(|_| cluster.look(&trade(2400.0))));
-    assert_eq!((cluster.changes(&trade(2400.0)), cluster.homes.len()), (0, 2));
+    assert!((1..SHRINK_LOOKS).all(|_| !cluster.look(&trade(2400.0))));
+    assert_eq!(cluster.homes.len(), 2);
 }
