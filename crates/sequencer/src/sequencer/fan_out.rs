@@ -31,7 +31,8 @@ impl Sequencer {
             self.addresses.contains_key(&link).then_some(rank)
         };
         let mut assigned = volume.followers.assign(self.now, self.fan_out, rank);
-        if is_link_full {
+        // Each turn's grant queues behind the commits of the turn before. Elsewhere one more hop does harm.
+        if is_link_full && volume.turns.holders().1 > self.fan_out.followers {
             assigned.extend(volume.followers.gather(self.now, self.fan_out, rank));
         }
         for (link, relay) in assigned {

@@ -276,10 +276,14 @@ fn a_crowd_that_is_behind_gets_relays_before_the_next_commit() {
 }
 
 #[test]
-fn a_full_link_carries_a_busy_volumes_commits_once() {
+fn a_full_link_carries_a_contended_volumes_commits_once() {
     let mut crowd = Crowd::of(2..=45);
     crowd.rush();
     assert_eq!(crowd.direct().len(), 4);
+    for id in 2..=20 {
+        let terms = TurnTerms { id, lapse: 100 * LAPSE, run: Duration::ZERO, excerpt: None };
+        crowd.rig.ask(Question::Turn(shop(), [99].into_iter().collect(), terms));
+    }
     [0, 200, 200].into_iter().for_each(|delay_ms| crowd.rig.tick_with_delay(delay_ms));
     (0..RUSH as PageNo).for_each(|page| crowd.queue(&[page]));
     crowd.rig.store();
