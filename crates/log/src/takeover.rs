@@ -169,7 +169,7 @@ impl Takeover {
             return Ok(());
         }
         let first = self.deposing.slot(self.walk.frontier());
-        let reads = self.walk.wanted(first.ahead(READS_AHEAD).slot);
+        let reads = self.walk.likeliest(first.ahead(READS_AHEAD).slot);
         self.put_fences(first.slot..=first.ahead(STRIDE - 1 + REACH).slot, reads).await
     }
 

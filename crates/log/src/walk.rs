@@ -109,9 +109,18 @@ impl Walk {
 
     /// The slots before `limit` that have not been seen, and may hold a batch that is still lacking.
     pub fn wanted(&self, limit: u64) -> Vec<Position> {
-        let lacking = (self.next.slot..limit).filter(|n| self.standing(*n) == Standing::Open);
+        let lacking = self.lacking(limit);
         let slots: BTreeSet<_> = lacking.flat_map(|batch| holders(batch, REACH)).collect();
         slots.range(..limit).filter_map(|slot| self.unseen(*slot)).collect()
+    }
+
+    /// Those of them that are such a batch's own. They are enough unless a put has not landed.
+    pub fn likeliest(&self, limit: u64) -> Vec<Position> {
+        self.lacking(limit).filter_map(|batch| self.unseen(batch)).collect()
+    }
+
+    fn lacking(&self, limit: u64) -> impl Iterator<Item = u64> {
+        (self.next.slot..limit).filter(|batch| self.standing(*batch) == Standing::Open)
     }
 
     /// The position of a slot of the current epoch, unless its content is known.
