@@ -106,6 +106,20 @@ async fn a_batch_counts_if_a_later_slot_carries_it_past_holes_and_fences() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_batch_that_a_skim_lacks_costs_one_more_read() {
+    let reads = async |carried: u64| {
+        let (store, old) = lane_with([]).await;
+        let slot = |last: u64| carrier(old, last.saturating_sub(carried)..=last, 0);
+        plant(&store, (0..400).map(slot)).await;
+        let before = store.counts().reads;
+        assert_eq!(take(&store, "second").await.unwrap().unwrap().commits.len(), 400);
+        store.counts().reads - before
+    };
+    // A skim reads every fourth slot.
+    assert_eq!(reads(2).await - reads(3).await, 100);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_successor_reads_a_fraction_of_a_busy_lanes_slots_and_each_batch_once() {
     let (store, old) = lane_with([]).await;
     let mut manifest = Manifest::load(&store, LANE).await.unwrap();
