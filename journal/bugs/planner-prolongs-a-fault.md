@@ -59,8 +59,9 @@ With half the bytes, the limit fell to 0.6, but the least shares of light and he
 | no rise past 2.5 times what is spent | 0.78; 0.79, and a slow recovery | 0.93; 0.907 |
 | that, and 0.7 of the least shares | 0.87; 0.798, and a slow recovery | 0.92; 0.930 |
 
-## A hand-over that keeps failing holds off new lanes: not fixed
+## A hand-over that keeps failing holds off new lanes
 
 In `steady --starved-hubs 3 --hub-mb-s 8`, the one lane tried to leave its hub every 3 s for 45 s, and each try made the planner forget that it was short of lanes.
 Keeping that (753157cc) gave it three lanes, but 573 of 6,652 sales failed in place of 11, in one run. So it was taken back.
 Why the tries fail was not traced. Probably the successor cannot read the log in 2 s over so thin a link.
+That was so, and it is [now fixed](hand-over-keeps-failing.md).

@@ -10,5 +10,5 @@
 - **Test:** `crates/consumers/tests/turns.rs`, which also passed on 40 other seeds, and `python/tests/test_shared_saves.py`. With 32 workers on 16 real nodes, the longest gap between heartbeats fell from 12.3 s to 3.4 s.
 - **Third fix:** Nodes that cannot dial each other had only the circle. On 16 real nodes that advertised closed ports, heartbeats were up to 34 s apart, and shares changed 40 times in 30 s. A node's second handover now also goes to a sequencer, which never hands saves on, and so becomes the writer. The same run then had gaps of 2.4 s, and no change. The test is `workers_keep_their_shares_through_any_number_of_nodes_that_reach_only_a_hub`.
 - **A wrong first try:** The second handover went to the sequencer alone. `workers_keep_their_shares_when_the_hub_is_silent` showed that shares then moved if the writer died too.
-- **Still so:** More than seven nodes that can dial neither each other nor that sequencer have only the circle.
+- **Later:** More than seven nodes that can dial neither each other nor that sequencer had only the circle. They now [write out of turn](isolated-nodes-outlast-a-lease.md).
 - **Cost:** A sequencer writes for a consumer that it has heard of in this way, or from its own clients. A new kind of consumer object, and a new route between peers. Saves that follow each other take 0.1 s longer. One waits up to 5 s more where packets to the last writers vanish.

@@ -1,0 +1,9 @@
+# Eight frozen slots, or a frozen manifest, stop a lane (open)
+
+- **Found by:** [reading](../frozen-store.md#what-is-left), by a model. It had no test.
+- **How it shows:** In the simulator, keys are frozen for 20 s. Behind eight slots in a row, sales stop for 20.5 s. If the sequencer dies while its manifest is frozen, they stop for 21.5 s.
+  So on eight seeds each, the stall ends within 1.5 s of the thaw, and no answer is wrong.
+- **Cause:** Only eight slots can hold a batch. A successor cannot go round them, since any may hold a batch that was acknowledged. Only the manifest says where the log begins,
+  and only its replacement takes the old sequencer's right to delete slots. So in this format, no takeover is safe without those keys.
+- **Tests:** `a_lane_sells_past_eight_frozen_slots_in_a_row` and `a_lane_is_taken_while_its_manifest_is_frozen` are expected to fail. They fail outright if the stall outlasts the freeze by 3 s.
+- **Not built:** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.
