@@ -68,6 +68,8 @@ struct NodeState {
 #[derive(Default)]
 struct ShardState {
     is_away: bool,
+    /// The last spare that failed it while saving other commits. It goes on with the next.
+    left_spare: Option<usize>,
     saved_at: Option<Instant>,
     /// The first and the last of its latest failures.
     failures: Option<(Instant, Instant)>,
@@ -95,8 +97,8 @@ pub struct Tries {
 pub enum Probe {
     /// Gives the first node its shards back.
     Return,
-    /// Takes a spare into use that was slow to connect, if it answers after all.
-    Late(usize),
+    /// Takes a spare into use again, if it answers after all.
+    Spare(usize),
     /// Ends the outage of this volume's shard.
     Outage(VolumeName),
 }
@@ -158,7 +160,7 @@ impl Retries {
                 return node;
             }
             if !std::mem::replace(&mut self.state.lock().nodes[node].is_late, true) {
-                start(Probe::Late(node));
+                start(Probe::Spare(node));
             }
         }
     }
@@ -193,7 +195,12 @@ impl Retries {
             return probes;
         }
         if !matches!(error, ErrorKind::Overloaded(_)) {
+            let was_likely = state.nodes[node].is_likely();
             state.leave(node, shard_of(volume));
+            // Only spares are left that have not even connected.
+            if node != 0 && was_likely && !state.nodes[1..].iter().any(NodeState::is_likely) {
+                probes.push(Probe::Spare(node));
+            }
         }
         if state.is_away() && !std::mem::replace(&mut state.is_returning, true) {
             probes.push(Probe::Return);
@@ -248,9 +255,11 @@ impl Retries {
             Some(head(node, volume).await?.err().filter(ErrorKind::is_transient))
         };
         let any_volume = || "probe".parse().expect("it is a name");
-        if let Probe::Late(node) = probe {
-            let has_failed = fails(node, any_volume()).await?.is_some();
-            self.state.lock().nodes[node].is_late &= has_failed;
+        if let Probe::Spare(node) = probe {
+            if fails(node, any_volume()).await?.is_none() {
+                let node = &mut self.state.lock().nodes[node];
+                (node.has_failed, node.is_late) = (false, false);
+            }
             return Some(());
         }
         let Probe::Outage(volume) = probe else {
@@ -319,7 +328,8 @@ impl NodeState {
 impl State {
     fn node_for(&self, shard: usize) -> usize {
         let spares = if self.shards[shard].is_away { self.nodes.len() - 1 } else { 0 };
-        let order = (shard..shard + spares).map(|place| 1 + place % spares);
+        let first = self.shards[shard].left_spare.unwrap_or(shard);
+        let order = (first..first + spares).map(|place| 1 + place % spares);
         let left = order.filter(|node| !self.nodes[*node].has_failed);
         left.min_by_key(|node| self.nodes[*node].is_late).unwrap_or(0)
     }
@@ -335,12 +345,12 @@ impl State {
     }
 
     fn leave(&mut self, node: usize, shard: usize) {
+        let is_working = is_within(WORKING_FOR, self.nodes[node].saved_at);
         match node {
             // One slow volume must not send all to nodes where they are cold: under load, those would
             // then be slow too.
-            0 if is_within(WORKING_FOR, self.nodes[0].saved_at) => {
-                self.shards[shard].is_away = true
-            }
+            0 if is_working => self.shards[shard].is_away = true,
+            _ if is_working => self.shards[shard].left_spare = Some(node),
             0 => self.shards.iter_mut().for_each(|shard| shard.is_away = true),
             _ => self.nodes[node].has_failed = self.is_away(),
         }
@@ -359,7 +369,7 @@ impl State {
     }
 
     fn return_all(&mut self) {
-        self.shards.iter_mut().for_each(|shard| shard.is_away = false);
+        self.shards.iter_mut().for_each(|shard| (shard.is_away, shard.left_spare) = (false, None));
         self.nodes.iter_mut().for_each(|node| (node.has_failed, node.is_late) = (false, false));
     }
 

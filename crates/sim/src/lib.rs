@@ -17,7 +17,7 @@ mod run;
 mod sweep;
 pub mod world;
 
-pub use clients::{Clients, Follower, Receipt, Receipts, Shop, Trade, sale};
+pub use clients::{Clients, Follower, Receipt, Receipts, Shop, Till, Trade, sale};
 pub use cluster::{Cluster, Setup, address};
 pub use meters::{Meters, Span, seconds};
 pub use node::Node;

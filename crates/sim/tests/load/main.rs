@@ -12,3 +12,4 @@ mod large;
 mod peak;
 mod short_cpu;
 mod slow_hubs;
+mod spares;
