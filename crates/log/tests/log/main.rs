@@ -109,6 +109,9 @@ async fn a_batch_counts_if_a_later_slot_carries_it_past_holes_and_fences() {
 async fn a_batch_that_a_skim_lacks_costs_one_more_read() {
     let reads = async |carried: u64| {
         let (store, old) = lane_with([]).await;
+        let mut manifest = Manifest::load(&store, LANE).await.unwrap();
+        manifest.floor = old.slot(0);
+        assert!(matches!(manifest.save(&store).await, Ok(Save::Won)));
         let slot = |last: u64| carrier(old, last.saturating_sub(carried)..=last, 0);
         plant(&store, (0..400).map(slot)).await;
         let before = store.counts().reads;
