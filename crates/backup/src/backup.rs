@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::forks::{Entries, too_far_ahead};
 use crate::generation::{Entry, Generation};
 use crate::keep::{self, KEEP_DEFAULT};
-use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Versions, another_cluster};
+use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Settings, Versions, another_cluster};
 use crate::shard::{Copied, Ends, Heads, of_backup};
 use crate::{Progress, copier::Copier, origin::Origin, recover, sweep::Sweep};
 
@@ -287,6 +287,10 @@ impl Backup {
         let (source, cluster) = (&self.source, draft.generation.cluster);
         let (mut settings, mut versions) =
             (draft.generation.settings.clone(), draft.versions.clone());
+        if self.options.takes_over && self.origin(&draft.generation).await?.1 {
+            // What another copy lacks is not lost. A recovery to an earlier time may have undone it.
+            (settings, versions) = (Settings::default().with_lasting(&settings), Versions::new());
+        }
         faults.extend(settings.update(source, (BEFORE_LOGS, cluster), &mut versions).await?);
         let began = source.host().now();
         // A damaged lane must not keep a revocation out of the backup.

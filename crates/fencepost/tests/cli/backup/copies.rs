@@ -55,6 +55,21 @@ async fn a_copy_with_every_commit_feeds_the_backup_only_once_it_takes_over() {
 }
 
 #[tokio::test]
+async fn a_take_over_brings_back_no_setting_that_a_recovery_has_undone() {
+    let (live, drill) = (Shell::new().await, Spare::new().await);
+    live.sell(1);
+    live.succeeds(&drill.backup());
+    let time = jiff::Timestamp::now();
+    live.ok("fencepost retention --store $STORE 9d");
+    live.succeeds(&drill.backup());
+    drill.0.succeeds(&format!("{RECOVER} --time {time}"));
+    drill.0.succeeds(&format!("{} --take-over", drill.backup()));
+    drill.0.remove("").await;
+    drill.0.succeeds(RECOVER);
+    assert!(!drill.0.ok("fencepost retention --store $STORE").contains("9d"));
+}
+
+#[tokio::test]
 async fn a_bucket_that_was_put_back_with_every_commit_is_refused_before_any_node_runs() {
     let (mut shell, spare) = (Shell::new().await, Spare::new().await);
     shell.sell(1);
