@@ -157,11 +157,15 @@ impl Source {
             None => None,
         };
         let is_another = (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
-            || (marker.generation_nonce.0.is_some() && namesake.is_some_and(|it| !names(&it)));
+            || (marker.generation_nonce.0.is_some()
+                && namesake.as_ref().is_some_and(|it| !names(it)));
         let refusal = if is_another && !is_abandoned {
             "a recovery from another backup or to another time has begun in the store; run that \
              one again, or recover to a new prefix"
         } else if marker.stage == Stage::Finishing {
+            if namesake.is_some_and(|it| names(&it) && it.has_content_of(&self.chosen)) {
+                return Ok((marker, version));
+            }
             "the store has most of a recovery of another generation, and this backup may have \
              newer commits; recover to a new prefix"
         } else {

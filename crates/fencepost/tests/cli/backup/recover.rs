@@ -213,6 +213,12 @@ async fn a_recovery_that_is_run_again_takes_no_older_generation_and_no_other_bac
     back_up_twice();
     spare.0.fails(&from_far, "from another backup");
     spare.0.fails(RECOVER, "newer commits");
+
+    spare.0.remove("").await;
+    cut_short(&spare, "identity").await;
+    shell.succeeds(&spare.backup());
+    assert_eq!(spare.0.succeeds(RECOVER)["generation"], 4);
+    assert_eq!(spare.0.volumes(), shell.volumes());
 }
 
 #[tokio::test]
