@@ -103,6 +103,10 @@ def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
         ("1_upgrade", "1_downgrade"),
         ("1_x", "rollback_1_x"),
         ("1_make", "rollback/1_drop"),
+        ("1_make", "1_undo"),
+        ("1_make", "rollback_1"),
+        ("1_make", "1_drop_it_down"),
+        ("1_make", "1_makeDown"),
     ],
 )
 def test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too(shop, up, down):

@@ -40,13 +40,7 @@ const FILLERS: [&str; 12] = [
 /// another sign than a dot, as with db-migrate, the word counts only beside the file that it undoes.
 pub fn check_name(file: &Path, names_beside: &HashSet<String>) -> Result<()> {
     let name = name_of(file);
-    let parts = |name: &str, left_out: &[&str]| {
-        let all = name.split(['-', '_', ' ', '.']);
-        Vec::from_iter(all.filter(|part| !left_out.contains(part)).map(String::from))
-    };
-    let stem = parts(&name, &BACK);
-    let has_twin = stem != parts(&name, &[])
-        && names_beside.iter().any(|it| parts(it, &FORTH) == stem || parts(it, &[]) == stem);
+    let has_twin = names_beside.iter().any(|other| *other != name && undoes(&name, other));
     let folder = name_of(file.parent().unwrap_or(file));
     let is_marked = name.split('.').chain([&*folder]).any(|part| BACK.contains(&part));
     ensure!(
@@ -54,6 +48,25 @@ pub fn check_name(file: &Path, names_beside: &HashSet<String>) -> Result<()> {
         "by its name, this file takes a migration back; name only the other files"
     );
     Ok(())
+}
+
+/// Whether `name` has a word for the way back, and else the same words or numbers as `other`.
+fn undoes(name: &str, other: &str) -> bool {
+    let parts = |name: &str, left_out: &[&str]| {
+        let all = name.split(['-', '_', ' ', '.']);
+        Vec::from_iter(all.filter(|part| !left_out.contains(part)).map(String::from))
+    };
+    let numbers_and_words = |name| -> (Vec<_>, Vec<_>) {
+        parts(name, &[""]).into_iter().partition(|part| part.bytes().all(|it| it.is_ascii_digit()))
+    };
+    let (stem, (numbers, words)) = (parts(name, &BACK), numbers_and_words(name));
+    let has_its_words =
+        stem != parts(name, &[]) && [&FORTH[..], &[]].map(|it| parts(other, it)).contains(&stem);
+    let has_its_numbers = !numbers.is_empty() && numbers == numbers_and_words(other).0;
+    let is_back = |word: Option<&String>| word.is_some_and(|it| BACK.contains(&it.as_str()));
+    has_its_words
+        || (has_its_numbers && (is_back(words.first()) || is_back(words.last())))
+        || name.strip_prefix(other).is_some_and(|rest| BACK.contains(&rest))
 }
 
 /// Many tools keep the way back in the migration's own file, below a comment.
