@@ -7,15 +7,10 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use fencepost_bucket::{Identity, Store};
 use fencepost_core::{Error, Result};
-use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::policy::{Policy, no_token};
 use super::{Grant, Keys, Pass, Tokens};
-
-/// A read of the list or the identity is overdue this long after the last. That leaves the time to
-/// ask a few peers within the 10 s that a revocation takes.
-const OVERDUE: Duration = Duration::from_secs(6);
 
 /// A node's policy for clients. It lets programs on this machine do anything, until it demands
 /// tokens. It never goes back.
@@ -23,18 +18,15 @@ pub struct Gate {
     policy: Arc<Policy>,
     /// Whether it demands tokens before the store has issued one.
     is_guarded: bool,
-    /// The uptime at which the identity was last read.
-    identified_at: Mutex<Duration>,
     _watch: AbortOnDropHandle<()>,
 }
 
 impl Gate {
     /// A gate that is not guarded from the start will be once the store has issued a token.
     pub fn new(store: Store, tokens: Tokens, is_guarded: bool) -> Self {
-        let identified_at = tokens.read_at.into();
         let policy = Arc::new(Policy::new(store, tokens));
         let _watch = AbortOnDropHandle::new(tokio::spawn(policy.clone().watch()));
-        Self { policy, is_guarded, identified_at, _watch }
+        Self { policy, is_guarded, _watch }
     }
 
     /// Takes it as proved that the store has issued a token, even if the bucket does not show that.
@@ -51,36 +43,55 @@ impl Gate {
     pub fn refresh(&self, keys: &Keys, identity: Option<&Identity>) {
         if let Some(identity) = identity {
             keys.update(identity);
-            *self.identified_at.lock() = self.policy.store.host().uptime();
         }
         self.policy.retire_secrets_before(*keys.in_force().start());
+        if identity.is_some() {
+            self.policy.news.write().identified_at = self.now();
+        }
     }
 
     /// Whether a token may have ended that the bucket has not told it of in time.
     pub(crate) fn is_behind(&self) -> bool {
-        let read_at = Duration::min(*self.identified_at.lock(), *self.policy.listed_at.lock());
-        self.policy.issued.is_cancelled() && self.policy.store.host().uptime() > read_at + OVERDUE
+        self.policy.issued.is_cancelled() && self.policy.news.read().is_overdue(self.now())
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.policy.now()
     }
 
     /// The tokens that have ended, for a peer that is behind.
     pub(crate) fn tell(&self, keys: &Keys) -> Bytes {
-        let ended = (keys.first_listed(), self.policy.revoked());
+        let age = self.policy.news.read().age(self.now());
+        let ended = (keys.first_listed(), self.policy.revoked(), age);
         postcard::to_stdvec(&ended).expect("the list has no unsized sequences").into()
     }
 
     /// Takes in what a peer [tells](Gate::tell).
-    pub(crate) fn hear(&self, keys: &Keys, told: &[u8]) {
-        if let Ok((first_secret, revoked)) = postcard::from_bytes(told) {
+    pub(crate) fn hear(&self, keys: &Keys, asked_at: Duration, told: &[u8]) {
+        if let Ok((first_secret, revoked, age)) = postcard::from_bytes(told) {
             self.policy.revoke(revoked);
             keys.retire_before(first_secret);
             self.refresh(keys, None);
+            self.policy.news.write().hear(asked_at, age);
         }
+    }
+
+    /// Reads at once if its news is stale, so that no request gets in before that after an outage.
+    async fn catch_up(&self, keys: &Keys) {
+        let read = || async {
+            let (_, identity) =
+                tokio::join!(self.policy.read_list(), Identity::load(&self.policy.store));
+            self.refresh(keys, identity.ok().flatten().as_ref());
+        };
+        self.policy.read_if(|| self.policy.news.read().is_stale(self.now()), read).await;
     }
 
     pub(crate) async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {
         let grant = self.grant(keys, request)?;
         if grant.is_tokenless() {
             self.policy.renew().await;
+        } else {
+            self.catch_up(keys).await;
         }
         self.policy.check(&grant)?;
         Ok(Pass { grant: Arc::new(grant), policy: self.policy.clone() })

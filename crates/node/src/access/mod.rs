@@ -4,6 +4,7 @@ mod gate;
 mod grant;
 mod keys;
 mod marker;
+mod news;
 mod pass;
 mod policy;
 mod revoked;

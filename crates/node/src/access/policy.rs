@@ -4,11 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::{sync::watch, time::sleep, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::marker::{self, OPEN_LEASE, Tokens};
+use super::news::{News, TICK};
 use super::{Grant, revoked::Revoked};
 
 /// Between two reads of the same object, until the store has issued a token and after that.
@@ -23,8 +24,7 @@ pub(super) struct Policy {
     pub issued: CancellationToken,
     /// The uptime at which the last read began that found no sign of a token.
     open_at: Mutex<Duration>,
-    /// The same for the last read that found the list.
-    pub listed_at: Mutex<Duration>,
+    pub news: RwLock<News>,
     /// Held by the one request that is renewing the lease.
     renewing: tokio::sync::Mutex<()>,
     ended: watch::Sender<Ended>,
@@ -58,7 +58,7 @@ impl Policy {
             store,
             issued,
             open_at: tokens.read_at.into(),
-            listed_at: tokens.read_at.into(),
+            news: News::read_at(tokens.read_at).into(),
             renewing: Default::default(),
             ended,
         }
@@ -87,7 +87,13 @@ impl Policy {
                 self.look(self.read_list()).await;
             }
         };
-        tokio::join!(marker, list);
+        let ticks = async {
+            loop {
+                self.news.write().tick(self.now());
+                sleep(TICK).await;
+            }
+        };
+        tokio::join!(marker, list, ticks);
     }
 
     async fn look(&self, finds_token: impl Future<Output = Result<bool>>) {
@@ -100,15 +106,24 @@ impl Policy {
 
     /// Looks at once if the lease is out, so that requests go on as soon as the store is back.
     pub async fn renew(&self) {
-        if self.has_lapsed() {
+        self.read_if(|| self.has_lapsed(), || self.note(marker::is_marked(&self.store))).await;
+    }
+
+    /// Waits briefly for a read. Requests take turns, so that one read may do for all.
+    pub async fn read_if<F: Future>(&self, is_needed: impl Fn() -> bool, read: impl FnOnce() -> F) {
+        if is_needed() {
             let renew = async {
                 let _alone = self.renewing.lock().await;
-                if self.has_lapsed() {
-                    self.note(marker::is_marked(&self.store)).await;
+                if is_needed() {
+                    Box::pin(read()).await;
                 }
             };
             drop(timeout(RENEWAL_PATIENCE, renew).await);
         }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.store.host().uptime()
     }
 
     fn has_lapsed(&self) -> bool {
@@ -116,11 +131,11 @@ impl Policy {
     }
 
     fn lease_left(&self) -> Option<Duration> {
-        (*self.open_at.lock() + OPEN_LEASE).checked_sub(self.store.host().uptime())
+        (*self.open_at.lock() + OPEN_LEASE).checked_sub(self.now())
     }
 
     async fn note(&self, finds_token: impl Future<Output = Result<bool>>) {
-        let began = self.store.host().uptime();
+        let began = self.now();
         match finds_token.await {
             Ok(true) if !self.issued.is_cancelled() => {
                 tracing::info!("the store has issued a token, so every node demands one");
@@ -135,12 +150,15 @@ impl Policy {
         }
     }
 
-    async fn read_list(&self) -> Result<bool> {
-        let began = self.store.host().uptime();
-        let Some(list) = Revoked::read(&self.store).await? else { return Ok(false) };
-        self.revoke(list);
-        *self.listed_at.lock() = began;
-        Ok(true)
+    pub async fn read_list(&self) -> Result<bool> {
+        let began = self.now();
+        let found = Revoked::read(&self.store).await.map(|it| it.map(|list| self.revoke(list)));
+        // A list that is missing or damaged has no new revocation either.
+        if matches!(found, Ok(_) | Err(Error::Damaged { .. })) {
+            let mut news = self.news.write();
+            news.listed_at = news.listed_at.max(began);
+        }
+        Ok(found?.is_some())
     }
 
     /// Lists arrive in any order, from the bucket and from peers, so none takes a revocation back.
@@ -165,16 +183,21 @@ impl Policy {
     }
 
     /// The same for the use of a volume or a consumer, which a node without tokens allows only while
-    /// it can tell that none has been issued.
+    /// it can tell that none has been issued. One that wakes from a pause must first have news.
     pub fn check_use(&self, grant: &Grant) -> Result<()> {
         self.check(grant)?;
         if grant.is_tokenless() && self.has_lapsed() {
             return Err(lapsed());
         }
+        if !grant.is_tokenless() && self.news.read().has_overslept(self.now()) {
+            let why =
+                "this node was paused, and has yet to hear which tokens have ended; try again";
+            return Err(Error::Unavailable(why.into()));
+        }
         Ok(())
     }
 
-    /// Resolves, with the reason, once [`Policy::check_use`] fails.
+    /// Resolves, with the reason, once the token has ended or the lease has lapsed.
     pub fn withdrawn(self: &Arc<Self>, grant: Arc<Grant>) -> impl Future<Output = Error> + use<> {
         // A child, so that streams do not all contend for one lock.
         let (issued, mut ended) = (self.issued.child_token(), self.ended.subscribe());

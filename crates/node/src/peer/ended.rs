@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use fencepost_service::Service;
 
 use super::{ENDED_ROUTE, PeerNetwork, patience};
 use crate::access::{Gate, Keys};
@@ -13,17 +14,30 @@ use crate::access::{Gate, Keys};
 const ASK_GAP: Duration = Duration::from_secs(1);
 
 /// Never ends. It asks one peer after the other, and waits for none.
-pub async fn hear_of_ended_tokens(network: Arc<PeerNetwork>, gate: Arc<Gate>, keys: Keys) {
+pub async fn hear_of_ended_tokens(
+    network: Arc<PeerNetwork>,
+    service: Arc<dyn Service>,
+    gate: Arc<Gate>,
+    keys: Keys,
+) {
     for turn in 0.. {
         tokio::time::sleep(ASK_GAP).await;
         if gate.is_behind()
-            && let Some(peer) = network.linked_peer(turn)
+            && let Some(peer) = network.linked_peer(turn).or_else(|| other_member(&*service, turn))
         {
             let (network, gate, keys) = (network.clone(), gate.clone(), keys.clone());
             tokio::spawn(async move {
+                let asked_at = gate.now();
                 let answer = network.post(ENDED_ROUTE, &peer, Bytes::new(), patience(&[])).await;
-                answer.map(|answer| gate.hear(&keys, &answer))
+                answer.map(|answer| gate.hear(&keys, asked_at, &answer))
             });
         }
     }
+}
+
+/// For the sequencer of all lanes, which has dialled no link itself.
+fn other_member(service: &dyn Service, turn: usize) -> Option<Arc<str>> {
+    let mut status = service.status();
+    status.members.retain(|member| member.address != status.address);
+    Some(status.members[turn.checked_rem(status.members.len())?].address.as_str().into())
 }

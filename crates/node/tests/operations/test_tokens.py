@@ -159,6 +159,32 @@ def test_a_token_also_ends_on_a_node_that_has_peers_but_no_bucket(
     assert [post(edge, COMMITS, {"base": 1}, token) for token in (leaked, other)] == [401, 200]
 
 
+def test_so_it_does_on_a_sequencer_that_cannot_read_the_list(start_cluster, end_tokens, eventually):
+    cluster = start_cluster(nodes=1)
+    [sequencer], leaked = cluster.nodes, cluster.run("token", "--all", "--write").strip()
+    assert post(sequencer, COMMITS, COMMIT, leaked) == 200
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="edge"):
+        cluster.add_node("--no-lanes")
+    cluster.set_store_faults({"kind": "hang", "client": "test", "path": "revoked"})
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="operator"):
+        end_tokens(cluster, "--revoke", leaked, notice_s=0)
+    eventually(lambda: post(sequencer, SQL, {"requests": []}, leaked) == 401)
+
+
+def test_a_node_that_slept_through_a_revocation_saves_nothing_for_it(
+    start_cluster, end_tokens, eventually
+):
+    cluster = start_cluster(nodes=1)
+    [node], leaked = cluster.nodes, cluster.run("token", "--all", "--write").strip()
+    node.pause()
+    end_tokens(cluster, "--revoke", leaked)
+    cluster.set_store_faults({"kind": "hang", "path": "revoked"})
+    node.resume()
+    assert post(node, COMMITS, COMMIT, leaked) in (401, 503)
+    cluster.set_store_faults()
+    eventually(lambda: post(node, COMMITS, COMMIT, leaked) == 401)
+
+
 @pytest.mark.parametrize("cure", ["restore", "delete"])
 def test_a_damaged_list_of_revoked_tokens_is_cured_as_the_manual_says(
     start_cluster, end_tokens, cure

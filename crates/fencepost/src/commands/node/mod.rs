@@ -87,7 +87,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let (service, peer) = (engine.clone(), engine.clone());
     let gate = Arc::new(Gate::new(store.clone(), tokens, args.is_guarded()));
     first_token::remember(&args.cache_dir, &identity, &gate);
-    tokio::spawn(hear_of_ended_tokens(network, gate.clone(), keys.clone()));
+    tokio::spawn(hear_of_ended_tokens(network, engine.clone(), gate.clone(), keys.clone()));
     server.open(Parts {
         service,
         peer,

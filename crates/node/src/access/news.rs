@@ -1,0 +1,98 @@
+//! How current a node's knowledge of ended tokens is. All times are uptimes.
+
+use std::time::Duration;
+
+use super::rotation::NOTICE;
+
+/// How often a node notes that it is running.
+pub const TICK: Duration = Duration::from_secs(1);
+/// A longer gap between two ticks is a pause.
+const TICK_GAP_MAX: Duration = Duration::from_secs(4);
+/// A node that has had no news this long after a pause is taken to be cut off.
+const WAKING_TIME: Duration = Duration::from_secs(10);
+/// News is overdue at this age. That leaves the time to ask a few peers within the [`NOTICE`].
+const OVERDUE: Duration = Duration::from_secs(6);
+
+pub struct News {
+    /// When the last read of the revoked tokens began that the bucket has answered.
+    pub listed_at: Duration,
+    /// When the identity was last read.
+    pub identified_at: Duration,
+    /// A peer has told what it knew of both as of then.
+    heard_of: Duration,
+    ticked_at: Duration,
+    /// When it will have had the time to catch up with its last pause.
+    awake_at: Duration,
+}
+
+impl News {
+    pub fn read_at(time: Duration) -> Self {
+        Self {
+            listed_at: time,
+            identified_at: time,
+            heard_of: time,
+            ticked_at: time,
+            awake_at: time,
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now > std::mem::replace(&mut self.ticked_at, now) + TICK_GAP_MAX {
+            self.awake_at = now + WAKING_TIME;
+        }
+    }
+
+    /// A peer has answered with news of that `age`.
+    pub fn hear(&mut self, asked_at: Duration, age: Duration) {
+        self.heard_of = self.heard_of.max(asked_at.saturating_sub(age));
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.listed_at.min(self.identified_at).max(self.heard_of))
+    }
+
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.age(now) > OVERDUE
+    }
+
+    /// Whether a token that it takes for good may have ended on every other node.
+    pub fn is_stale(&self, now: Duration) -> bool {
+        self.age(now) > NOTICE
+    }
+
+    /// Whether that may be only because the node has not been running.
+    pub fn has_overslept(&self, now: Duration) -> bool {
+        self.is_stale(now) && (now > self.ticked_at + TICK_GAP_MAX || now < self.awake_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds in which it refuses tokens, if it runs in these and gets no news.
+    fn refusing(seconds: impl Iterator<Item = u64>) -> Vec<u64> {
+        let mut news = News::read_at(Duration::ZERO);
+        Vec::from_iter(seconds.filter(|second| {
+            let now = Duration::from_secs(*second);
+            let refuses = news.has_overslept(now);
+            news.tick(now);
+            refuses
+        }))
+    }
+
+    #[test]
+    fn a_node_that_is_cut_off_keeps_its_last_list_except_just_after_a_pause() {
+        assert!(refusing(0..60).is_empty());
+        assert_eq!(refusing((0..3).chain(20..60)), Vec::from_iter(20..30));
+    }
+
+    #[test]
+    fn a_peers_news_is_no_fresher_than_its_own_read() {
+        let (mut news, now) = (News::read_at(Duration::ZERO), Duration::from_secs(30));
+        news.hear(now, Duration::from_secs(25));
+        assert!(news.is_stale(now));
+        news.hear(now, Duration::from_secs(5));
+        assert!(!news.is_overdue(now));
+    }
+}

@@ -1,0 +1,13 @@
+# A node took a revoked token after a pause or an outage, and a sequencer asked no peer
+
+- **Found by:** an independent test under faults, by a model.
+- **How it showed:** A node was paused while `token --revoke-subject` ran. When it woke, the token read a later row there, and saved one. After an outage of the bucket, it sold for up to 4 s more.
+  And a sequencer that could not read `revoked` took it for as long as that lasted, while its peers refused it.
+- **Cause:** A request never looked at the age of the node's list. And a node asked only peers that it had dialled, which the sequencer of all lanes has none of.
+- **Fix:** `access::news` keeps that age, and a peer tells the age of its own.
+  - Past 10 s, a new request first waits up to 500 ms for a read of the list and the identity.
+  - If the node has not been running, it also refuses each use of a token as `unavailable` until it has news, for 10 s at most. That covers open sessions.
+  - A node without a dialled link asks the cluster's members.
+- **Not taken:** Refusing for as long as the list is stale. A fault of that one object would then stop every sale.
+- **Tests:** `test_a_node_that_slept_through_a_revocation_saves_nothing_for_it`, `test_so_it_does_on_a_sequencer_that_cannot_read_the_list`, and those in `news.rs`. The read after an outage has none of its own.
+- **Cost:** Each check of a token reads the clock once more. While no node can read the list, each HTTP request with a token waits up to 500 ms.
