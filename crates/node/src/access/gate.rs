@@ -62,17 +62,19 @@ impl Gate {
     /// The tokens that have ended, for a peer that is behind.
     pub(crate) fn tell(&self, keys: &Keys) -> Bytes {
         let age = self.policy.news.read().age(self.now());
-        let ended = (keys.first_listed(), self.policy.revoked(), age);
+        let ended = (keys.first_listed(), self.policy.revoked(), age, keys.newest_number());
         postcard::to_stdvec(&ended).expect("the list has no unsized sequences").into()
     }
 
     /// Takes in what a peer [tells](Gate::tell).
     pub(crate) fn hear(&self, keys: &Keys, asked_at: Duration, told: &[u8]) {
-        if let Ok((first_secret, revoked, age)) = postcard::from_bytes(told) {
+        if let Ok((first_secret, revoked, age, newest_secret)) = postcard::from_bytes(told) {
             self.policy.revoke(revoked);
             keys.retire_before(first_secret);
             self.refresh(keys, None);
-            self.policy.news.write().hear(asked_at, age);
+            let mut news = self.policy.news.write();
+            news.hear(asked_at, age);
+            news.newest_secret = news.newest_secret.max(newest_secret);
         }
     }
 
@@ -97,6 +99,10 @@ impl Gate {
         Ok(Pass { grant: Arc::new(grant), policy: self.policy.clone() })
     }
 
+    fn lacks_secret(&self, keys: &Keys) -> bool {
+        keys.newest_number() < self.policy.news.read().newest_secret
+    }
+
     fn grant(&self, keys: &Keys, request: &Parts) -> Result<Grant> {
         let headers = &request.headers;
         let host = request.uri.authority().map(Authority::as_str).or(text(headers, header::HOST));
@@ -109,6 +115,13 @@ impl Gate {
             Ok(grant) => {
                 self.note_token();
                 grant
+            }
+            // Its client then tries another node.
+            Err(_) if self.lacks_secret(keys) && token(headers).is_ok() => {
+                return Err(Error::Unavailable(
+                    "this node cannot read the newest secret from its object store; use another"
+                        .into(),
+                ));
             }
             Err(refusal) if self.is_guarded || self.policy.issued.is_cancelled() => {
                 return Err(refusal);

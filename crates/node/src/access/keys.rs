@@ -106,6 +106,10 @@ impl Keys {
         self.0.read().secrets[0].number
     }
 
+    pub(super) fn newest_number(&self) -> u32 {
+        self.0.read().newest().number
+    }
+
     /// Takes in a retirement that a peer has read.
     pub(super) fn retire_before(&self, first: u32) {
         let mut ring = self.0.write();

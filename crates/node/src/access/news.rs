@@ -18,7 +18,9 @@ pub struct News {
     pub listed_at: Duration,
     /// When the identity was last read.
     pub identified_at: Duration,
-    /// A peer has told what it knew of both as of then.
+    /// The number of the newest secret that a peer has. No peer tells the secret itself.
+    pub newest_secret: u32,
+    /// A peer has told what it knew of the list and the identity as of then.
     heard_of: Duration,
     ticked_at: Duration,
     /// When it will have had the time to catch up with its last pause.
@@ -30,6 +32,7 @@ impl News {
         Self {
             listed_at: time,
             identified_at: time,
+            newest_secret: 0,
             heard_of: time,
             ticked_at: time,
             awake_at: time,

@@ -131,6 +131,8 @@ def test_a_node_with_only_a_retired_secret_loses_its_open_links(start_cluster, e
     cluster.run("token", "--rotate", "--overlap", "30d")
     with fencepost.Client(stolen, token=old_token) as thief:
         assert thief.commit("shop", 1, page) == 2
+    with fencepost.Client([stolen, honest], token=issue(cluster, "both")[0]) as till:
+        assert till.head("shop").lsn == 2
     end_tokens(cluster, "--retire")
     with fencepost.Client(stolen, token=old_token, timeout=3) as thief:
         with pytest.raises((fencepost.Unavailable, fencepost.OutcomeUnknown)):
