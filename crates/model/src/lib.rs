@@ -12,8 +12,10 @@ pub mod forwarded;
 pub mod freshness;
 pub mod moves;
 pub mod overlap;
+pub mod pins;
 mod protocol;
 pub mod segments;
+pub mod strays;
 mod tenures;
 
 pub use protocol::{Protocol, Rules, Steps, Verdict, explore};

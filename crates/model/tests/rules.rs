@@ -123,6 +123,24 @@ model! {
 }
 
 model! {
+    strays::Strays,
+    needs_refuses_fenced_uploads: RefusesFencedUploads,
+    needs_upload_serves_one_tenure: UploadServesOneTenure,
+    needs_spares_accepted_uploads: SparesAcceptedUploads,
+    needs_waits_for_jobs: WaitsForJobs,
+    needs_waits_for_the_manifest: WaitsForTheManifest,
+    needs_compares_after_fencing: ComparesAfterFencing,
+}
+
+model! {
+    pins::Pins,
+    needs_fork_pins_first: ForkPinsFirst,
+    needs_pass_expires_first: PassExpiresFirst,
+    needs_fences_before_releasing: FencesBeforeReleasing,
+    needs_fence_names_its_base: FenceNamesItsBase,
+}
+
+model! {
     moves::Moves,
     needs_stops_answering: StopsAnswering,
     needs_drains: Drains,
