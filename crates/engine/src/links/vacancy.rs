@@ -284,14 +284,14 @@ impl Search<'_> {
         let (env, crowded) = (self.env, Notify::new());
         let ring = mailbox::ring(&env.store, &env.mailboxes, manifest, hello, pause, &crowded);
         // A crowd can keep a hub from ever winning an entry. The crowd's rings must then do for its own.
-        let crowded_out = async {
+        let mut crowded_out = pin!(async {
             crowded.notified().await;
             self.look_for_life(manifest, INBOX_PATIENCE_MAX).await
-        };
+        });
         let Rung { connection, put_time, read_after } = tokio::select! {
             biased;
             rung = ring => rung?,
-            verdict = crowded_out, if self.env.may_sequence() => return verdict,
+            verdict = &mut crowded_out, if self.env.may_sequence() => return verdict,
         };
         let patience = (put_time * INBOX_PATIENCE_RINGS).clamp(INBOX_PATIENCE, INBOX_PATIENCE_MAX);
         let mut verdict = pin!(self.look_for_life(manifest, read_after + patience));
@@ -305,6 +305,8 @@ impl Search<'_> {
                 }
             },
             verdict = &mut verdict => verdict,
+            // An entry far back in the inbox is no reason to wait longer for a sequencer that reads none.
+            Ok(Ringing::Gone) = crowded_out, if self.env.may_sequence() => Ok(Ringing::Gone),
         }
     }
 
