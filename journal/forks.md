@@ -21,9 +21,9 @@ Retention already folds a volume's rows at its oldest state. Now it folds them a
 The plan had the pins in `expiry/NN`, by compare-and-swap. Then 200 forks of one template would queue on one object, and each save of a consumer would read them all. So each pin is an object, and its key says everything.
 
 A pin names its fork's LSN. Once the child's segments have passed that LSN and list no such fork, it has either expired or can never be made. One proof covers both, so a fork needs no tenure.
-The price is that a fork which fails between its pin and its commit keeps a state until somebody uses that name.
+The price is that a fork which fails between its pin and its commit keeps a state until somebody uses that name. [A node now does](bugs/failed-fork-pins-for-ever.md).
 
-A shard with pins is rewritten once in each period of retention, as one with an old cursor is. Otherwise an idle parent would never find that its fork has gone.
+A shard with pins is rewritten once in each period of retention, as one with an old cursor is. Otherwise an idle parent would never find that its fork has gone. [Sweeps](collection-compares.md) have replaced that.
 
 ## Backups
 

@@ -33,7 +33,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 ## From the checks of 0.6's fixes
 
 - One Python script ended with a segmentation fault, and 16 more runs did not.
-- By reading, a real `migrate` deletes the forks of a dry run beside it, which might then pass falsely.
 - By reading, a put of an abandoned recovery can land after the next one has tidied up.
 - On a lone node, one writer that takes turns made half as many commits as with 0.5, in one run.
 - With a load of about 100 on 32 cores, three tests of `network.rs` missed their 2 s, `random_faults_overlap_under_heavy_load` did not catch up, and two answers of the outside check took 10.2 s.

@@ -3,11 +3,13 @@
 import re
 import secrets
 import sqlite3
+import subprocess
 import time
 from contextlib import closing, suppress
 from urllib.error import HTTPError
 
 import pyarrow
+import pytest
 
 import fencepost
 
@@ -78,3 +80,37 @@ def test_a_customer_leaves_the_head_the_bucket_and_the_backup(start_cluster, tmp
     assert "30000" in cluster.run("sql", "--node", cluster.urls[1], "shop", count)
     with fencepost.Client(cluster.urls[1]) as client:
         assert [event.lsn for event in client.log("other")] == [1, 2]
+
+
+def test_erase_names_a_fork_and_succeeds_only_once_no_object_has_the_row(start_cluster, binary):
+    cluster, address = start_cluster(nodes=1), secrets.token_urlsafe()
+    env = cluster.env | {"FENCEPOST_STORE": cluster.store_url}
+
+    def erase(*volumes):
+        command = [binary, "erase", *volumes]
+        return subprocess.Popen(command, env=env, text=True, stderr=subprocess.PIPE)
+
+    cluster.run("sql", "shop", f"CREATE TABLE customers AS SELECT '{address}' email")
+    cluster.run("fork", "shop", "copy")
+    cluster.run("delete", "copy")
+    sale = f"BEGIN; SELECT fencepost_id('1-{'a' * 32}'); DELETE FROM customers; COMMIT"
+    for sql in (sale, "VACUUM"):
+        cluster.run("sql", "shop", sql)
+    with erase("shop") as refused:
+        assert "copy is or was a fork of shop" in refused.stderr.read()
+    assert refused.returncode == 1
+    assert holders(cluster, cluster.store_url, address)
+
+    # A node that starts looks at the setting at its first flush.
+    cluster.nodes[0].stop()
+    with erase("copy", "shop") as erasing:
+        assert erasing.stderr.readline().startswith("Waiting")
+        cluster.nodes[0].start()
+        for volume in ("copy", "shop"):
+            cluster.run("sql", volume, "CREATE TABLE sales(item)")
+        erasing.communicate()
+    assert erasing.returncode == 0
+    assert holders(cluster, cluster.store_url, address) == []
+    assert cluster.run("retention") == "Retention is off: all history is kept.\n"
+    with pytest.raises(AssertionError, match="LSN 2"):
+        cluster.run("sql", "shop", sale)

@@ -13,3 +13,5 @@
 **Cost.** One listing for each `migrate`. A real run spoils a dry run of the same volumes that is under way.
 
 **Test.** `test_a_dry_run_that_is_ended_leaves_no_copy_of_a_shop` in `tests/commands/test_past_and_many.py`.
+
+A hangup, erasing and a spoiled dry run are [settled since](dry-run-passes-on-an-empty-fork.md).

@@ -1,6 +1,7 @@
 """SQL on past states and over a prefix, rehearsed migrations, and a volume's status."""
 
 import json
+import signal
 from contextlib import closing
 
 import libsql
@@ -125,3 +126,24 @@ def test_a_dry_run_that_is_ended_leaves_no_copy_of_a_shop(start_cluster, command
             script.write_text("UPDATE t SET n = 2")
             cluster.run("migrate", script, "--volume", "shop")
         assert not list(client.volumes("fencepost-dry-run"))
+
+
+@pytest.mark.parametrize("mishap", ["hangup", "deletion"])
+def test_a_dry_run_that_is_disturbed_still_tries_the_real_rows(start_cluster, commands, mishap):
+    cluster, fork = start_cluster(nodes=1), "fencepost-dry-run.shop"
+    commands.env = cluster.env | {"FENCEPOST_NODE": cluster.urls[0]}
+    cluster.run("sql", "shop", "CREATE TABLE t(n); INSERT INTO t VALUES (1), (1)")
+    for number in range(10, 30):
+        (commands.folder / f"{number}.sql").write_text(f"CREATE TABLE t{number}(n)")
+    unique = "CREATE TABLE u(n UNIQUE); INSERT INTO u SELECT n FROM t"
+    (commands.folder / "30.sql").write_text(f"CREATE TABLE IF NOT EXISTS t(n); {unique}")
+    migrate = ("migrate", commands.folder, "--volume", "shop", "--dry-run")
+    with fencepost.Client(cluster.urls) as client, commands.start(*migrate) as dry:
+        while not list(client.volumes(fork)) and dry.poll() is None:
+            pass
+        if mishap == "hangup":
+            dry.send_signal(signal.SIGHUP)
+        else:
+            commands.run("delete", fork)
+        assert "UNIQUE constraint failed" in dry.communicate()[0]
+        assert not list(client.volumes(fork))

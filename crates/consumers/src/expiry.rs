@@ -69,7 +69,8 @@ pub async fn expire(
     let store = consumers.store();
     let mut cell = Expiry::read(store, shard).await?;
     let has_not_grown = |now: &Periods, oldest: &Oldest| {
-        oldest.keys().all(|it| now.of(it).zip(periods.of(it)).is_some_and(|(now, was)| now <= was))
+        let both = |(volume, &lsn)| now.before(volume, lsn).zip(periods.before(volume, lsn));
+        oldest.iter().map(both).all(|both| both.is_some_and(|(now, was)| now <= was))
     };
     if cell.value().covers(&oldest) {
         return Ok(has_not_grown(&retention(store).await?, &oldest));

@@ -27,6 +27,8 @@ pub use handover::Peers;
 pub use lanes::LanePlan;
 pub use lineage::{CopyId, mark_copied};
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
-pub use retention::{horizon, retention, set_prefix_retention, set_retention};
+pub use retention::{
+    Erased, begin_erasing, end_erasing, horizon, retention, set_prefix_retention, set_retention,
+};
 pub use snapshots::FixedSnapshots;
 pub use workers::{Heartbeat, LEASE};

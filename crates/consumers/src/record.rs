@@ -58,7 +58,7 @@ pub struct Standing {
 
 impl Standing {
     /// Whether it would be at LSN 0 in this volume without a cursor.
-    pub(crate) fn has_prefix_of(&self, volume: &VolumeName) -> bool {
+    pub fn has_prefix_of(&self, volume: &VolumeName) -> bool {
         volume.prefixes().any(|prefix| self.prefixes.contains(prefix))
     }
 

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_bucket::{Store, envelope, envelope::Stored};
-use fencepost_core::{Error, Lsn, Result, Timestamp, VolumeName};
+use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_history::{Horizon, Period, Periods};
+use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,10 +17,21 @@ use crate::{
 const KEY: &str = "retention";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Retention(Period, BTreeMap<String, Period>);
+struct Retention(Period, BTreeMap<String, Period>, #[serde(skip)] Erased);
+
+/// For each volume, the state before which its history is to go.
+pub type Erased = BTreeMap<VolumeName, Head>;
 
 impl Stored for Retention {
     const KIND: [u8; 4] = *b"FPRE";
+}
+
+/// Release 0.5 ignores the erasures.
+#[derive(Serialize, Deserialize)]
+struct WithErasures(Stamped<Retention>, Added<Erased>);
+
+impl Stored for WithErasures {
+    const KIND: [u8; 4] = Retention::KIND;
 }
 
 /// Formats 1 to 4 have no prefixes.
@@ -33,16 +45,25 @@ impl Stored for Plain {
 impl Value for Retention {
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
         if envelope::version(key, bytes)? >= 5 {
-            return Stamped::open(key, bytes);
+            let WithErasures(stamped, Added(erased)) = WithErasures::open(key, bytes)?;
+            return Ok(stamped.map(|Self(usual, by_prefix, _)| Self(usual, by_prefix, erased)));
         }
-        Ok(Stamped::open(key, bytes)?.map(|Plain(usual)| Self(usual, BTreeMap::new())))
+        Ok(Stamped::open(key, bytes)?
+            .map(|Plain(usual)| Self(usual, BTreeMap::new(), Erased::new())))
+    }
+
+    fn seal_stamped(stamped: &Stamped<Self>) -> bytes::Bytes {
+        match &stamped.value.2 {
+            none if none.is_empty() => stamped.seal(),
+            erased => WithErasures(stamped.clone(), Added(erased.clone())).seal(),
+        }
     }
 }
 
 /// How long history is kept.
 pub async fn retention(store: &Store) -> Result<Periods> {
-    let Retention(usual, by_prefix) = Cell::read(store, KEY.into()).await?.into_value();
-    Ok(Periods { usual, by_prefix })
+    let Retention(usual, by_prefix, erased) = Cell::read(store, KEY.into()).await?.into_value();
+    Ok(Periods { usual, by_prefix, erased })
 }
 
 /// Sets the usual period, and stops every pass that has not been decided yet. Gives all periods.
@@ -65,13 +86,36 @@ pub async fn set_prefix_retention(
     prefix: &str,
     keep: Option<Period>,
 ) -> Result<Periods> {
-    let set = |Retention(_, by_prefix): &mut Retention| match keep {
+    let set = |Retention(_, by_prefix, _): &mut Retention| match keep {
         Some(keep) => _ = by_prefix.insert(prefix.into(), keep),
         None => _ = by_prefix.remove(prefix),
     };
     Cell::read(store, KEY.into()).await?.update(set).await?;
     cancel_passes(store).await?;
     retention(store).await
+}
+
+/// Has the nodes drop the history before these states, as far as named consumers have handled it.
+pub async fn begin_erasing(store: &Store, states: &Erased) -> Result<()> {
+    let raise = |Retention(.., erased): &mut Retention| {
+        for (volume, state) in states {
+            if erased
+                .get(volume)
+                .is_none_or(|known| (known.time, known.lsn) < (state.time, state.lsn))
+            {
+                erased.insert(volume.clone(), *state);
+            }
+        }
+    };
+    Cell::read(store, KEY.into()).await?.update(raise).await
+}
+
+/// Takes that back, so that the nodes need not look for it any more.
+pub async fn end_erasing(store: &Store, states: &Erased) -> Result<()> {
+    let remove = |Retention(.., erased): &mut Retention| {
+        erased.retain(|volume, state| states.get(volume) != Some(state));
+    };
+    Cell::read(store, KEY.into()).await?.update(remove).await
 }
 
 /// What may expire now: commits older than the retention that every named consumer has handled.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Head, PageSet, VolumeName};
+use crate::{Attributes, Changes, Head, Lsn, PageSet, Proposal, Resize, VolumeName};
 
 /// Names the state that a volume starts from. It names no object, so the parent's may be merged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +13,21 @@ pub struct Fork {
     /// A durable state of it.
     pub state: Head,
     pub(crate) pages: PageSet,
+}
+
+impl Fork {
+    /// The commit that takes the place of a fork which has failed, on a `base` where its volume does not exist.
+    pub fn fence(volume: &VolumeName, base: Lsn) -> Proposal {
+        Proposal {
+            volume: volume.clone(),
+            id: format!("failed-fork-{}", base.next()).parse().expect("it is a short id"),
+            base: base.into(),
+            reads: None,
+            changes: Changes::default(),
+            resize: Resize::Delete,
+            attributes: Attributes::with_note(String::from("in place of a fork that failed")),
+        }
+    }
 }
 
 impl From<(VolumeName, Head)> for Fork {

@@ -95,6 +95,12 @@ impl Engine {
             reads.clone(),
             pages.clone(),
         );
+        env.host.detach(reads.clone().forget_expired());
+        env.host.detach(crate::forks::fence_abandoned(
+            lanes.clone(),
+            reads.clone(),
+            transactions.clone(),
+        ));
         let homes = Directory::new(
             env.clone(),
             routes.clone(),

@@ -8,10 +8,10 @@ use fencepost_core::rows::Origin;
 use fencepost_core::{Attributes, Changes, Error, Fork, Head, Lsn, Proposal, Resize, Result};
 use fencepost_history::Pin;
 use fencepost_service::{At, ForkRequest};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::deadline::{in_time, out_of_time};
-use crate::{edge::Transactions, env::Env, reads::Reads};
+use crate::{edge::Transactions, env::Env, lanes::Lanes, reads::Reads};
 
 enum Prepared {
     /// By an earlier sending.
@@ -101,6 +101,39 @@ async fn earlier_sending(reads: &Arc<Reads>, request: &ForkRequest, head: Head) 
     match next.changes.fork().is_some_and(is_same) {
         true => Ok(next.lsn()),
         false => Err(Error::Invalid("that id names another commit".into())),
+    }
+}
+
+/// A fork that has stored its pin may commit at any later time, through a node of any release. Only
+/// another commit at its LSN rules that out, and so lets the pin go. A deletion leaves the name free.
+pub async fn fence_abandoned(
+    lanes: Arc<Lanes>,
+    reads: Arc<Reads>,
+    transactions: Arc<Transactions>,
+) {
+    loop {
+        let pins = lanes.retention.pins.abandoned().await;
+        // Their states have expired, so no new sending gets far. This lets the last ones finish.
+        sleep(REQUEST_TIME_MAX).await;
+        for pin in pins {
+            if let Err(error) = fence(&reads, &transactions, &pin).await {
+                tracing::warn!("{} stays for now, though it has no fork: {error}", pin.key());
+            }
+        }
+    }
+}
+
+async fn fence(reads: &Reads, transactions: &Arc<Transactions>, pin: &Pin) -> Result<()> {
+    let head = in_time(reads.fresh_head(&pin.child)).await?;
+    if head.lsn.next() != pin.lsn || head.exists() {
+        return Ok(());
+    }
+    let fence = Proposal { base: head.into(), ..Fork::fence(&pin.child, head.lsn) };
+    match transactions.commit(fence, Instant::now() + REQUEST_TIME_MAX).await {
+        Err(error) if error.is_conflict() => Ok(()),
+        saved => {
+            saved.map(|_| tracing::info!(volume = %pin.child, "fenced a fork that had failed"))
+        }
     }
 }
 

@@ -170,6 +170,8 @@ impl History {
             let root = self.root(segment, Requester::LIVE).await?;
             let reads = root.leaves.iter().map(|leaf| self.uploaded_ends(*leaf, false));
             let mut ends = few_at_once(reads.collect()).await?;
+            let receipts = ledger.receipts.values().flatten().map(|run| run.extent);
+            ends.push(receipts.map(|at| (at.object, at.range().end)).collect());
             let is_unmeasured =
                 |it| uploads.contains_key(it) && !ends.iter().any(|of| of.contains_key(it));
             if ledger.uploads.iter().any(is_unmeasured) {

@@ -13,6 +13,7 @@
 //! | `read` | Finds commits, heads and pages. |
 //! | `write` | Flushes, merges, retention, uploads, quarantine and sweeping. |
 //! | `pins` | Keeps the states that forks rest on. |
+//! | `receipts` | Keeps the ids of erased commits. |
 //! | `copy` | Whole objects and the log's tail, for a backup. |
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -22,6 +23,7 @@ mod fetch;
 mod format;
 mod pins;
 mod read;
+mod receipts;
 mod tuning;
 mod unlisted;
 mod verify;
@@ -39,7 +41,7 @@ pub use fetch::{FetchQueue, Need, Priority, ShardReader, Turn};
 pub use format::decode_as_every_block;
 pub use format::zstandard;
 pub use pins::Pin;
-pub use read::{Parents, Wanted, upload_stretches};
+pub use read::{Parents, Wanted, is_damage_of_a_parent, upload_stretches};
 pub use tuning::Tuning;
 pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};
 pub use verify::Verified;

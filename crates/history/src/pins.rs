@@ -29,6 +29,11 @@ impl Pin {
         Self { parent: fork.parent.clone(), at: fork.state.lsn, child: child.clone(), lsn }
     }
 
+    /// The state that it keeps.
+    pub fn state(&self) -> (VolumeName, Lsn) {
+        (self.parent.clone(), self.at)
+    }
+
     /// The key says all, so a listing needs no reads.
     pub fn key(&self) -> String {
         let Self { parent, at, child, lsn } = self;
@@ -59,21 +64,31 @@ impl History {
         Ok(self.store().list(&folder).await?.iter().filter_map(|it| Pin::parse(&it.key)).collect())
     }
 
+    /// The expired states whose pages a history keeps.
+    pub async fn pinned_states(&self, shard: &ShardHistory) -> Result<BTreeSet<(VolumeName, Lsn)>> {
+        let ledger = self.trimmed(shard).await?;
+        let volumes = ledger.pinned.iter();
+        Ok(volumes.flat_map(|(of, all)| all.iter().map(|state| (of.clone(), state.lsn))).collect())
+    }
+
     /// Deletes those of `pins` that will never be needed again, as their children's histories have
     /// passed their LSNs and have no such fork. Any `histories` that were once stored will do.
+    ///
+    /// Gives those whose LSNs these histories have not reached.
     pub async fn release(
         &self,
         pins: &mut BTreeSet<Pin>,
         histories: &BTreeMap<Shard, Arc<ShardHistory>>,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<Pin>> {
         let needless = async |history: &ShardHistory, mut pins: Vec<Pin>| {
             let forks = self.forks(history).await?;
             pins.retain(|pin| !forks.contains_key(pin));
-            if !pins.is_empty() {
-                let heads = self.heads(&history.segments).await?.0;
-                pins.retain(|pin| heads.get(&pin.child).is_some_and(|head| head.lsn >= pin.lsn));
+            if pins.is_empty() {
+                return Ok((Vec::new(), Vec::new()));
             }
-            Ok::<_, Error>(pins)
+            let heads = self.heads(&history.segments).await?.0;
+            let is_passed = |pin: &Pin| heads.get(&pin.child).is_some_and(|it| it.lsn >= pin.lsn);
+            Ok::<_, Error>(pins.into_iter().partition(is_passed))
         };
         let mut looks = Vec::new();
         for (shard, history) in histories {
@@ -84,9 +99,10 @@ impl History {
                 looks.push(async { Ok(look.await.unwrap_or_default()) });
             }
         }
-        let needless = few_at_once(looks).await?.concat();
+        let (needless, unreached): (Vec<_>, Vec<_>) = few_at_once(looks).await?.into_iter().unzip();
+        let needless = needless.concat();
         self.store().delete(&needless.iter().map(Pin::key).collect_vec()).await?;
         needless.iter().for_each(|pin| _ = pins.remove(pin));
-        Ok(())
+        Ok(unreached.into_iter().flatten().collect())
     }
 }

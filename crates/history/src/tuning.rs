@@ -55,6 +55,11 @@ impl Tuning {
         4 * self.block_bytes
     }
 
+    /// How many receipts make a block.
+    pub(crate) fn block_receipts(&self) -> u64 {
+        self.step_bytes.div_ceil(8 << 10) as u64
+    }
+
     /// A flush stores a volume's commits only once if they weigh no more. A read of any of their pages
     /// then decodes them all.
     pub(crate) fn once_bytes(&self) -> usize {

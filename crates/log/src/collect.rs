@@ -1,11 +1,70 @@
-//! Deletes epochs that a stored manifest's floor has passed.
+//! Deletes the epochs and slots that a stored manifest's floor has passed.
+
+use std::collections::BTreeSet;
 
 use fencepost_bucket::Store;
 use fencepost_core::{Lane, Result};
 use futures::future::try_join_all;
 
 use crate::overlap::{REACH, holders};
-use crate::{Position, Slot, audit::check_end};
+use crate::{Epoch, Manifest, Position, Slot, audit::check_end};
+
+/// No fence is larger, and every slot with a commit is.
+const FENCE_BYTES_MAX: u64 = 55;
+
+/// The keys of all lanes' letters, and of their slots that may have commits.
+pub async fn list_traffic(store: &Store) -> Result<BTreeSet<String>> {
+    let mut listed = store.list("lanes/").await?;
+    listed.retain(|it| {
+        is_letter(&it.key) || (position_of(&it.key).is_some() && it.size_bytes > FENCE_BYTES_MAX)
+    });
+    Ok(listed.into_iter().map(|object| object.key).collect())
+}
+
+/// Deletes the letters among `keys`, and the slots that are under their lanes' floors. Those have
+/// landed late, or their node stopped before it had deleted them. A missing letter only ends its link.
+pub async fn collect_lingering(store: &Store, lane: Lane, keys: &BTreeSet<String>) -> Result<()> {
+    let folder = format!("lanes/{lane}/");
+    let keys = Vec::from_iter(keys.iter().filter(|key| key.starts_with(&folder)));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let Manifest { floor, ended, .. } = Manifest::load(store, lane).await?;
+    let mut garbage = Vec::new();
+    for key in &keys {
+        let is_garbage = match position_of(key) {
+            None => is_letter(key),
+            Some(Position { epoch, slot }) if epoch == floor.epoch => slot < floor.slot,
+            Some(Position { epoch, .. }) => {
+                epoch.number < floor.epoch.number
+                    && ended.iter().all(|end| end.epoch != epoch)
+                    && holds_commits(store, key).await?
+            }
+        };
+        garbage.extend(is_garbage.then(|| key.to_string()));
+    }
+    store.delete(&garbage).await?;
+    for end in ended {
+        if keys.iter().any(|key| key.starts_with(&end.epoch.folder(lane))) {
+            collect_epoch(store, lane, end).await?;
+        }
+    }
+    Ok(())
+}
+
+/// An object's epoch, and its path in that epoch's folder.
+fn place_of(key: &str) -> Option<(Epoch, &str)> {
+    let (epoch, path) = key.strip_prefix("lanes/")?.split_once('/')?.1.split_once('/')?;
+    Some((Epoch::parse(epoch)?, path))
+}
+
+fn position_of(key: &str) -> Option<Position> {
+    place_of(key).and_then(|(epoch, path)| Some(epoch.slot(path.parse().ok()?)))
+}
+
+fn is_letter(key: &str) -> bool {
+    place_of(key).is_some_and(|(_, path)| path.starts_with("mail/"))
+}
 
 /// Deletes all of an ended epoch but the run of fences that starts at `end`. Without any one of
 /// them, a paused sequencer could create that slot, carry in it the batch that was shut out, and
@@ -29,4 +88,19 @@ pub async fn collect_epoch(store: &Store, lane: Lane, end: Position) -> Result<(
 async fn holds_commits(store: &Store, key: &str) -> Result<bool> {
     let object = store.get(key).await?;
     Ok(object.is_some_and(|object| Slot::holds_commits(key, &object.bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_bucket::envelope::Stored;
+
+    use super::*;
+    use crate::{Content, Fence, FenceKind};
+
+    #[test]
+    fn the_largest_fence_has_the_size_that_tells_it_from_commits() {
+        let position = Epoch { number: u32::MAX, nonce: u64::MAX }.slot(u64::MAX);
+        let content = Content::Fence(Fence { successor: u64::MAX, kind: FenceKind::Run });
+        assert_eq!(Slot { position, content }.seal().len() as u64, FENCE_BYTES_MAX);
+    }
 }

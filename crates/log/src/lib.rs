@@ -9,6 +9,7 @@
 mod audit;
 mod batch;
 mod collect;
+mod erasing;
 mod forks;
 mod giving;
 mod manifest;
@@ -21,7 +22,8 @@ mod walk;
 mod watermark;
 
 pub use batch::PackedBatch;
-pub use collect::collect_epoch;
+pub use collect::{collect_epoch, collect_lingering, list_traffic};
+pub use erasing::{Holder, Remains, read_states};
 pub use fencepost_history::MIXED_TIMES;
 pub use fencepost_wire::{Batch, Epoch, Position, overlap};
 pub use giving::give_notice;

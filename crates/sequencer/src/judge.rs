@@ -56,7 +56,10 @@ pub(crate) fn judge(
         scan.extend(proposal, volume.recent.between(scan.through, upto), seen.unwrap_or_default());
     }
     // The id comes first: a commit that was saved is not in conflict with what followed it.
-    let is_base_lost = seen.is_none() || scan.base_differs || volume.refuses(proposal);
+    let is_base_lost = seen.is_none()
+        || scan.base_differs
+        || proposal.base.lsn < volume.erased
+        || volume.refuses(proposal);
     match (scan.twin, is_base_lost.then_some(Lsn::EMPTY).or(scan.conflict)) {
         (Some((lsn, true)), _) => Verdict::Duplicate(lsn),
         (Some((lsn, false)), _) => Verdict::IdReused(lsn),

@@ -10,12 +10,13 @@
 //!   conflict. [`Scan::is_past_the_index`] lists those cases.
 //!
 //! The verdict depends on the history alone, and not on which commits were skipped or were in
-//! memory. Every copy of a proposal therefore gets the same one from every sequencer.
+//! memory. Every copy of a proposal therefore gets the same one from every sequencer. An erased commit
+//! may have written any page, so it conflicts with all but its own copies.
 
 use std::{cell::LazyCell, sync::Arc};
 
 use fencepost_core::limits::{INDEXED_PAGES_MAX, SCAN_BYTES_MAX};
-use fencepost_core::{Changes, Commit, Head, Lsn, PageNo, PageSet, Proposal};
+use fencepost_core::{Changes, Commit, Head, Lsn, PageNo, PageSet, Proposal, Receipt};
 
 /// What a commit and a write count as towards [`SCAN_BYTES_MAX`], beside their bytes.
 const COMMIT_BYTES: usize = 256;
@@ -104,6 +105,24 @@ impl Scan {
             }
             self.near_bytes = self.near_bytes.saturating_sub(scanned_bytes(commit));
             (self.through, self.last) = (lsn, Some(commit.head));
+        }
+    }
+
+    /// Looks for a copy among the next commits, whose writes are gone. They count as no rivals, so the
+    /// search for a copy goes on after them.
+    pub fn pass_erased(&mut self, proposal: &Proposal, receipts: &[Receipt]) {
+        let digest = proposal.digest();
+        for receipt in receipts {
+            let (lsn, is_same) = (receipt.head.lsn, receipt.digest == digest);
+            assert_eq!(lsn, self.through.next(), "a scan gets its receipts in order");
+            if receipt.id == proposal.id && is_same {
+                self.twin.get_or_insert((lsn, true));
+            }
+            if proposal.id.is_stand_in() && is_same {
+                self.identical.get_or_insert(lsn);
+            }
+            self.conflict.get_or_insert(lsn);
+            (self.through, self.last) = (lsn, None);
         }
     }
 

@@ -22,6 +22,9 @@ pub(crate) struct Volume {
     pub recent: Stretch,
     /// The last LSN in segments.
     pub compacted: Lsn,
+    /// A base before this conflicts. One copy of a proposal may have been told so, while another, which
+    /// was scanned before the erasure, still waits for a turn.
+    pub erased: Lsn,
     /// The last durable LSN.
     pub durable: Lsn,
     /// How many slots must be durable for the tip to be.

@@ -86,7 +86,7 @@ pub struct Presence {
     pub late_percent: u8,
 }
 
-/// A change of placement. A lane ignores one that no longer makes sense.
+/// A change of placement, or other news for a compactor. A lane ignores one that no longer makes sense.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Give these shards to those lanes, which run on these nodes.
@@ -97,6 +97,8 @@ pub enum Order {
     Adopt { from: Lane, shard: Shard, moves: u32 },
     /// Have this node take over.
     HandOver(String),
+    /// Do not give up on the upload with this nonce yet.
+    Spare(Shard, u64),
 }
 
 /// A shard on its way to another lane, with its moves and its segments.
@@ -116,6 +118,8 @@ pub enum FromLane {
     Goodbye(Option<String>),
     /// Asks for a [`Time`] with this round, at once. Only a node that has sent one is asked.
     TellTime(u64),
+    /// Retention has dropped some of this shard's history.
+    Trimmed(Shard),
     /// The made-up message of the upgrade test.
     #[cfg(feature = "next-release")]
     Novelty,

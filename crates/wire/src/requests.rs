@@ -249,7 +249,7 @@ pub enum Answer {
     /// The commit is durable at this LSN, or the reads hold there.
     Saved(Lsn),
     /// This copy was not accepted. What stood in its way may not be durable. Unless it was the only
-    /// copy, this means that its upload belongs to an earlier tenure, and will never be accepted.
+    /// copy, this means that its upload is fenced or of an earlier tenure, and will never be accepted.
     Stale,
     /// Nothing was done: ask whoever has the shard now.
     NotHere,

@@ -22,6 +22,8 @@ impl Versions {
     pub const SPOKEN: Self = Self { oldest: 5, newest: 6 + cfg!(feature = "next-release") as u32 };
     /// The first in which nodes tell a sequencer their time.
     pub const SECOND_CLOCKS: u32 = 6;
+    /// The first in which nodes tell of their uploads, and are told of passes of retention.
+    pub const SWEEPS: u32 = 6;
 
     /// Reads the text.
     pub fn parse(text: &str) -> Option<Self> {

@@ -139,6 +139,7 @@ fn orders() -> Vec<Order> {
         Order::Expect { from: Lane(1), shards: vec![(shard(), 2, history())] },
         Order::Adopt { from: Lane(1), shard: shard(), moves: 2 },
         Order::HandOver("a".into()),
+        Order::Spare(shard(), 4),
     ]
 }
 
@@ -165,6 +166,7 @@ fn from_lane() -> Vec<FromLane> {
         FromLane::Opened(vec![(Lane(1), "a".into())]),
         FromLane::Goodbye(Some("a".into())),
         FromLane::TellTime(4),
+        FromLane::Trimmed(shard()),
     ]
 }
 

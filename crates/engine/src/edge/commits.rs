@@ -1,15 +1,17 @@
 //! Commits that belong to no attempt, and the uploads of those that are too large for a slot.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
-use fencepost_core::{Changes, Error, Lsn, Proposal, Result, VolumeName, Write, Writes};
+use fencepost_core::{Changes, Error, Lsn, Proposal, Result, Shard, VolumeName, Write, Writes};
 use fencepost_edge::{Call, Reply};
 use fencepost_sequencer::{Answer, Question};
 use futures::{StreamExt, stream, stream::BoxStream};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Transactions;
 use crate::deadline::{in_time, out_of_time, unexpected};
+use crate::lanes::UPLOAD_NOTICE_GAP;
+use crate::transport::{Order, ToLane, Versions};
 
 impl Transactions {
     pub async fn commit(self: &Arc<Self>, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
@@ -54,7 +56,24 @@ impl Transactions {
             other => return Err(unexpected(&other)),
         };
         let writes = stream::iter([Ok(first)]).chain(writes).boxed();
-        Ok(Changes::Bulk(Box::new(self.env.history.upload(volume, tenure, writes).await?)))
+        let nonce = self.env.host.random();
+        tokio::select! {
+            biased;
+            bulk = self.env.history.upload_as(volume, (tenure, nonce), writes) => {
+                Ok(Changes::Bulk(Box::new(bulk?)))
+            }
+            never = self.keep_from_sweeps(volume.shard(), nonce) => match never {},
+        }
+    }
+
+    async fn keep_from_sweeps(&self, shard: Shard, nonce: u64) -> Infallible {
+        loop {
+            sleep(UPLOAD_NOTICE_GAP).await;
+            let link = self.routes.link_now(shard);
+            if let Some(link) = link.filter(|it| it.report().versions.allow(Versions::SWEEPS)) {
+                link.send(ToLane::Order(Order::Spare(shard, nonce)));
+            }
+        }
     }
 
     /// Checks a proposal, and uploads its writes if they are too large for a slot.
@@ -83,7 +102,8 @@ impl Transactions {
         proposal: &Arc<Proposal>,
         deadline: Instant,
     ) -> Result<Lsn> {
-        let outdated = "the volume's sequencer changed during the upload; send it again";
+        let outdated =
+            "the volume's sequencer changed during the upload, or was out of reach; send it again";
         self.try_to_settle(proposal, deadline)
             .await?
             .ok_or_else(|| Error::Unavailable(outdated.into()))

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Result, Shard, Tenure};
+use fencepost_core::{Error, Lane, Result, Shard, Tenure};
 use fencepost_history::Edit;
 use fencepost_log::{Manifest, Position, Save};
 use fencepost_sequencer::Cut;
+use fencepost_wire::segments::{Change, Segment};
 use futures::future::try_join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -14,10 +15,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use super::ailments::Ailments;
 use super::flush::{Flush, Reached, Written};
 use super::hand_over::Offer;
-use super::jobs::{Done, Holding, Jobs};
+use super::jobs::{Done, Holding, Jobs, sweep_lanes};
 use super::pacers::{BACKLOG_BYTES, Pacers};
+use super::sweeps::Sweeps;
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
-use crate::transport::Order;
+use crate::transport::{FromLane, Order, Versions};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow one write a second to a key. Only moves and takeovers write sooner.
@@ -43,7 +45,9 @@ pub(super) struct Flushed {
 
 pub struct Compactor {
     pub(super) lane: Arc<Running>,
+    pub(super) retention: Arc<Retention>,
     pub(super) jobs: Jobs,
+    pub(super) sweeps: BTreeMap<Shard, Sweeps>,
     pub(super) transfers: Transfers,
     pub(super) ailments: Ailments,
     pub(super) flush: Option<Flush>,
@@ -52,11 +56,14 @@ pub struct Compactor {
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
     /// The fences above the floor.
-    fences: Vec<Position>,
+    pub(super) fences: Vec<Position>,
     /// The floor passes their commits only once those are in quarantine.
     pub(super) damaged: DamagedShards,
     /// Keys that the next write of the manifest frees.
     garbage: Vec<String>,
+    /// The shards whose histories that write changes, and those of them that retention has trimmed.
+    pub(super) edited: BTreeSet<Shard>,
+    trimmed: BTreeSet<Shard>,
     unsaved: bool,
     saved_at: Instant,
     flushed_at: Instant,
@@ -72,7 +79,9 @@ impl Compactor {
     ) -> Self {
         let pacers = Arc::new(Pacers::new(lane.env.config.tuning.flush_gap));
         Self {
-            jobs: Jobs::new(lane.clone(), retention, pacers.clone()),
+            jobs: Jobs::new(lane.clone(), retention.clone(), pacers.clone()),
+            retention,
+            sweeps: BTreeMap::new(),
             pacers,
             transfers: Transfers::new(lane.clone()),
             ailments: Ailments::new(),
@@ -83,6 +92,8 @@ impl Compactor {
             fences,
             damaged,
             garbage: Vec::new(),
+            edited: BTreeSet::new(),
+            trimmed: BTreeSet::new(),
             unsaved: false,
             saved_at: Instant::now(),
             flushed_at: Instant::now(),
@@ -93,6 +104,9 @@ impl Compactor {
         // Whoever we pass a shard or the lane to does not wait for our predecessor's lease.
         sleep(self.lane.speaks_at.saturating_sub(self.lane.env.host.uptime())).await;
         let (lane, pacers) = (self.lane.clone(), self.pacers.clone());
+        if lane.lane == Lane::FIRST {
+            lane.spawn(sweep_lanes(lane.env.store.clone()));
+        }
         let reason = tokio::select! {
             biased;
             Err(reason) = self.serve(orders) => reason,
@@ -126,8 +140,10 @@ impl Compactor {
                     }
                     if retained_at.elapsed() > self.lane.env.config.tuning.retention_gap {
                         retained_at = Instant::now();
+                        self.retention.erasing().into_iter().for_each(|it| self.sweep_soon(it));
                         Shard::all().for_each(|shard| self.start_merge(shard));
                     }
+                    self.start_due_sweeps();
                     self.pass_on_if_ailing().await?;
                     self.tend().await?;
                 }
@@ -156,7 +172,11 @@ impl Compactor {
         }
         let (slots, put_time) =
             self.lane.with(|core| (core.sequencer.slots_durable(), core.sequencer.put_time()));
+        // A slot with no commit of its own may carry copies of earlier ones.
+        let has_idle_slots = (waiting_bytes == 0 && slots > self.first_uncompacted_slot())
+            && self.saved_at.elapsed() > tuning.retention_gap;
         if is_awaited
+            || has_idle_slots
             || waiting_bytes > FLUSH_BYTES
             || put_time * (slots - self.first_uncompacted_slot()) as u32 > FLUSH_SLOTS_TIME
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
@@ -294,14 +314,14 @@ impl Compactor {
         }
         self.jobs.delete(mem::take(&mut self.garbage));
         self.jobs.collect_epochs(&self.manifest.ended);
-        for shard in reached.into_keys() {
-            self.start_merge(shard);
-            // Until the floor has passed the fences, the log may hold an earlier tenure's upload.
-            let may_sweep = self.fences.is_empty() && !self.damaged.contains_key(&shard);
-            if let Some(holding) = self.holding(shard).filter(|_| may_sweep) {
-                self.jobs.sweep(holding);
-            }
+        self.edited.clear();
+        for shard in mem::take(&mut self.trimmed) {
+            let news = FromLane::Trimmed(shard);
+            self.lane.with(|core| core.roster.broadcast_from(Versions::SWEEPS, &news));
+            self.sweep_soon(shard);
         }
+        self.start_due_sweeps();
+        reached.into_keys().for_each(|shard| self.start_merge(shard));
         Ok(())
     }
 
@@ -340,7 +360,7 @@ impl Compactor {
     }
 
     /// A merge deletes its inputs, which the right manifest may list if this one is stale.
-    fn start_merge(&mut self, shard: Shard) {
+    pub(super) fn start_merge(&mut self, shard: Shard) {
         if let Some(holding) = self.holding(shard).filter(|held| !held.history.is_in_doubt()) {
             self.jobs.merge(holding);
         }
@@ -350,13 +370,7 @@ impl Compactor {
         match done {
             // This can wait for a write that is needed anyway.
             Done::Collected(fence) => self.manifest.ended.retain(|ended| *ended != fence),
-            Done::Lost(shard, edit) => self.amend(shard, &edit),
-            Done::Unswept(swept, reach, error) => {
-                if let Some(held) = self.holding(swept.shard).filter(|it| it.tenure == swept.tenure)
-                {
-                    self.jobs.end_sweep(swept, held, reach, &error);
-                }
-            }
+            Done::Swept(swept) => self.end_sweep(swept),
             Done::Settled(shard, tenure, verdict) => self.settle(shard, tenure, verdict),
             // The shard has left since, and may even have come back.
             Done::Merge(shard, tenure, _)
@@ -391,6 +405,10 @@ impl Compactor {
     }
 
     fn apply(&mut self, shard: Shard, edit: &Edit) {
+        self.edited.insert(shard);
+        if let Change::Replace(_, Segment { trim: Some(_), .. }) = edit.change {
+            self.trimmed.insert(shard);
+        }
         let claim = self.manifest.shards.get_mut(&shard).and_then(|claim| claim.history.as_mut());
         self.garbage.extend(Arc::make_mut(claim.expect("only held shards are edited")).apply(edit));
     }

@@ -25,10 +25,10 @@ impl Compactor {
     /// Takes in shards that have arrived, each with how far its volumes had come.
     pub(super) fn inherit(&mut self, arrived: Vec<(Shard, Reach)>) {
         for (shard, reach) in arrived {
+            self.plan_sweeps(shard, reach.clone());
             let Some(Holding { tenure, history, .. }) =
                 self.holding(shard).filter(|held| held.history.is_in_doubt())
             else {
-                self.jobs.inherit(shard, reach);
                 continue;
             };
             let env = self.lane.env.clone();

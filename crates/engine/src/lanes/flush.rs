@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, future::pending, sync::Arc};
 use fencepost_core::{Lsn, Result, Shard, VolumeCommits, VolumeName};
 use fencepost_history::Edit;
 use futures::future::join_all;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::{Running, jobs::Holding, pacers::Pacers};
@@ -24,6 +24,7 @@ pub struct Written {
 
 /// A flush that is under way.
 pub struct Flush {
+    pub began: Instant,
     hurry: CancellationToken,
     written: oneshot::Receiver<Written>,
 }
@@ -37,7 +38,7 @@ impl Flush {
         pacers: Arc<Pacers>,
     ) -> Self {
         let (hurry, (report, written)) = (CancellationToken::new(), oneshot::channel());
-        let (env, hurried) = (lane.env.clone(), hurry.clone());
+        let (env, hurried, began) = (lane.env.clone(), hurry.clone(), Instant::now());
         lane.spawn(async move {
             let (history, hurried, pacer) = (&env.history, &hurried, &pacers.flushes);
             let put = |(held, runs): (Holding, Vec<VolumeCommits>)| async move {
@@ -53,7 +54,7 @@ impl Flush {
             let segments = join_all(Vec::from_iter(shards.into_iter().map(put))).await;
             drop(report.send(Written { slots, held, segments }));
         });
-        Self { hurry, written }
+        Self { began, hurry, written }
     }
 
     /// Starts all the puts that are waiting for their turn, at full speed.

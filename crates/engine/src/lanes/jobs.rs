@@ -1,23 +1,21 @@
 //! A compactor's work in the background: merging segments, and deleting what is no longer listed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{mem, sync::Arc, time::Duration};
 
-use fencepost_bucket::Task;
-use fencepost_core::{Error, Result, Shard, Tenure};
-use fencepost_history::{Edit, Reach, ShardHistory, doubt_after_sweep};
-use fencepost_log::{Position, collect_epoch};
+use fencepost_bucket::{Store, Task};
+use fencepost_core::{Lane, Result, Shard, Tenure};
+use fencepost_history::{Edit, ShardHistory};
+use fencepost_log::{Position, collect_epoch, collect_lingering, list_traffic};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::{Retention, Running, pacers::Pacers, start::condemn};
+use super::{Retention, Running, pacers::Pacers, sweeps::Swept};
 
-/// No tenure before this one has written anything.
-const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
 /// Garbage is gathered for this many collection delays. A busy lane then nearly fills a bulk delete.
 const GATHER_DELAYS: u32 = 2;
-/// A sweep lists a whole shard, and nothing waits for it.
-const SWEEP_RETRY_GAP: Duration = Duration::from_secs(60);
+/// The time between two listings of all lanes.
+const LINGER_GAP: Duration = Duration::from_secs(30);
 
 /// A shard that the lane carries.
 pub struct Holding {
@@ -31,10 +29,7 @@ pub enum Done {
     Merge(Shard, Tenure, Result<Option<Box<Edit>>>),
     /// The epoch that this fence ended is deleted.
     Collected(Position),
-    /// A sweep has found commits that the shard's history lacks.
-    Lost(Shard, Box<Edit>),
-    /// A sweep of this history has failed for good.
-    Unswept(Holding, Reach, Error),
+    Swept(Swept),
     /// A history that was in doubt has been compared with its folder.
     Settled(Shard, Tenure, Result<Box<Edit>>),
 }
@@ -42,10 +37,9 @@ pub enum Done {
 pub struct Jobs {
     lane: Arc<Running>,
     retention: Arc<Retention>,
-    merges: BTreeMap<Shard, Task>,
+    /// Each with when it began.
+    merges: BTreeMap<Shard, (Instant, Task)>,
     pacers: Arc<Pacers>,
-    /// The shards that may have leftovers of earlier tenures, each as this tenure found it.
-    unswept: BTreeMap<Shard, Reach>,
     collecting: Vec<Position>,
     /// The keys for the next bulk delete.
     garbage: Arc<parking_lot::Mutex<Vec<String>>>,
@@ -61,7 +55,6 @@ impl Jobs {
             retention,
             merges: BTreeMap::new(),
             pacers,
-            unswept: BTreeMap::new(),
             collecting: Vec::new(),
             garbage: Arc::default(),
             report,
@@ -74,7 +67,7 @@ impl Jobs {
     }
 
     /// Deletes objects a little later, together with those of the next few flushes. The store
-    /// repeats a delete that fails, and what a crash leaves is found by a later epoch or tenure.
+    /// repeats a delete that fails, and what a crash leaves is found by a later listing.
     pub fn delete(&self, keys: Vec<String>) {
         let mut gathered = self.garbage.lock();
         let is_first = gathered.is_empty() && !keys.is_empty();
@@ -116,11 +109,16 @@ impl Jobs {
         self.merges.entry(shard).or_insert_with(|| {
             let (retention, report) = (self.retention.clone(), self.report.clone());
             let pacers = self.pacers.clone();
-            self.lane.env.host.start(async move {
+            let merge = async move {
                 let merged = retention.merge(shard, tenure, &history, &pacers.merges).await;
                 drop(report.send(Done::Merge(shard, tenure, merged.map(|e| e.map(Box::new)))));
-            })
+            };
+            (Instant::now(), self.lane.env.host.start(merge))
         });
+    }
+
+    pub fn merge_began(&self, shard: Shard) -> Option<Instant> {
+        self.merges.get(&shard).map(|(began, _)| *began)
     }
 
     pub fn end_merge(&mut self, shard: Shard) {
@@ -132,53 +130,21 @@ impl Jobs {
         let report = self.report.clone();
         self.lane.spawn(async move { drop(report.send(job.await)) });
     }
-
-    /// Notes how far a shard's volumes had come when it got here.
-    pub fn inherit(&mut self, shard: Shard, reach: Reach) {
-        self.unswept.insert(shard, reach);
-    }
-
-    /// Deletes what earlier tenures left, once. The history must be as stored, and the log must
-    /// hold no upload of theirs.
-    pub fn sweep(&mut self, Holding { shard, tenure, history }: Holding) {
-        let Some(reach) = self.unswept.remove(&shard).filter(|_| tenure > FIRST_TENURE) else {
-            return;
-        };
-        let (lane, env, report) = (self.lane.clone(), self.lane.env.clone(), self.report.clone());
-        self.lane.spawn(async move {
-            let delay = env.config.tuning.collect_delay;
-            sleep(delay + env.host.jitter(delay)).await;
-            while let Err(error) = env.history.sweep(shard, tenure, &history, &[], &reach).await {
-                if let Some(edit) = doubt_after_sweep(shard, &error) {
-                    drop(report.send(Done::Lost(shard, Box::new(edit))));
-                    return lane.with(|core| condemn(&mut core.sequencer, shard, error));
-                }
-                if !error.is_transient() {
-                    let swept = Holding { shard, tenure, history };
-                    return drop(report.send(Done::Unswept(swept, reach, error)));
-                }
-                warn_unswept(shard, &error);
-                sleep(SWEEP_RETRY_GAP + env.host.jitter(SWEEP_RETRY_GAP)).await;
-            }
-        });
-    }
-
-    /// A merge may have deleted segments of the history that was swept, so a later one gets a try.
-    pub fn end_sweep(&mut self, swept: Holding, held: Holding, reach: Reach, error: &Error) {
-        if swept.history == held.history {
-            warn_unswept(held.shard, error);
-        } else {
-            self.inherit(held.shard, reach);
-        }
-    }
-
-    /// The shard has left the lane.
-    pub fn forget(&mut self, shard: Shard) {
-        self.end_merge(shard);
-        self.unswept.remove(&shard);
-    }
 }
 
-fn warn_unswept(shard: Shard, error: &Error) {
-    tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
+/// Deletes the slots and letters that their lanes have missed. The first lane does it for all, since a
+/// lane without shards has no node.
+pub async fn sweep_lanes(store: Store) {
+    let mut earlier = BTreeSet::new();
+    loop {
+        sleep(LINGER_GAP).await;
+        let Ok(listed) = list_traffic(&store).await else { continue };
+        let lingering = &listed & &earlier;
+        for lane in Lane::all() {
+            if let Err(error) = collect_lingering(&store, lane, &lingering).await {
+                tracing::warn!("cannot delete the leftovers of lane {lane}: {error}");
+            }
+        }
+        earlier = listed;
+    }
 }

@@ -14,12 +14,14 @@ mod hand_over;
 mod jobs;
 mod moves;
 mod pacers;
+mod pins;
 mod retention;
 mod roots;
 mod roster;
 mod running;
 mod scans;
 mod start;
+mod sweeps;
 mod transfers;
 mod watch;
 
@@ -41,6 +43,7 @@ use retention::Retention;
 pub use roots::identity_damage;
 pub use running::Running;
 use start::Arrival;
+pub use sweeps::UPLOAD_NOTICE_GAP;
 
 enum Hold {
     Taking,
@@ -53,7 +56,7 @@ pub struct Lanes {
     held: Mutex<BTreeMap<Lane, Hold>>,
     changed: Notify,
     takeovers: AtomicU64,
-    retention: Arc<Retention>,
+    pub retention: Arc<Retention>,
     pub fitness: Arc<Fitness>,
 }
 

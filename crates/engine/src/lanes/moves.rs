@@ -42,6 +42,10 @@ impl Compactor {
                 Ok(())
             }
             Order::HandOver(successor) => self.hand_over(successor).await,
+            Order::Spare(shard, nonce) => {
+                self.note_upload(shard, nonce);
+                Ok(())
+            }
         }
     }
 
@@ -115,7 +119,8 @@ impl Compactor {
         for (shard, to) in &moves {
             let claim = self.manifest.shards.get_mut(shard).expect("only held shards are given");
             (claim.moves, claim.lane) = (claim.moves + 1, *to);
-            self.jobs.forget(*shard);
+            self.jobs.end_merge(*shard);
+            self.sweeps.remove(shard);
             self.damaged.remove(shard);
         }
         homes.iter().for_each(|(to, home)| self.foretell(*to, home.clone(), &moves));

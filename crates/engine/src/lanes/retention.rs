@@ -1,16 +1,16 @@
 //! What retention lets merges drop, looked up once for all of the node's lanes.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Pacer;
 use fencepost_consumers::{Consumers, expire, horizon};
 use fencepost_core::{Result, Shard, Tenure, Timestamp};
-use fencepost_history::{Edit, Horizon, Periods, Pin, ShardHistory};
-use fencepost_log::read_histories;
+use fencepost_history::{Edit, Horizon, Periods, ShardHistory};
 use futures::future::join;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::pins::Pins;
 use crate::env::Env;
 
 /// A segment is stored after its commits, and the bucket's clock has whole seconds. So a merge that
@@ -23,12 +23,21 @@ type Look = (Arc<Horizon>, Timestamp);
 pub struct Retention {
     env: Arc<Env>,
     consumers: Consumers,
+    pub pins: Pins,
     known: Mutex<Option<(Instant, Look)>>,
 }
 
 impl Retention {
     pub fn new(env: Arc<Env>) -> Self {
-        Self { consumers: Consumers::new(env.store.clone()), env, known: Mutex::default() }
+        let (consumers, pins) = (Consumers::new(env.store.clone()), Pins::new(env.clone()));
+        Self { consumers, pins, env, known: Mutex::default() }
+    }
+
+    /// The shards in which the last look has found an erasure. None while a look is under way.
+    pub fn erasing(&self) -> Vec<Shard> {
+        let Ok(known) = self.known.try_lock() else { return Vec::new() };
+        let volumes = known.iter().flat_map(|(_, (horizon, _))| horizon.periods.erased.keys());
+        volumes.map(|volume| volume.shard()).collect()
     }
 
     /// One step of the most urgent merge. `None` if none is due, or a new cursor has stopped it.
@@ -39,7 +48,10 @@ impl Retention {
         history: &ShardHistory,
         pacer: &Pacer,
     ) -> Result<Option<Edit>> {
-        let horizon = self.horizon(shard, history).await?;
+        let horizon = match self.pins.horizon(shard, history).await {
+            Some(horizon) => horizon,
+            None => self.horizon(shard, history).await?,
+        };
         let merged =
             self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
         let Some(edit) = merged else { return Ok(None) };
@@ -64,20 +76,6 @@ impl Retention {
         let oldest = self.env.history.expiring(history, edit).await?;
         Ok((oldest.is_empty() || expire(&self.consumers, shard, oldest, periods).await?)
             && self.env.history.spares_pins(shard, history, edit).await?)
-    }
-
-    /// The pins on a shard's volumes, once those that no fork needs have been deleted.
-    async fn pins(&self, shard: Shard) -> Result<BTreeSet<Pin>> {
-        let Env { history, store, .. } = &*self.env;
-        let mut pins = history.pins(Some(shard)).await?;
-        if !pins.is_empty() {
-            let released =
-                async { history.release(&mut pins, &read_histories(store).await?).await };
-            if let Err(error) = released.await {
-                tracing::warn!("the states of former forks stay for now: {error}");
-            }
-        }
-        Ok(pins)
     }
 
     /// What the next merge of `history` may drop. No pass begins by an earlier look, since a cursor
@@ -121,8 +119,8 @@ impl Retention {
 
     /// A look for one shard. While its pins cannot be listed, everything is kept.
     async fn look_with_pins(&self, shard: Shard, age: Duration) -> Look {
-        match join(self.look(age), self.pins(shard)).await {
-            ((_, (horizon, time)), Ok(pins)) => {
+        match join(self.look(age), self.pins.needed(shard)).await {
+            ((_, (horizon, time)), Ok((pins, _))) => {
                 (Horizon { pins, ..Horizon::clone(&horizon) }.into(), time)
             }
             (_, Err(error)) => {
@@ -135,7 +133,7 @@ impl Retention {
     /// The horizon of a look, as far as the bucket's clock agrees with it.
     async fn confirmed(&self, history: &ShardHistory, look: Look) -> Result<Arc<Horizon>> {
         let (mut horizon, store_time) = look;
-        if !horizon.periods.by_prefix.is_empty() && self.env.history.would_trim(history, &horizon) {
+        if horizon.periods.differ() && self.env.history.would_trim(history, &horizon) {
             let narrowed = self.env.history.narrow(history, &horizon).await?;
             horizon = Arc::new(Horizon { now: narrowed.now.min(store_time), ..narrowed });
         }

@@ -33,7 +33,15 @@ impl Running {
             }
             None => STEP_COMMITS,
         };
-        let commits = history.commits(&segments, &volume, step.after(), limit, priority).await?;
+        let commits = match history.commits(&segments, &volume, step.after(), limit, priority).await
+        {
+            Err(expired @ Error::Expired { .. }) => {
+                let receipts = history.receipts(&segments, &volume, step.after()).await?;
+                step.pass_erased(&receipts);
+                return if receipts.is_empty() { Err(expired) } else { Ok(()) };
+            }
+            commits => commits?,
+        };
         if commits.is_empty() {
             let reason = format!("its segments end before LSN {} of {volume}", step.upto);
             return Err(Error::damaged(Manifest::key(self.lane), reason));

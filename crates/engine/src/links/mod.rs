@@ -53,6 +53,9 @@ pub trait Followers: Send + Sync {
     /// The volume has reached this LSN, though its commits may not have arrived.
     fn expect(&self, volume: &VolumeName, head: Lsn);
 
+    /// Retention may have dropped commits of this shard.
+    fn note_trimmed(&self, shard: Shard);
+
     /// Some node has feeds of the volume's rows.
     fn note_rows_wanted(&self, volume: &VolumeName);
 }

@@ -184,6 +184,7 @@ impl Linker {
                 FromLane::Opened(lanes) => self.link_ahead(lanes),
                 FromLane::Made(names) => self.routes.new_volumes.lock().add(names),
                 FromLane::TellTime(round) => link.state.lock().tell_time(Some(round), link.age()),
+                FromLane::Trimmed(shard) => self.followers.note_trimmed(shard),
                 FromLane::Goodbye(successor) => return Some(Ending::Goodbye(successor)),
             }
         }

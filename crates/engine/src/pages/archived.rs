@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fencepost_core::{Commit, Error, Lsn, Page, PageNo, PageSet, Result, zero_page};
-use fencepost_history::{Priority, Wanted};
+use fencepost_history::{Priority, Wanted, is_damage_of_a_parent};
 use fencepost_sequencer::{Locate, Located};
 use futures::future::join_all;
 
@@ -88,7 +88,7 @@ impl Pages {
         let Read { replica, at, pages } = read;
         let (mut images, mut cursor) = (vec![zero_page(); pages.len()], Lsn::EMPTY);
         let (volume, set) = (&replica.volume, pages.iter().copied().collect());
-        let mut failed_on = None;
+        let mut failed_on = None::<(_, Error)>;
         while cursor < at {
             let of_segments = |Segments { history, listed, volume, compacted }| {
                 let (at, pages) = (at.min(compacted), pages.to_vec());
@@ -107,11 +107,15 @@ impl Pages {
                 newer.commits.extend(own.into_iter().filter(|commit| may_alter(commit, &set)));
                 newer.through = at;
             }
+            let earlier = failed_on.as_ref().filter(|(history, _)| *history == newer.history);
+            if let Some((_, damage)) = earlier.filter(|(_, it)| is_damage_of_a_parent(it)) {
+                return Err(damage.clone());
+            }
             let history = &self.env.history;
             match history.roll_forward(volume, pages, &mut images, &newer.commits, priority).await {
                 // Since the answer, these commits may have been compacted and their uploads dropped.
-                Err(Error::Damaged { .. }) if failed_on.as_ref() != Some(&newer.history) => {
-                    (failed_on, cursor) = (Some(newer.history), Lsn::EMPTY);
+                Err(damage @ Error::Damaged { .. }) if earlier.is_none() => {
+                    (failed_on, cursor) = (Some((newer.history, damage)), Lsn::EMPTY);
                     images.fill(zero_page());
                 }
                 rolled => cursor = rolled.map(|()| newer.through)?,

@@ -8,7 +8,7 @@ use fencepost_core::{
     Attributes, Bulk, Commit, Error, Head, Lsn, PageNo, PageSet, Result, Timestamp, VolumeName,
     Write,
 };
-use fencepost_history::{History, Need, Priority, ShardHistory};
+use fencepost_history::{History, Need, Priority, ShardHistory, is_damage_of_a_parent};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
 use rustc_hash::FxBuildHasher;
 use tokio::time::timeout;
@@ -180,11 +180,15 @@ impl Reads {
         mut locate: Locate,
         read: impl Fn(Segments) -> F,
     ) -> Result<(Option<T>, Located)> {
-        let mut failed_on = None;
+        let mut failed_on = None::<(_, Error)>;
         loop {
             let located = self.ask_where(locate.clone()).await?;
             if located.compacted <= locate.after {
                 return Ok((None, located));
+            }
+            let earlier = failed_on.as_ref().filter(|(history, _)| *history == located.history);
+            if let Some((_, damage)) = earlier.filter(|(_, it)| is_damage_of_a_parent(it)) {
+                return Err(damage.clone());
             }
             let segments = Segments {
                 history: self.env.history.clone(),
@@ -194,8 +198,8 @@ impl Reads {
             };
             match self.env.host.run(read(segments)).await {
                 // A segment that was merged away is gone too. It is damage only if still listed.
-                Err(Error::Damaged { .. }) if failed_on.as_ref() != Some(&located.history) => {
-                    (failed_on, locate.fresh) = (Some(located.history), true);
+                Err(damage @ Error::Damaged { .. }) if earlier.is_none() => {
+                    (failed_on, locate.fresh) = (Some((located.history, damage)), true);
                 }
                 older => return Ok((Some(older?), located)),
             }

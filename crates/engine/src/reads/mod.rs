@@ -1,6 +1,7 @@
 //! Heads, listings and ranges of commits: from a replica's window, the sequencer or segments.
 
 mod archive;
+mod expiry;
 mod listings;
 
 use std::{sync::Arc, time::Duration};

@@ -7,7 +7,7 @@ mod replica;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, collections::VecDeque, time::Duration};
 
 use fencepost_core::{Commit, Head, Lsn, Shard, VolumeName};
 use fencepost_sequencer::Request;
@@ -52,6 +52,8 @@ pub struct Replicas {
     arrivals: Mutex<Arrivals>,
     /// See [`Replicas::in_upkeep`].
     in_upkeep: Mutex<Vec<Weak<Replica>>>,
+    /// The shards whose windows may have commits that have expired.
+    trimmed: Mutex<BTreeSet<Shard>>,
     /// Replicas whose feeds have yet to hear of new commits.
     news: UnboundedSender<Arc<Replica>>,
     pub budget: Arc<Budget>,
@@ -72,6 +74,7 @@ impl Replicas {
             newest,
             arrivals,
             in_upkeep: Mutex::default(),
+            trimmed: Mutex::default(),
             news,
             budget,
             made: 0.into(),
@@ -185,6 +188,19 @@ impl Replicas {
             .collect()
     }
 
+    /// The shards that retention may have trimmed since the last call.
+    pub fn take_trimmed(&self) -> BTreeSet<Shard> {
+        std::mem::take(&mut self.trimmed.lock())
+    }
+
+    /// A volume of the shard whose window is not empty.
+    pub fn any_with_commits(&self, shard: Shard) -> Option<VolumeName> {
+        let has_commits = |replica: &&Arc<Replica>| {
+            replica.with_cache(|_, window| window.start() < window.end().lsn) == Some(true)
+        };
+        self.shards[shard.index()].lock().values().find(has_commits).map(|it| it.volume.clone())
+    }
+
     /// Those that needed upkeep at the last sweep.
     pub fn in_upkeep(&self) -> Vec<Arc<Replica>> {
         self.in_upkeep.lock().iter().filter_map(Weak::upgrade).collect()
@@ -235,6 +251,14 @@ impl Followers for Replicas {
         for replica in self.shards[shard.index()].lock().values() {
             link.request(follow_from_head(replica));
         }
+        // That news may have been missed too.
+        if self.any_with_commits(shard).is_some() {
+            self.note_trimmed(shard);
+        }
+    }
+
+    fn note_trimmed(&self, shard: Shard) {
+        self.trimmed.lock().insert(shard);
     }
 
     fn resume(&self, volume: &VolumeName, from: Head, head: Lsn) {

@@ -7,6 +7,7 @@ mod completions;
 mod connect;
 mod demo;
 mod dev;
+mod erase;
 mod lanes;
 mod migrate;
 mod node;
@@ -48,6 +49,11 @@ pub enum Command {
     Upgrade(upgrade::Args),
     /// Shows or sets how long history is kept.
     Retention(retention::Args),
+    /// Drops volumes' history for good, and waits until nothing in the bucket holds it.
+    ///
+    /// The volumes' content stays, and so does all other history. It fails, and names the cause, if
+    /// a fork, a named consumer or an object still holds an earlier state.
+    Erase(erase::Args),
     /// Show or set how a store's lanes are planned.
     Lanes(lanes::Args),
     /// Shows the cluster's lanes, load and lag.
@@ -88,6 +94,7 @@ impl Command {
             Self::Client(command) => command.run(),
             Self::Completions(args) => completions::run(args),
             Self::Retention(args) => retention::run(args),
+            Self::Erase(args) => erase::run(args),
             Self::Lanes(args) => lanes::run(args),
             Self::Sql(args) => sql::run(args),
             Self::Migrate(args) => migrate::run(args),

@@ -82,6 +82,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let keep = keep.map_or(Ok("ever".into()), spelled)?;
         text += &format!("\nBut that of {prefix}* is kept for {keep}.");
     }
+    for (volume, state) in periods.erased {
+        text += &format!("\nThat of {volume} before LSN {} is being erased.", state.lsn);
+    }
     show_setting(&text, args.keep.is_some())
 }
 

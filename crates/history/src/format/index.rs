@@ -153,6 +153,8 @@ pub struct Ledger {
     pub pinned: BTreeMap<VolumeName, Vec<Head>>,
     /// For each volume that a longer period has held back, from its oldest state on, ascending.
     pub arrivals: BTreeMap<VolumeName, Vec<Arrival>>,
+    /// For each volume that was erased, up to its oldest state, ascending.
+    pub receipts: BTreeMap<VolumeName, Vec<super::ReceiptRun>>,
 }
 
 /// The bucket had a volume's commits up to an LSN by a time of its own clock.
@@ -202,7 +204,8 @@ impl Block for Ledger {
     fn decode(plain: &Bytes, _: Extent) -> Option<Self> {
         let ((uploads, oldest), rest) = postcard::take_from_bytes(plain).ok()?;
         let ((forks, pinned), rest) = take_if_any(rest)?;
-        Some(Self { uploads, oldest, forks, pinned, arrivals: take_if_any(rest)?.0 })
+        let (arrivals, rest) = take_if_any(rest)?;
+        Some(Self { uploads, oldest, forks, pinned, arrivals, receipts: take_if_any(rest)?.0 })
     }
 
     fn weight_bytes(&self) -> usize {

@@ -6,6 +6,7 @@ pub mod frame;
 mod index;
 mod log;
 mod quarantine;
+mod receipts;
 mod rows;
 mod shortcut;
 pub mod zstandard;
@@ -17,6 +18,7 @@ pub use frame::Block;
 pub use index::{About, Arrival, Elsewhere, Entry, Forks, Heads, Leaf, Ledger, Root, Run};
 pub use log::{LogBlock, Logged};
 pub use quarantine::QuarantineBlock;
+pub use receipts::{ReceiptBlock, ReceiptRun};
 pub use rows::{Content, Row, RowBlock};
 pub use shortcut::Shortcuts;
 
@@ -49,6 +51,7 @@ pub fn decode_as_every_block(bytes: &[u8]) -> usize {
         accepts::<Heads>(&bytes, at),
         accepts::<Ledger>(&bytes, at),
         accepts::<QuarantineBlock>(&bytes, at),
+        accepts::<ReceiptBlock>(&bytes, at),
         Layout::of(&volume, &bulk).is_ok(),
         postcard::from_bytes::<crate::ShardHistory>(&bytes).is_ok(),
     ];

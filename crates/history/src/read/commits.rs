@@ -40,7 +40,7 @@ impl History {
         Ok(commits)
     }
 
-    /// The same commits' heads and attributes. It reads no pages that lie outside the log.
+    /// The same commits' heads and attributes, or their receipts'. It reads no pages that lie outside the log.
     pub async fn attributes(
         &self,
         shard: &ShardHistory,
@@ -50,7 +50,16 @@ impl History {
     ) -> Result<Vec<(Head, Attributes)>> {
         let reader = self.reader(volume, Priority::CatchUp);
         let read = reader.logged(shard, after.next()..=upto);
-        let logged = reader.unless_expired(shard, after, read).await?;
+        let logged = match reader.unless_expired(shard, after, read).await {
+            Err(expired @ Error::Expired { .. }) => {
+                let receipts = self.receipts(shard, volume, after).await?.into_iter();
+                let found = Vec::from_iter(
+                    receipts.take(upto.since(after) as usize).map(|it| (it.head, it.attributes)),
+                );
+                return if found.is_empty() { Err(expired) } else { Ok(found) };
+            }
+            logged => logged?,
+        };
         Ok(logged.iter().map(|(_, it)| (it.commit.head, it.commit.attributes.clone())).collect())
     }
 
@@ -124,7 +133,7 @@ impl Reader<'_> {
     }
 
     /// The first records of the log that meet `lsns`.
-    async fn logged(
+    pub async fn logged(
         self,
         shard: &ShardHistory,
         lsns: RangeInclusive<Lsn>,

@@ -16,6 +16,14 @@ use super::Reader;
 use crate::format::{Cuts, Stairs};
 use crate::{History, Pin, Priority, ShardHistory, Tail, write::few_at_once};
 
+const IN_A_PARENT: &str = ", and a fork rests on it";
+
+/// Whether the read of a fork's parent has met this damage, and so has already tried twice. Were each
+/// generation to try again, the time would double with each.
+pub fn is_damage_of_a_parent(error: &Error) -> bool {
+    matches!(error, Error::Damaged { reason, .. } if reason.ends_with(IN_A_PARENT))
+}
+
 /// Reads the pages of forks' parents, which are in other shards, and may not be compacted yet.
 pub trait Parents: Send + Sync {
     /// `pages` as the fork's parent had them.
@@ -82,6 +90,9 @@ impl History {
             // The child's state may have expired too, which a newer history of its shard would show.
             Err(Error::Expired { .. }) => {
                 Err(Error::damaged(pin.key(), "retention has dropped the state that it kept"))
+            }
+            Err(Error::Damaged { object, reason }) if !reason.ends_with(IN_A_PARENT) => {
+                Err(Error::damaged(object, reason + IN_A_PARENT))
             }
             images => Ok(positions.into_iter().zip(images?).collect()),
         }

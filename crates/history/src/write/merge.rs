@@ -79,7 +79,7 @@ impl History {
         let ledgers = try_join_all(segments.iter().map(|segment| self.ledger(segment))).await?;
         let mut draft = match job.begun {
             Some(begun) => self.resume(&begun.output).await?,
-            None => self.begin(history, job, &ledgers, horizon).await?,
+            None => self.begin(history, job, &ledgers, horizon, object).await?,
         };
         if let Some(Merge { output, .. }) = job.begun
             && output.trim.is_some()
@@ -125,6 +125,7 @@ impl History {
         job: &Job<'_>,
         ledgers: &[Arc<Ledger>],
         horizon: &Horizon,
+        object: ObjectId,
     ) -> Result<Draft> {
         let time = history.segments[job.inputs.end - 1].time;
         let mut draft = Draft { level: job.level, time, ..Draft::default() };
@@ -132,6 +133,7 @@ impl History {
             let (trim, ledger) = self.plan_trim(history, job.inputs.end, horizon).await?;
             (draft.trim, draft.ledger) = (Some(trim), ledger);
             self.plan_forks(history, ledgers, &horizon.pins, &mut draft.ledger).await?;
+            self.plan_receipts(history, &horizon.periods, object, &mut draft.ledger).await?;
         } else {
             // Blocks of the log may be copied unread, and with them their uploads and forks.
             draft.ledger.uploads = ledgers.iter().flat_map(|l| &l.uploads).copied().collect();

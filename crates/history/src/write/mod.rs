@@ -30,12 +30,12 @@ use crate::History;
 use crate::format::{ObjectId, Role};
 
 impl History {
-    fn new_object(&self, shard: Shard, tenure: Tenure, role: Role) -> ObjectId {
+    pub(crate) fn new_object(&self, shard: Shard, tenure: Tenure, role: Role) -> ObjectId {
         ObjectId { shard, tenure, nonce: self.store().host().random(), role }
     }
 
     /// The bytes leave at a `pace`, so that they leave room for commits.
-    async fn put(&self, object: ObjectId, bytes: Bytes, pace: Pace) -> Result<()> {
+    pub(crate) async fn put(&self, object: ObjectId, bytes: Bytes, pace: Pace) -> Result<()> {
         match self.store().put_paced(&object.key(), bytes.clone(), Condition::Absent, pace).await {
             Ok(Race::Won(_)) => {
                 self.loader.remember(object, bytes).await;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use fencepost_core::VolumeName;
+use fencepost_core::{Head, Lsn, VolumeName};
 
 /// A retention, or `None` for ever.
 pub type Period = Option<Duration>;
@@ -14,6 +14,8 @@ pub struct Periods {
     pub usual: Period,
     /// The longest prefix of a volume's name decides.
     pub by_prefix: BTreeMap<String, Period>,
+    /// The history before each of these states is to go, whatever its period.
+    pub erased: BTreeMap<VolumeName, Head>,
 }
 
 impl Periods {
@@ -30,9 +32,21 @@ impl Periods {
         *parents.or_else(|| set_for(volume.as_str())).unwrap_or(&self.usual)
     }
 
-    /// The shortest that any volume can have.
+    /// That of a volume's history before `lsn`.
+    pub fn before(&self, volume: &VolumeName, lsn: Lsn) -> Period {
+        let is_erased = self.erased.get(volume).is_some_and(|state| lsn <= state.lsn);
+        if is_erased { Some(Duration::ZERO) } else { self.of(volume) }
+    }
+
+    /// The shortest that any commit can have.
     pub fn shortest(&self) -> Period {
-        self.by_prefix.values().chain([&self.usual]).flatten().min().copied()
+        let erased = (!self.erased.is_empty()).then_some(Duration::ZERO);
+        self.by_prefix.values().chain([&self.usual, &erased]).flatten().min().copied()
+    }
+
+    /// Whether some commits may have another than the usual one.
+    pub fn differ(&self) -> bool {
+        !self.by_prefix.is_empty() || !self.erased.is_empty()
     }
 }
 
@@ -43,7 +57,8 @@ mod tests {
     #[test]
     fn a_dry_runs_fork_has_its_parents_period() {
         let minute = Some(Duration::from_secs(60));
-        let periods = Periods { usual: None, by_prefix: [("shop-7".into(), minute)].into() };
+        let periods =
+            Periods { by_prefix: [("shop-7".into(), minute)].into(), ..Periods::default() };
         let of_fork = |shop| periods.of(&format!("fencepost-dry-run.{shop}").parse().unwrap());
         assert_eq!(["shop-7", "shop-8"].map(of_fork), [minute, None]);
     }

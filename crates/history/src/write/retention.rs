@@ -1,8 +1,8 @@
 //! Retention is a merge of the oldest segments that drops what has expired.
 //!
 //! Whole segments expire, so a commit may outlive the horizon, but never the reverse.
-//! A pass goes by the
-//! shortest period of any volume in its shard. A longer one holds its volume back, as a cursor does.
+//! A pass goes by the shortest period of any volume in its shard. A longer one holds its volume back, as
+//! a cursor does. A volume that is being erased has the period 0, and is held back at the state to keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub struct Horizon {
     pub periods: Periods,
     /// The time from which those longer periods count back.
     pub now: Timestamp,
+    /// Asks for a pass in which nothing expires, and only the states without a pin go.
+    pub only_unpins: bool,
 }
 
 impl Horizon {
@@ -43,11 +45,17 @@ impl Horizon {
         self.keep_after.get(volume).copied().or_else(|| is_followed().then_some(Lsn::EMPTY))
     }
 
+    /// The LSN beyond which a volume must not be trimmed, whatever its age.
+    fn limit(&self, volume: &VolumeName) -> Option<Lsn> {
+        let erased = self.periods.erased.get(volume).map(|state| state.lsn);
+        self.cursor(volume).into_iter().chain(erased).min()
+    }
+
     /// For a volume that is kept for longer, the time whose state stays.
     fn kept_from(&self, volume: &VolumeName) -> Option<Timestamp> {
         let period = self.periods.of(volume).unwrap_or(Duration::MAX);
         let period_us = u64::try_from(period.as_micros()).unwrap_or(u64::MAX);
-        (!self.periods.by_prefix.is_empty() && period > self.keep)
+        (self.periods.differ() && period > self.keep && !self.periods.erased.contains_key(volume))
             .then(|| Timestamp(self.now.0.saturating_sub(period_us)))
     }
 
@@ -58,6 +66,9 @@ impl Horizon {
         now: Timestamp,
         tuning: &Tuning,
     ) -> Option<usize> {
+        if self.only_unpins {
+            return segments.first()?.trim.map(|_| 1);
+        }
         let before = self.before?;
         let expired = &segments[..segments.partition_point(|segment| segment.time < before)];
         let (first, newly) = expired.split_first()?;
@@ -76,14 +87,14 @@ impl Horizon {
     /// Whether a pass that has begun may still take effect. `kept` is what is readable now.
     pub(super) fn allows(&self, pass: &Segment, planned: &Ledger, kept: &Ledger) -> bool {
         let passes = |(volume, state): (&VolumeName, &Head)| {
-            self.cursor(volume).is_some_and(|it| state.lsn > kept.oldest(volume).lsn.max(it))
+            self.limit(volume).is_some_and(|it| state.lsn > kept.oldest(volume).lsn.max(it))
         };
         let is_early = |(volume, state): (&VolumeName, &Head)| {
             let arrival = planned.arrivals.get(volume).and_then(|all| all.first());
             let is_younger = |time| state.time > time || arrival.is_none_or(|it| it.by >= time);
             state.lsn > kept.oldest(volume).lsn && self.kept_from(volume).is_some_and(is_younger)
         };
-        self.before.is_some_and(|before| pass.time < before)
+        (planned.oldest.0 == kept.oldest.0 || self.before.is_some_and(|before| pass.time < before))
             && !planned.oldest.0.iter().any(passes)
             && !planned.oldest.0.iter().any(is_early)
             && super::pinned::spares(&self.pins, planned, kept)
@@ -92,14 +103,24 @@ impl Horizon {
 
 impl History {
     /// The horizon for the shortest period that any volume of this shard has. So a prefix causes no
-    /// pass in a shard that has none of its volumes.
+    /// pass in a shard that has none of its volumes, and an erasure none once it can get no further.
     pub async fn narrow(&self, shard: &ShardHistory, horizon: &Horizon) -> Result<Horizon> {
         let heads = self.heads(&shard.segments).await?;
-        let shortest = heads.0.keys().filter_map(|volume| horizon.periods.of(volume)).min();
+        let mut periods = Periods { erased: BTreeMap::new(), ..horizon.periods.clone() };
+        for (volume, state) in &horizon.periods.erased {
+            // In a cluster that was recovered, the LSN may have come to hold another state.
+            if heads.0.get(volume).is_some_and(|head| head.lsn >= state.lsn)
+                && Some(self.trimmed(shard).await?.oldest(volume).lsn) < horizon.limit(volume)
+                && self.head(shard, volume, state.lsn).await? == *state
+            {
+                periods.erased.insert(volume.clone(), *state);
+            }
+        }
+        let shortest = heads.0.keys().filter_map(|it| periods.before(it, Lsn::EMPTY)).min();
         let Some(keep) = shortest else { return Ok(Horizon::default()) };
         let longer_us = u64::try_from((keep - horizon.keep).as_micros()).unwrap_or(u64::MAX);
         let before = horizon.before.map(|before| Timestamp(before.0.saturating_sub(longer_us)));
-        Ok(Horizon { before, keep, ..horizon.clone() })
+        Ok(Horizon { before, keep, periods, ..horizon.clone() })
     }
 
     /// The horizon's time, or that of an earlier segment that the bucket has not held for the retention.
@@ -125,6 +146,12 @@ impl History {
             }
         }
         Ok(horizon.before)
+    }
+
+    /// The oldest LSN that can be read of each volume that retention has trimmed.
+    pub async fn oldest(&self, shard: &ShardHistory) -> Result<BTreeMap<VolumeName, Lsn>> {
+        let ledger = self.trimmed(shard).await?;
+        Ok(ledger.oldest.0.iter().map(|(volume, head)| (volume.clone(), head.lsn)).collect())
     }
 
     /// The volumes whose oldest LSN an edit of `shard` raises, each with the new one.
@@ -157,8 +184,12 @@ impl History {
     ) -> Result<(Trim, Ledger)> {
         let mut oldest = self.heads(&shard.segments[..count]).await?;
         let kept = self.ledger(&shard.segments[0]).await?;
+        if let Some(trim) = shard.segments[0].trim.filter(|_| horizon.only_unpins) {
+            let (oldest, arrivals) = (kept.oldest.clone(), kept.arrivals.clone());
+            return Ok((trim, Ledger { oldest, arrivals, ..Ledger::default() }));
+        }
         let held = oldest.0.iter().filter_map(|(volume, head)| {
-            Some((volume, horizon.cursor(volume).filter(|cursor| *cursor < head.lsn)?))
+            Some((volume, horizon.limit(volume).filter(|cursor| *cursor < head.lsn)?))
         });
         let state = |(volume, cursor): (&VolumeName, Lsn)| {
             let (at, volume) = (kept.oldest(volume).lsn.max(cursor), volume.clone());
@@ -186,7 +217,7 @@ impl History {
             })
         };
         let states: Vec<_> = oldest.0.iter().filter_map(earlier_state).collect();
-        let held = has_cursors || !states.is_empty() || !horizon.pins.is_empty();
+        let held = has_cursors || !states.is_empty();
         oldest.0.extend(super::few_at_once(states).await?);
         let trim = Trim { before: horizon.before.unwrap_or_default(), held };
         let mut ledger = Ledger { oldest, ..Ledger::default() };

@@ -1,4 +1,4 @@
-//! Deletes what earlier tenures wrote and never added to the history.
+//! Deletes the objects that a history does not name, and never will.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use crate::{History, Reach, ShardHistory};
 
 impl History {
     /// Lists the shard's folder, and deletes the objects of tenures before `tenure` that neither
-    /// `history` nor `uncompacted` refers to.
+    /// `history` nor `uncompacted` refers to. Gives such objects of `tenure` itself.
     ///
     /// `history` must be durable, and `uncompacted` must have the upload of every commit after it.
     /// An earlier tenure can add nothing more, so the call is safe however late it runs.
@@ -25,12 +25,12 @@ impl History {
         history: &ShardHistory,
         uncompacted: &[Bulk],
         inherited: &Reach,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<ObjectId>> {
         let listed = self.store().list(&ObjectId::folder(shard)).await?;
         let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
-        let mut garbage: BTreeSet<_> = objects.filter(|object| object.tenure < tenure).collect();
+        let mut garbage: BTreeSet<_> = objects.filter(|object| object.tenure <= tenure).collect();
         if garbage.is_empty() {
-            return Ok(());
+            return Ok(garbage);
         }
         garbage.retain(|object| {
             let is_its = |bulk: &Bulk| (bulk.tenure, bulk.nonce) == (object.tenure, object.nonce);
@@ -39,12 +39,29 @@ impl History {
         for object in self.objects(history).await? {
             garbage.remove(&object);
         }
-        self.check_leftovers(&garbage, inherited).await?;
-        self.delete(&Vec::from_iter(garbage)).await
+        let (earlier, own) = garbage.into_iter().partition(|object| object.tenure < tenure);
+        self.delete_leftovers(&earlier, inherited).await.map(|()| own)
+    }
+
+    /// Deletes objects that no history will name. If one has a commit beyond `reach`, it deletes none.
+    pub async fn delete_leftovers(
+        &self,
+        objects: &BTreeSet<ObjectId>,
+        reach: &Reach,
+    ) -> Result<()> {
+        self.check_leftovers(objects, reach).await?;
+        self.delete(&Vec::from_iter(objects.iter().copied())).await
+    }
+
+    /// How far a history's volumes have come, in its segments and its quarantine.
+    pub async fn reach(&self, history: &ShardHistory) -> Result<Reach> {
+        let (catalog, quarantined) =
+            try_join(self.catalog(history), self.quarantined(history)).await?;
+        Ok(Reach::of(&catalog, &quarantined))
     }
 
     /// Every object that `history` refers to.
-    pub(crate) async fn objects(&self, history: &ShardHistory) -> Result<BTreeSet<ObjectId>> {
+    pub async fn objects(&self, history: &ShardHistory) -> Result<BTreeSet<ObjectId>> {
         let unfinished = history.merges.iter().map(|merge| &merge.output);
         let segments = history.segments.iter().chain(unfinished);
         let reads = segments.map(|segment| try_join(self.parts(segment), self.ledger(segment)));

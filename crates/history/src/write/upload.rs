@@ -49,9 +49,19 @@ impl History {
         &self,
         volume: &VolumeName,
         tenure: Tenure,
+        writes: BoxStream<'static, Result<Vec<Write>>>,
+    ) -> Result<Bulk> {
+        self.upload_as(volume, (tenure, self.store().host().random()), writes).await
+    }
+
+    /// The same under a nonce that the caller has drawn.
+    pub async fn upload_as(
+        &self,
+        volume: &VolumeName,
+        (tenure, nonce): (Tenure, u64),
         mut writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Bulk> {
-        let object = self.new_object(volume.shard(), tenure, Role::Upload(0));
+        let object = ObjectId { shard: volume.shard(), tenure, nonce, role: Role::Upload(0) };
         let mut upload = Upload::new(self, object);
         let mut content = ContentHasher::default();
         let mut runs: Vec<Range<PageNo>> = Vec::new();
@@ -83,7 +93,7 @@ impl History {
     pub async fn discard(&self, volume: &VolumeName, bulk: &Bulk) {
         let parts = Layout::of(volume, bulk).map(|layout| layout.parts().collect::<Vec<_>>());
         if let Err(error) = self.delete(&parts.unwrap_or_default()).await {
-            tracing::warn!(%volume, %error, "an unused upload stays until the next takeover");
+            tracing::warn!(%volume, %error, "an unused upload stays until a later sweep");
         }
     }
 }

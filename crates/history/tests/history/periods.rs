@@ -17,7 +17,7 @@ async fn a_longer_period_goes_by_the_buckets_clock_through_any_number_of_passes(
     tokio::time::sleep(100 * MINUTE).await;
     let keep = Duration::from_secs(1);
     let by_prefix = [(world.names[0].to_string(), Some(keep))].into();
-    let periods = Periods { usual: Some(20 * MINUTE), by_prefix };
+    let periods = Periods { usual: Some(20 * MINUTE), by_prefix, ..Periods::default() };
     let mut times = Vec::new();
     for _ in 0..50 {
         for volume in 0..2 {

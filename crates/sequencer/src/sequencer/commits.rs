@@ -44,6 +44,8 @@ impl Sequencer {
             Err(refusal) => return self.refuse(asker, refusal),
         };
         let (tenure, history) = (shard.tenure, shard.history.clone());
+        let is_fenced =
+            proposal.changes.bulk().is_some_and(|bulk| shard.fenced_uploads.contains(&bulk.nonce));
         let volume = shard.volume(name);
         let (head, slots_for_tip) = (volume.durable, volume.slots_needed);
         let once_durable = |lsn| if lsn <= head { 0 } else { slots_for_tip };
@@ -91,7 +93,9 @@ impl Sequencer {
             Verdict::Clear if uploaded_for > tenure => {
                 return self.defer_without_lease(asker, Deferred::Fixed(Ok(Answer::Stale)));
             }
-            Verdict::Clear if uploaded_for < tenure => (0, Deferred::Fixed(Ok(Answer::Stale))),
+            Verdict::Clear if uploaded_for < tenure || is_fenced => {
+                (0, Deferred::Fixed(Ok(Answer::Stale)))
+            }
             Verdict::Clear if blocked && only_copy => return self.refuse_as_stale(submission),
             Verdict::Clear if blocked && volume.turns.is_full() => {
                 return self.refuse_as_blocked(submission);

@@ -67,6 +67,8 @@ struct Carried {
     is_closing: bool,
     /// If set, the heads are unknown and this is the answer to everything.
     damage: Option<Error>,
+    /// The nonces of this tenure's uploads that may have been deleted.
+    fenced_uploads: BTreeSet<u64>,
     counts: ShardCounts,
 }
 

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, CommitId, Error, Lsn, Proposal, Result, VolumeName};
+use fencepost_core::{Commit, CommitId, Error, Lsn, Proposal, Receipt, Result, VolumeName};
 use fencepost_wire::segments::ShardHistory;
 
 use super::{Deferred, Sequencer, Submission};
@@ -25,6 +25,8 @@ pub struct ScanStep {
     key: Key,
     proposal: Arc<Proposal>,
     scan: Scan,
+    /// The last erased commit that it has passed.
+    erased: Lsn,
     /// The segments to read.
     pub history: Arc<ShardHistory>,
     /// The volume's last LSN in them.
@@ -68,6 +70,12 @@ impl ScanStep {
         }
         self.scan.extend(&self.proposal, commits, &[]);
     }
+
+    /// The same for commits that have been erased.
+    pub fn pass_erased(&mut self, receipts: &[Receipt]) {
+        self.scan.pass_erased(&self.proposal, receipts);
+        self.erased = receipts.last().map_or(Lsn::EMPTY, |last| last.head.lsn);
+    }
 }
 
 #[derive(Default)]
@@ -86,7 +94,14 @@ impl Scans {
         let key = (volume.clone(), id.clone(), digest, built_on, checksum.map(|sum| sum.0));
         if !self.waiting.contains_key(&key) {
             let (key, proposal) = (key.clone(), copy.proposal.clone());
-            self.due.push(ScanStep { key, proposal, scan: copy.scan, history, upto });
+            self.due.push(ScanStep {
+                key,
+                proposal,
+                scan: copy.scan,
+                erased: Lsn::EMPTY,
+                history,
+                upto,
+            });
         }
         self.waiting.entry(key).or_default().push(copy);
     }
@@ -108,6 +123,11 @@ impl Sequencer {
         let current = self.shards.get(&step.volume().shard());
         let is_current = current.is_some_and(|shard| shard.history == step.history);
         let failure = outcome.err().filter(|_| is_current);
+        if step.erased > Lsn::EMPTY
+            && let Some(volume) = self.volume_mut(step.volume())
+        {
+            volume.erased = volume.erased.max(step.erased);
+        }
         for copy in self.scans.waiting.remove(&step.key).unwrap_or_default() {
             if self.now > copy.asker.asked_at + PATIENCE {
                 let why = "the commits since the base could not be read in time; send it again";

@@ -39,6 +39,7 @@ impl Sequencer {
             open: true,
             is_closing: false,
             damage,
+            fenced_uploads: Default::default(),
             counts: ShardCounts::default(),
         };
         assert!(self.shards.insert(shard, carried).is_none(), "a shard is carried once");
@@ -108,6 +109,20 @@ impl Sequencer {
             given.volumes.awake.values().all(is_compacted),
             "a shard moves only when compacted"
         );
+    }
+
+    /// Refuses the commit of an upload from now on, as later tenures do. Returns false if it has been
+    /// accepted, and the segments do not have it yet.
+    pub fn fence_upload(&mut self, shard: Shard, nonce: u64) -> bool {
+        let Some(shard) = self.shards.get_mut(&shard) else { return false };
+        let is_accepted = shard.volumes.awake.values().any(|volume| {
+            let mut commits = volume.recent.between(volume.compacted, volume.tip().lsn);
+            commits.any(|commit| commit.changes.bulk().is_some_and(|bulk| bulk.nonce == nonce))
+        });
+        if !is_accepted {
+            shard.fenced_uploads.insert(nonce);
+        }
+        !is_accepted
     }
 
     /// Memory in durable commits that are not in segments yet.

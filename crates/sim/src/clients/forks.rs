@@ -47,6 +47,13 @@ impl Clients {
             checksum: Some(state.checksum),
             author: None,
         };
+        // If it fails after its pin, a node may commit this in its place.
+        self.record_sending(
+            self.tick(),
+            &Fork::fence(volume, base),
+            Pages::default(),
+            Answer::Unknown,
+        );
         let mut node = node.clone();
         loop {
             let (began, fork) = (self.tick(), node.engine.fork(request.clone()));

@@ -4,7 +4,7 @@ use fencepost_consumers::set_retention;
 use fencepost_core::{Changes, Error, Lsn, Page, Proposal, Resize, Result, VolumeName};
 use fencepost_service::{At, ForkRequest, Service};
 use fencepost_sim::world::{Kind, Request, ms};
-use fencepost_sim::{Cluster, Setup, compact_briskly, sale, script};
+use fencepost_sim::{Cluster, Setup, compact_briskly, sale, script, trial};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -123,7 +123,31 @@ fn a_fork_whose_pin_was_deleted_is_damaged_and_never_wrong() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
+fn damage_thirty_generations_away_is_called_damage() {
+    trial(0, Setup::nodes(1), async |clients| {
+        let cluster = &clients.cluster;
+        open(cluster).await;
+        let (root, node, mut parent) = (cluster.store.keys(SEGMENTS), cluster.node(0), shop());
+        let names = (0..).map(|number| format!("copy-{number}").parse::<VolumeName>().unwrap());
+        for volume in names.filter(|it| it.shard() != shop().shard()).take(30) {
+            let parent = std::mem::replace(&mut parent, volume.clone());
+            let (base, id, at) = (Lsn::EMPTY, "fork".parse().unwrap(), At::Head);
+            let request =
+                ForkRequest { volume, base, id, parent, at, checksum: None, author: None };
+            node.wait(node.engine.fork(request)).await.unwrap().unwrap();
+        }
+        sleep(ms(30_000)).await;
+        root.iter().for_each(|key| _ = cluster.store.tamper(key, None));
+        cluster.restart_cold().await;
+        let read = first_page(cluster, &parent, 1).await.map(drop);
+        assert!(
+            matches!(&read, Err(Error::Damaged { object, .. }) if root.contains(object)),
+            "{read:?}"
+        );
+    });
+}
+
+#[test]
 fn a_fork_that_failed_leaves_no_pin() {
     script(one_node, async |clients| {
         let cluster = &clients.cluster;
@@ -138,6 +162,6 @@ fn a_fork_that_failed_leaves_no_pin() {
         cluster.restart_cold().await;
         set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
         settle(cluster).await;
-        assert!(cluster.store.keys("pins/").is_empty(), "the known miss");
+        assert!(cluster.store.keys("pins/").is_empty());
     });
 }

@@ -10,6 +10,7 @@ mod crowds;
 mod cursor_table;
 mod damage;
 mod disk;
+mod erasing;
 mod feeds;
 mod forks;
 mod frozen;

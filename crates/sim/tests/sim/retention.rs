@@ -282,7 +282,6 @@ fn a_pass_of_many_steps_ends_while_thousands_of_consumers_move() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn an_idle_shard_keeps_no_object_that_nothing_names() {
     trial(1, looking_every(1000), async |clients| {
         let (cluster, store) = (&clients.cluster, clients.cluster.operator());
@@ -298,6 +297,6 @@ fn an_idle_shard_keeps_no_object_that_nothing_names() {
         store.create(&old, bytes).await.unwrap();
         cluster.restart_cold().await;
         sleep(ms(600_000)).await;
-        assert!(!cluster.store.keys(SEGMENTS).contains(&old), "the known miss");
+        assert!(!cluster.store.keys(SEGMENTS).contains(&old));
     });
 }

@@ -17,6 +17,7 @@ use fencepost::{Client, VolumeName};
 use futures::{FutureExt, StreamExt, future::pending, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
 use super::connect::{Connect, Refusal, error_code};
@@ -24,6 +25,7 @@ use super::output::{Output, printable, remark};
 use super::signals::interruption;
 use super::sql::stream::{Nodes, Stream};
 use crate::commands::values;
+pub use rehearsal::name_for as dry_runs_fork;
 use shop::Shop;
 use step::Step;
 
@@ -63,6 +65,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         // A real run is safe to end at any point.
         let stop = if args.dry_run { interruption()?.boxed() } else { pending().boxed() }.shared();
+        // A dry run outlives its terminal, as under `nohup`, and so gets to delete its forks.
+        let _hangups = args.dry_run.then(|| signal(SignalKind::hangup())).transpose()?;
         let nodes = Nodes::new(&args.connect)?;
         let mut report = Report::new(volumes.len(), args.connect.json)?;
         let (builds, bar) = (Semaphore::new(args.builds.into()), report.bar.clone());

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
-use fencepost::{Client, ErrorKind, VolumeName};
+use fencepost::{Client, ErrorKind, Lsn, VolumeName};
 use fencepost_core::limits::NAME_CHARS_MAX;
 use fencepost_history::Periods;
 use tokio::time::{Duration, timeout};
@@ -12,6 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// No feed of the volumes' own prefix gets these.
 pub const PREFIX: &str = Periods::DRY_RUN_PREFIX;
 pub const INTERRUPTED: &str = "the dry run was interrupted";
+/// Each other `migrate` deletes a fork at most a few times.
+const TRIES_MAX: usize = 3;
+const LOG_COMMITS: u32 = 1000;
 const LISTING_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Runs `migrate` on a fork of the volume, and deletes that, also once the command is to `stop`.
@@ -19,22 +22,40 @@ pub async fn on_fork<T>(
     client: &Client,
     volume: &VolumeName,
     stop: impl Future<Output = ()>,
-    migrate: impl AsyncFnOnce(VolumeName) -> Result<T>,
+    migrate: impl AsyncFn(VolumeName) -> Result<T>,
 ) -> Result<T> {
-    let name = name_for(volume);
-    delete(client, &name).await.with_context(|| format!("cannot rehearse in {name}"))?;
-    let outcome = async {
-        let state = client.latest(volume.as_str()).await?;
-        if state.exists() {
-            client.fork(volume.as_str(), state, &name).await?;
+    let (name, mut stop) = (name_for(volume), std::pin::pin!(stop));
+    let rehearse = async {
+        for _ in 0..TRIES_MAX {
+            delete(client, &name).await.with_context(|| format!("cannot rehearse in {name}"))?;
+            let start = match client.latest(volume.as_str()).await? {
+                state if state.exists() => client.fork(volume.as_str(), state, &name).await?,
+                _ => client.latest(&name).await?.lsn,
+            };
+            let outcome = tokio::select! {
+                outcome = migrate(name.parse()?) => outcome,
+                () = &mut stop => bail!(INTERRUPTED),
+            };
+            // The scripts may have run on an empty volume, which says nothing of the real one.
+            if !was_deleted(client, &name, start).await? {
+                return outcome;
+            }
         }
-        tokio::select! {
-            outcome = migrate(name.parse()?) => outcome,
-            () = stop => bail!(INTERRUPTED),
-        }
+        bail!("another command keeps deleting {name}; is a second dry run under way?")
     };
-    let outcome = outcome.await;
+    let outcome = rehearse.await;
     delete(client, &name).await.with_context(|| format!("cannot delete {name}")).and(outcome)
+}
+
+async fn was_deleted(client: &Client, name: &str, mut after: Lsn) -> Result<bool> {
+    loop {
+        let commits = client.log(name, after, LOG_COMMITS).await?;
+        match commits.last() {
+            None => return Ok(false),
+            Some(_) if commits.iter().any(|commit| commit.head.deleted) => return Ok(true),
+            Some(last) => after = last.head.lsn,
+        }
+    }
 }
 
 /// Deletes the forks that a dry run of these volumes, or of their `prefix`, has left by being killed.
@@ -53,7 +74,7 @@ pub async fn tidy(client: &Client, prefix: Option<&str>, volumes: &[VolumeName])
 }
 
 /// A deleted volume's name is kept for ever, so each run uses the same.
-fn name_for(volume: &VolumeName) -> String {
+pub fn name_for(volume: &VolumeName) -> String {
     let mut name = format!("{PREFIX}{volume}");
     if name.len() > NAME_CHARS_MAX {
         let hash = format!("{:016x}", xxh3_64(name.as_bytes()));

@@ -1,0 +1,136 @@
+//! `fencepost erase`.
+
+use std::{collections::BTreeMap, mem::discriminant, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use fencepost_bucket::Store;
+use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing};
+use fencepost_core::{Error, Lsn, VolumeName};
+use fencepost_history::Pin;
+use fencepost_log::{Holder, Remains, read_states};
+use tokio::time::{Instant, sleep};
+
+use super::migrate::dry_runs_fork;
+use super::output::{remark, show_setting};
+use super::store_options::{self, StoreOptions};
+use super::values;
+
+const LOOK_GAP: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    store: StoreOptions,
+
+    /// The volumes whose history is to go.
+    #[arg(required = true, value_parser = values::item::<VolumeName>)]
+    volumes: Vec<VolumeName>,
+
+    /// With one volume, the oldest state to keep [default: the head]
+    #[arg(long, env = "FENCEPOST_ERASE_LSN")]
+    lsn: Option<u64>,
+
+    /// How long to wait for the nodes.
+    #[arg(long, env = "FENCEPOST_ERASE_WAIT", default_value = "15m", value_parser = values::duration)]
+    wait: Duration,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    ensure!(args.lsn.is_none() || args.volumes.len() == 1, "--lsn is for one volume");
+    let (store, _) = args.store.open_to_change().await?;
+    let states = states_to_keep(&store, &args).await?;
+    let mut remains =
+        Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
+    if let Some(fork @ Holder::Fork(_)) = remains.holder().await? {
+        bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
+    }
+    let (began, mut told) = (Instant::now(), None);
+    while let Some(holder) = remains.holder().await? {
+        let is_final = matches!(holder, Holder::Fork(_)) || began.elapsed() > args.wait;
+        match holder {
+            // Each time, since a command of release 0.5 drops it from the setting.
+            Holder::History(..) => store_options::change(begin_erasing(&store, &states)).await?,
+            _ if is_final => end_erasing(&store, &states).await?,
+            _ => begin_erasing(&store, &states).await?,
+        }
+        if is_final {
+            let why = describe(&store, &states, &holder).await;
+            bail!(
+                "the bucket still has old states: {why}. The nodes go on, so run this again later"
+            );
+        }
+        if told.replace(discriminant(&holder)) != told {
+            remark(format_args!("Waiting: {}.", describe(&store, &states, &holder).await));
+        }
+        sleep(LOOK_GAP).await;
+    }
+    end_erasing(&store, &states).await?;
+    let mut lines = Vec::new();
+    for volume in &args.volumes {
+        lines.push(format!(
+            "The bucket has no state of {volume} before LSN {}.",
+            states[volume].lsn
+        ));
+        for Pin { parent, at, .. } in remains.parents(volume).await? {
+            lines.push(format!("It is a fork, so {parent} keeps what it had at LSN {at}."));
+        }
+    }
+    show_setting(&lines.join("\n"), true)
+}
+
+/// They include those of dry runs' forks, whose histories have the same rows.
+async fn states_to_keep(store: &Store, args: &Args) -> Result<Erased> {
+    let mut wanted = BTreeMap::new();
+    for volume in &args.volumes {
+        wanted.insert(dry_runs_fork(volume).parse()?, None);
+        wanted.insert(volume.clone(), args.lsn.map(Lsn));
+    }
+    let states = read_states(store, &wanted).await?;
+    for volume in &args.volumes {
+        ensure!(
+            states.contains_key(volume),
+            Error::NoSuchVolume { volume: volume.clone(), head: Lsn::EMPTY }
+        );
+    }
+    if let Some((fork, _)) =
+        states.iter().find(|(it, head)| head.exists() && !args.volumes.contains(it))
+    {
+        bail!(
+            "nothing was erased: {fork} is the fork of a dry run; wait for its end, or if it was \
+             killed, run `fencepost delete {fork}`"
+        );
+    }
+    Ok(states)
+}
+
+async fn describe(store: &Store, states: &Erased, holder: &Holder) -> String {
+    match holder {
+        Holder::Fork(Pin { parent, at, child, .. }) => format!(
+            "{child} is or was a fork of {parent} at LSN {at}; delete it or cut it loose, and then \
+             run `fencepost erase {child} {parent}`"
+        ),
+        Holder::History(volume, oldest) => {
+            let roll = Consumers::new(store.clone()).list().await.unwrap_or_default();
+            let behind = roll.iter().find(|(_, standing)| match standing.cursors.get(volume) {
+                Some(cursor) => *cursor < states[volume].lsn,
+                None => standing.has_prefix_of(volume),
+            });
+            match behind {
+                Some((name, _)) => {
+                    format!(
+                        "the consumer {name} has not reached LSN {} of {volume}",
+                        states[volume].lsn
+                    )
+                }
+                None => format!(
+                    "{volume} has its history from LSN {oldest} on, until a node of release 0.6 or later drops it"
+                ),
+            }
+        }
+        Holder::Pinned(volume, at) => {
+            format!("LSN {at} of {volume} was kept for a fork, and has yet to go")
+        }
+        Holder::Object(key) => format!("{key} has yet to be deleted"),
+    }
+}

@@ -1,0 +1,158 @@
+//! Finds what still holds the bytes of volumes' earlier states. It writes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fencepost_bucket::Store;
+use fencepost_core::{Error, Head, Lsn, Result, VolumeName};
+use fencepost_history::{History, Pin};
+use fencepost_wire::segments::ObjectId;
+
+use crate::{Depth, collect::list_traffic, read_shards, survey::View};
+
+const CACHE_BYTES: usize = 64 << 20;
+
+/// Running nodes may merge the segments that a read uses.
+const TRIES_MAX: usize = 4;
+
+/// Each volume's state at an LSN, or its head. The oldest state stands in for one that has expired.
+/// Volumes that have never had a commit are left out.
+pub async fn read_states(
+    store: &Store,
+    wanted: &BTreeMap<VolumeName, Option<Lsn>>,
+) -> Result<BTreeMap<VolumeName, Head>> {
+    let history = History::new(store.clone(), CACHE_BYTES, None);
+    let read = async || {
+        let (shards, mut states) =
+            (read_shards(store, &history, Depth::Quick).await?, BTreeMap::new());
+        for (volume, &lsn) in wanted {
+            let shard = shards[&volume.shard()].as_ref().map_err(Error::clone)?;
+            let tail = history.tail(&shard.history, shard.logged.clone()).await?;
+            let Some(head) = tail.heads().remove(volume) else { continue };
+            let logged = shard.logged.iter().filter(|(_, (of, _))| of == volume);
+            let mut known = logged.map(|(_, (_, commit))| commit.head).chain([head]);
+            let lsn = lsn.unwrap_or(head.lsn);
+            let state = match known.find(|state| state.lsn == lsn) {
+                Some(state) => state,
+                None if lsn > head.lsn => return Err(Error::NoSuchLsn { lsn, head: head.lsn }),
+                None => match history.head(&shard.history, volume, lsn).await {
+                    Err(Error::Expired { oldest }) => {
+                        history.head(&shard.history, volume, oldest).await?
+                    }
+                    state => state?,
+                },
+            };
+            states.insert(volume.clone(), state);
+        }
+        Ok(states)
+    };
+    for _ in 1..TRIES_MAX {
+        match read().await {
+            Err(Error::Damaged { .. }) => {}
+            states => return states,
+        }
+    }
+    read().await
+}
+
+/// Something that keeps an earlier state in the bucket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Holder {
+    /// A fork rests on it, now or in a state of its own history. No node will end that.
+    Fork(Pin),
+    /// This volume's history still starts at this LSN.
+    History(VolumeName, Lsn),
+    /// This state's pages were kept for a fork that is gone, or was never made.
+    Pinned(VolumeName, Lsn),
+    /// This object is no part of the trimmed history, and has yet to be deleted.
+    Object(String),
+}
+
+/// A search for the states before one LSN of each of some volumes.
+pub struct Remains {
+    store: Store,
+    history: History,
+    before: BTreeMap<VolumeName, Lsn>,
+    /// What was there when the histories had let go, and has been neither deleted nor named since.
+    /// Whatever is written later is made from those histories, or from later commits.
+    suspects: Option<BTreeSet<String>>,
+}
+
+impl Remains {
+    /// Reads nothing yet.
+    pub fn new(store: &Store, before: BTreeMap<VolumeName, Lsn>) -> Self {
+        let history = History::new(store.clone(), CACHE_BYTES, None);
+        Self { store: store.clone(), history, before, suspects: None }
+    }
+
+    /// One thing that still holds them. Beside running nodes it takes several calls to get `None`.
+    pub async fn holder(&mut self) -> Result<Option<Holder>> {
+        let mut view = View::load(&self.store).await?;
+        loop {
+            let found = match self.in_histories(&view).await {
+                Ok(None) => self.among_objects(&view).await,
+                found => found,
+            };
+            match found {
+                Err(failure) => view.renew(failure).await?,
+                found => return found,
+            }
+        }
+    }
+
+    /// The states of other volumes that a volume's history rests on.
+    pub async fn parents(&self, volume: &VolumeName) -> Result<Vec<Pin>> {
+        let mut view = View::load(&self.store).await?;
+        loop {
+            match self.history.forks(view.claim(volume.shard())?.1).await {
+                Ok(forks) => {
+                    return Ok(forks.into_keys().filter(|it| it.child == *volume).collect());
+                }
+                Err(failure) => view.renew(failure).await?,
+            }
+        }
+    }
+
+    async fn in_histories(&self, view: &View) -> Result<Option<Holder>> {
+        let segments = |volume: &VolumeName| view.claim(volume.shard()).map(|(_, it)| it);
+        let mut forks = Vec::new();
+        for (volume, lsn) in &self.before {
+            for pin in self.history.pins(Some(volume.shard())).await? {
+                if (pin.parent == *volume && pin.at < *lsn)
+                    && self.history.forks(segments(&pin.child)?).await?.contains_key(&pin)
+                {
+                    if !self.before.contains_key(&pin.child) {
+                        return Ok(Some(Holder::Fork(pin)));
+                    }
+                    forks.push(pin);
+                }
+            }
+        }
+        let mut pinned = Vec::new();
+        for (volume, lsn) in &self.before {
+            let oldest = self.history.oldest(segments(volume)?).await?.remove(volume);
+            if oldest.unwrap_or_default() < *lsn {
+                return Ok(Some(Holder::History(volume.clone(), oldest.unwrap_or_default())));
+            }
+            let states = self.history.pinned_states(segments(volume)?).await?;
+            pinned.extend(states.into_iter().filter(|(of, at)| of == volume && at < lsn));
+        }
+        // A state that no fork needs is about to go, and with it perhaps a fork that it rests on.
+        let needless = pinned.into_iter().find(|it| forks.iter().all(|pin| pin.state() != *it));
+        let needless = needless.map(|(volume, at)| Holder::Pinned(volume, at));
+        Ok(needless.or(forks.pop().map(Holder::Fork)))
+    }
+
+    async fn among_objects(&mut self, view: &View) -> Result<Option<Holder>> {
+        let mut unnamed = list_traffic(&self.store).await?;
+        for shard in BTreeSet::from_iter(self.before.keys().map(VolumeName::shard)) {
+            let named = self.history.objects(view.claim(shard)?.1).await?;
+            let is_stray =
+                |key: &String| ObjectId::parse(shard, key).is_some_and(|it| !named.contains(&it));
+            let listed = self.store.list(&ObjectId::folder(shard)).await?;
+            unnamed.extend(listed.into_iter().map(|object| object.key).filter(is_stray));
+        }
+        let suspects = self.suspects.get_or_insert_with(|| unnamed.clone());
+        suspects.retain(|key| unnamed.contains(key));
+        Ok(suspects.last().cloned().map(Holder::Object))
+    }
+}

@@ -1,0 +1,280 @@
+//! Erasing leaves nothing behind, and sweeps delete nothing that is needed.
+
+use std::rc::Rc;
+
+use fencepost_consumers::{Consumers, begin_erasing, end_erasing, retention, set_prefix_retention};
+use fencepost_core::{
+    Attributes, Changes, Error, Lsn, Proposal, Resize, Result, VolumeName, Write, zero_page,
+};
+use fencepost_log::{Holder, Remains, read_states};
+use fencepost_service::{At, ForkRequest, Service};
+use fencepost_sim::world::{Kind, ms, now};
+use fencepost_sim::{Clients, Cluster, Setup, sale, trial};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use crate::stage::*;
+
+/// Runs a story on nodes with default sizes, of which only the first has lanes.
+fn story(story: impl AsyncFn(&Rc<Clients>, &Rc<Cluster>) + Copy + 'static) {
+    for seed in 0..2 {
+        let setup = Setup::nodes(2).configured(|node, config| {
+            (config.sequences, config.tuning.retention_gap) = (node == 0, ms(5000));
+        });
+        trial(seed, setup, async move |clients| {
+            clients.cluster.start_all().await;
+            story(&clients, &clients.cluster).await;
+            verify(&clients.cluster).await;
+        });
+    }
+}
+
+fn name(text: &str) -> VolumeName {
+    text.parse().unwrap()
+}
+
+async fn commit(cluster: &Cluster, proposal: Proposal) -> Result<Lsn> {
+    let node = cluster.node(1);
+    node.wait(node.engine.commit(proposal)).await.unwrap()
+}
+
+async fn open(cluster: &Cluster, volume: &VolumeName) {
+    for base in 0..5 {
+        commit(cluster, sale(volume, Lsn(base))).await.unwrap();
+    }
+}
+
+async fn read(cluster: &Cluster, volume: &VolumeName, lsn: u64) -> Result<()> {
+    let node = cluster.node(1);
+    node.wait(node.engine.read(volume, At::Lsn(Lsn(lsn)), &[0])).await.unwrap().map(drop)
+}
+
+async fn fork(cluster: &Cluster, base: u64, at: u64) -> Option<Result<Lsn>> {
+    let (volume, id, at) = (name("copy"), "fork".parse().unwrap(), At::Lsn(Lsn(at)));
+    let (base, parent, node) = (Lsn(base), shop(), cluster.node(1));
+    let request = ForkRequest { volume, base, id, parent, at, checksum: None, author: None };
+    node.wait(node.engine.fork(request)).await
+}
+
+/// As `fencepost erase` does. Gives what still holds old states after three minutes.
+async fn erase(cluster: &Cluster, volumes: &[(&str, u64)]) -> Option<Holder> {
+    let (store, deadline) = (cluster.operator(), now() + ms(180_000));
+    let before = volumes.iter().map(|(volume, lsn)| (name(volume), Lsn(*lsn)));
+    let wanted = before.clone().map(|(volume, lsn)| (volume, Some(lsn))).collect();
+    let states = read_states(&store, &wanted).await.unwrap();
+    begin_erasing(&store, &states).await.unwrap();
+    let mut remains = Remains::new(&store, before.collect());
+    loop {
+        let holder = remains.holder().await.unwrap();
+        if holder.is_none() || now() > deadline {
+            end_erasing(&store, &states).await.unwrap();
+            return holder;
+        }
+        sleep(ms(5000)).await;
+    }
+}
+
+fn uploads(cluster: &Cluster) -> Vec<String> {
+    cluster.store.keys(SEGMENTS).into_iter().filter(|key| key.contains("upload")).collect()
+}
+
+/// Uploads a commit of two parts, with a pause after the first.
+async fn upload(clients: &Clients, pause_ms: u64) -> Proposal {
+    let (large, node) = (whole_pages(clients, 0..2200), clients.cluster.node(1));
+    let mut first = Vec::from_iter(large.changes.inline_shared());
+    let last = first.split_off(2199);
+    let last = stream::once(async move {
+        sleep(ms(pause_ms)).await;
+        Ok(last)
+    });
+    let (node, writes) = (node.within(ms(600_000)), stream::iter([Ok(first)]).chain(last));
+    let changes = node.wait(node.engine.upload(&shop(), writes.boxed())).await.unwrap().unwrap();
+    Proposal { changes, ..large }
+}
+
+#[test]
+fn erasing_takes_one_volumes_past_from_the_bucket_and_from_memory_and_nothing_else() {
+    story(async |_, cluster| {
+        let mut names = (0..).map(|number| name(&format!("shop{number}")));
+        let neighbour = names.find(|it| it.shard() == shop().shard()).unwrap();
+        let (store, year) = (cluster.operator(), Some(ms(365 * 86_400_000)));
+        let periods = set_prefix_retention(&store, "shop", Some(year)).await.unwrap();
+        assert!(read(cluster, &shop(), 1).await.is_err(), "the node now follows it");
+        futures::join!(open(cluster, &neighbour), async { open(cluster, &shop()).await });
+        read(cluster, &shop(), 3).await.unwrap();
+        sleep(ms(15_000)).await;
+        let old = cluster.store.keys(SEGMENTS);
+
+        assert_eq!(erase(cluster, &[("shop", 4)]).await, None);
+        assert!(!old.is_empty() && old.iter().all(|key| cluster.store.read(key).is_none()));
+        assert_eq!(retention(&store).await, Ok(periods));
+        let (node, expired) = (cluster.node(1), Some(Error::Expired { oldest: Lsn(4) }));
+        assert_eq!(
+            node.wait(node.engine.commits(&shop(), Lsn(2), 1)).await.unwrap().err(),
+            expired
+        );
+        assert_eq!(read(cluster, &shop(), 3).await.err(), expired);
+        cluster.restart_cold().await;
+        read(cluster, &shop(), 4).await.unwrap();
+        read(cluster, &neighbour, 1).await.unwrap();
+    });
+}
+
+#[test]
+fn a_commit_that_is_sent_again_after_two_erasures_learns_its_outcome() {
+    story(async |_, cluster| {
+        let id = "0-sale".parse().unwrap();
+        let attributes = Attributes::with_note("for Ann").and_transaction(&id);
+        let noted = |base| Proposal { attributes: attributes.clone(), ..sale(&shop(), Lsn(base)) };
+        let mut sales = Vec::from_iter((0..6).map(noted));
+        let changes = Changes::of(vec![Write::whole(40, zero_page())]).unwrap();
+        sales.push(Proposal { changes, ..blind(noted(1)) });
+        for sale in &sales {
+            commit(cluster, sale.clone()).await.unwrap();
+        }
+        for lsn in [3, 5] {
+            assert_eq!(erase(cluster, &[("shop", lsn)]).await, None);
+        }
+        cluster.restart_cold().await;
+        for (lsn, sale) in (1..).zip(sales) {
+            assert_eq!(commit(cluster, sale).await, Ok(Lsn(lsn)));
+        }
+        assert_eq!(commit(cluster, blind(noted(1))).await, Err(Error::Conflict { head: Lsn(7) }));
+        let node = cluster.node(1);
+        let found = node.wait(node.engine.attributes(&shop(), Lsn(1), Lsn(2))).await.unwrap();
+        let [(head, kept)] = &found.unwrap()[..] else { panic!("one commit was asked for") };
+        assert_eq!((head.lsn, kept.transaction(), kept.note()), (Lsn(2), Some("0-sale"), ""));
+    });
+}
+
+#[test]
+fn erasing_does_not_pass_a_consumer() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        Consumers::new(cluster.operator()).save("late", [(shop(), Lsn(2))].into()).await.unwrap();
+        assert_eq!(erase(cluster, &[("shop", 5)]).await, Some(Holder::History(shop(), Lsn(2))));
+    });
+}
+
+#[test]
+fn a_fork_is_named_until_it_is_erased_too_and_then_its_state_goes_without_a_retention() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        fork(cluster, 0, 2).await.unwrap().unwrap();
+        let holder = erase(cluster, &[("shop", 5), ("copy", 1)]).await;
+        assert!(matches!(holder, Some(Holder::Fork(pin)) if pin.child == name("copy")));
+        cluster.restart_cold().await;
+        read(cluster, &name("copy"), 1).await.unwrap();
+
+        let (changes, resize) = (Changes::default(), Resize::Delete);
+        commit(cluster, Proposal { changes, resize, ..sale(&name("copy"), Lsn(1)) }).await.unwrap();
+        assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
+        sleep(ms(100_000)).await;
+        let mut remains = Remains::new(&cluster.operator(), [(shop(), Lsn(5))].into());
+        assert_eq!(remains.holder().await, Ok(None));
+    });
+}
+
+#[test]
+fn a_failed_forks_pin_goes_only_once_its_commit_can_never_be_saved() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        let node = cluster.node(1);
+        let state = node.wait(node.engine.head(&shop(), At::Lsn(Lsn(2)))).await.unwrap().unwrap();
+        let check = Trap::hold(cluster, |it| it.node == 1 && it.key.starts_with("expiry/"));
+        assert!(!matches!(fork(cluster, 0, 2).await, Some(Ok(_))));
+        check.release().await;
+        assert_eq!(cluster.store.keys("pins/").len(), 1);
+        assert_eq!(erase(cluster, &[("shop", 5)]).await, None);
+        assert!(cluster.store.keys("pins/").is_empty());
+
+        // What a node of any release sends if it was paused between its pin and its commit.
+        let (changes, resize) = (Changes::Fork(Box::new((shop(), state).into())), Resize::To(1));
+        let late = Proposal { changes, resize, ..sale(&name("copy"), Lsn::EMPTY) };
+        assert_eq!(commit(cluster, late).await, Err(Error::Conflict { head: Lsn(1) }));
+        assert_eq!(fork(cluster, 1, 5).await, Some(Ok(Lsn(2))));
+    });
+}
+
+#[test]
+fn an_upload_whose_node_falls_silent_is_deleted_and_its_commit_refused() {
+    story(async |clients, cluster| {
+        let late = upload(clients, 0).await;
+        assert_eq!(uploads(cluster).len(), 2);
+        sleep(ms(100_000)).await;
+        assert_eq!(uploads(cluster), [""; 0]);
+        assert!(matches!(commit(cluster, late).await, Err(Error::Unavailable(_))));
+    });
+}
+
+#[test]
+fn a_slow_upload_outlasts_many_sweeps() {
+    story(async |clients, cluster| {
+        let large = upload(clients, 200_000).await;
+        assert_eq!(clients.commit(&cluster.node(1), &large).await, Some(Ok(Lsn(1))));
+    });
+}
+
+#[test]
+fn an_upload_that_only_the_log_names_outlasts_many_sweeps() {
+    story(async |clients, cluster| {
+        let flushes = Trap::hold(cluster, |it| it.kind == Kind::Put && it.key.ends_with("young"));
+        clients.commit(&cluster.node(1), &upload(clients, 0).await).await.unwrap().unwrap();
+        sleep(ms(200_000)).await;
+        flushes.release().await;
+        sleep(ms(120_000)).await;
+        assert_eq!(uploads(cluster).len(), 2);
+        assert_eq!(cluster.store.keys(SEGMENTS).len(), 3, "the flushes that landed late are gone");
+    });
+}
+
+#[test]
+fn a_segment_outlasts_many_sweeps_while_its_flush_waits_for_another() {
+    story(async |_, cluster| {
+        let other = format!("{SEGMENTS}{}/", name("ledger").shard());
+        let puts =
+            Trap::hold(cluster, move |it| it.kind == Kind::Put && it.key.starts_with(&other));
+        open(cluster, &name("ledger")).await;
+        for base in 0..50 {
+            commit(cluster, sale(&shop(), Lsn(base))).await.unwrap();
+            sleep(ms(3000)).await;
+        }
+        puts.release().await;
+    });
+}
+
+#[test]
+fn late_slots_and_unread_letters_go_and_fences_stay() {
+    story(async |_, cluster| {
+        let slots = Trap::watch(cluster, puts_commits);
+        let mut late = Vec::new();
+        for volume in ["of-an-old-epoch", "of-this-one"] {
+            cluster.restart_cold().await;
+            open(cluster, &name(volume)).await;
+            sleep(ms(500)).await;
+            let key = slots.keys().pop().unwrap();
+            late.push((cluster.store.read(&key).unwrap(), key));
+        }
+        sleep(ms(40_000)).await;
+        let (kept, (bytes, key)) = (cluster.store.keys("lanes/"), late[1].clone());
+        late.push((bytes, format!("{}/mail/01/up/00", key.rsplit_once('/').unwrap().0)));
+        for (bytes, key) in late {
+            assert!(!kept.contains(&key));
+            cluster.store.tamper(&key, Some(bytes));
+        }
+        sleep(ms(70_000)).await;
+        assert_eq!(cluster.store.keys("lanes/"), kept);
+    });
+}
+
+#[test]
+fn an_object_that_cannot_be_deleted_is_named() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        sleep(ms(40_000)).await;
+        let old = cluster.store.keys(SEGMENTS).remove(0);
+        let _deletes =
+            Trap::hold(cluster, |it| it.kind == Kind::Delete && it.key.starts_with(SEGMENTS));
+        assert_eq!(erase(cluster, &[("shop", 5)]).await, Some(Holder::Object(old)));
+    });
+}
