@@ -1,15 +1,18 @@
 //! Turns a feed's commits into parts of bounded size, at the detail asked for, in batches.
 
 use std::task::{Context, Poll, ready};
-use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc};
+use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc, time::Duration};
 
 use fencepost_consumers::Cursors;
-use fencepost_core::{Changes, Commit, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write};
+use fencepost_core::{
+    Changes, Commit, Error, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write,
+};
 use fencepost_history::upload_stretches;
-use fencepost_service::{Feed, FeedItem, Service};
+use fencepost_service::{At, Feed, FeedItem, Service};
 use futures::future::{BoxFuture, Either};
 use futures::stream::MapOk;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::time::{sleep, timeout};
 
 use super::Caller;
 use super::feed::{Content, Detail, Part, Step};
@@ -30,6 +33,10 @@ const BLOCKS_AT_ONCE: usize = 2;
 const WRITES_AT_ONCE: usize = 256;
 /// Steps that are ready leave together, up to about this size. A batch never waits for more.
 const BATCH_BYTES: usize = 64 << 10;
+/// While pages or rows take long to find, a feed shows this often that it is alive.
+pub const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
+/// Each needs a fresh head within this time. A client takes a few seconds more for silence.
+const PROOF_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// A feed without rows, or one with them.
 type Items = Either<MapOk<Feed, fn(FeedItem) -> Item>, Box<Merge>>;
@@ -41,6 +48,7 @@ enum Planned {
     Shifted(VolumeName, ShiftedRun),
     /// It counts against the node's buffers, as it waits for the parts before it to be read.
     Loading {
+        volume: VolumeName,
         parts: BoxFuture<'static, Result<Vec<Part>>>,
         _hold: Hold,
     },
@@ -61,6 +69,8 @@ pub struct Delivery {
     rows: Option<Arc<RowPart>>,
     /// They leave with the first step.
     fixed_snapshots: Cursors,
+    /// While a part loads, the engine's feed is not read, and so gives no heartbeats.
+    heartbeat: Option<BoxFuture<'static, Result<()>>>,
     pub watch: Arc<Watch>,
     _ticket: Ticket,
 }
@@ -107,6 +117,7 @@ impl Delivery {
             commits: None,
             rows: None,
             fixed_snapshots,
+            heartbeat: None,
             watch: watch.into(),
             _ticket: ticket,
         };
@@ -142,7 +153,13 @@ impl Delivery {
                 Some(Planned::Ready(step)) => return Poll::Ready(Some(step)),
                 Some(waiting) => {
                     self.planned.push_front(waiting);
-                    ready!(self.poll_load(cx))
+                    let loaded = match self.poll_load(cx) {
+                        Poll::Ready(parts) => Some(parts),
+                        Poll::Pending => ready!(self.poll_heartbeat(cx)).err().map(Err),
+                    };
+                    self.heartbeat = None;
+                    let Some(parts) = loaded else { return Poll::Ready(Some(Step::Heartbeat)) };
+                    parts
                 }
                 None => {
                     let Some(feed) = &mut self.feed else { return Poll::Ready(None) };
@@ -172,21 +189,32 @@ impl Delivery {
         let ahead = if client.check_room().is_ok() { PARTS_AHEAD } else { 1 };
         for (place, planned) in self.planned.iter_mut().take(ahead).enumerate() {
             let service = || self.caller.service().clone();
-            let (bytes, load) = match planned {
+            let (volume, bytes, load) = match planned {
                 Planned::Unloaded(part, pages) => {
                     let bytes = pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES;
                     let (part, pages) = (part.with(Content::Inline, part.more), mem::take(pages));
-                    (bytes, load(service(), self.detail, part, pages).map_ok(|it| vec![it]).boxed())
+                    (
+                        part.volume.clone(),
+                        bytes,
+                        load(service(), self.detail, part, pages).map_ok(|it| vec![it]).boxed(),
+                    )
                 }
                 // A run needs the pages that the one before it leaves.
                 Planned::Shifted(volume, run) if place == 0 => {
                     let (caller, volume) = (self.caller.clone(), volume.clone());
-                    (run.weight_bytes(), mem::take(run).load(caller, volume).boxed())
+                    (
+                        volume.clone(),
+                        run.weight_bytes(),
+                        mem::take(run).load(caller, volume).boxed(),
+                    )
                 }
                 Planned::Ready(_) | Planned::Shifted(..) | Planned::Loading { .. } => continue,
             };
-            *planned =
-                Planned::Loading { _hold: client.buffer(bytes), parts: detached(load).boxed() };
+            *planned = Planned::Loading {
+                volume,
+                _hold: client.buffer(bytes),
+                parts: detached(load).boxed(),
+            };
         }
         let Some(Planned::Loading { parts: first, .. }) = self.planned.front_mut() else {
             unreachable!("the first part is not ready, so it is loading")
@@ -195,6 +223,15 @@ impl Delivery {
             self.planned.pop_front();
             loaded
         })
+    }
+
+    /// Ready when a heartbeat is due, or with an error if the load is not worth waiting for.
+    fn poll_heartbeat(&mut self, cx: &mut Context<'_>) -> Poll<Result<()>> {
+        let Some(Planned::Loading { volume, .. }) = self.planned.front() else {
+            unreachable!("the first part is not ready, so it is loading")
+        };
+        let next = || vouch(self.caller.service().clone(), volume.clone()).boxed();
+        self.heartbeat.get_or_insert_with(next).poll_unpin(cx)
     }
 
     fn plan(&mut self, item: Option<Result<Item>>) {
@@ -300,6 +337,22 @@ fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<P
         _ => Planned::Unloaded(whole.with(Content::Inline, number < count), pages),
     });
     parts.collect()
+}
+
+/// Waits until a heartbeat is due, and sees to it that the volume can still be served.
+async fn vouch(service: Arc<dyn Service>, volume: VolumeName) -> Result<()> {
+    sleep(HEARTBEAT_GAP).await;
+    let proof = async move {
+        match timeout(PROOF_TIME_MAX, service.head(&volume, At::Head)).await {
+            Ok(Err(error)) if error.is_transient() => Err(error),
+            Ok(_) => Ok(()),
+            Err(_) => Err(Error::Unavailable(format!(
+                "this node gets no answer from the object store or other nodes about {volume}; \
+                 follow on from another"
+            ))),
+        }
+    };
+    detached(proof).await
 }
 
 async fn load(

@@ -8,6 +8,7 @@
 //! | `put-back` | Its head has another checksum than the same LSN has when it is read by number. |
 //! | `restored` | Its LSN 1 has expired since the commit `undo` restored it, as LSN 4. |
 //! | `torn` | Its feed has one commit of 1,000 pages, of which the last cannot be read. |
+//! | `queued`, `cut-off` | As `torn`, but reads wait for [`Scripted::release`]. The second's head never comes. |
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
 
@@ -169,6 +170,7 @@ impl Service for Scripted {
             ("restored", At::Lsn(Lsn(1))) => return Err(Error::Expired { oldest: Lsn(2) }),
             ("restored", At::Lsn(lsn)) => return Ok(Head { lsn, ..Head::default() }),
             ("restored", _) => return Ok(restore().head),
+            ("cut-off", _) => std::future::pending().await,
             _ => {}
         }
         if let ("flaky", At::Lsn(lsn)) = (volume.as_str(), at) {
@@ -183,6 +185,9 @@ impl Service for Scripted {
         at: At,
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)> {
+        if matches!(volume.as_str(), "queued" | "cut-off") {
+            self.release.cancelled().await;
+        }
         if volume.as_str() == "torn" && pages.contains(&999) {
             return Err(Error::damaged("segment-9", "it is missing"));
         }
@@ -259,7 +264,7 @@ impl Service for Scripted {
         let commits = stream::iter(1..).map(move |lsn| {
             given.fetch_add(1, SeqCst);
             let writes = match volume.as_str() {
-                "torn" => {
+                "torn" | "queued" | "cut-off" => {
                     (0..1000).map(|page| Write { page, offset: 0, data: "x".into() }).collect()
                 }
                 _ => vec![Write::whole(0, zero_page())],

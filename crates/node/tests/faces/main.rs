@@ -3,6 +3,7 @@
 mod engine;
 mod event_source;
 mod frames;
+mod heartbeats;
 mod leaks;
 mod peers;
 mod pressure;

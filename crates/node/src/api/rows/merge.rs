@@ -17,9 +17,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
 use super::{Bulk, Caller, Database, Item, LARGE_COMMIT_BYTES, RowOptions, is_old, naming};
+use crate::api::delivery::HEARTBEAT_GAP;
 
-/// While rows take long to find, a feed shows this often that it is alive.
-const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
 /// The volumes of one feed that catch up at once, as each mostly waits for the bucket. A volume that
 /// is level needs no place among them.
 const CATCHING_UP_MAX: usize = 256;
