@@ -21,6 +21,7 @@ const FOREVER: Duration = Duration::from_secs(1 << 32);
 /// When a call must end.
 #[derive(Clone, Copy)]
 pub struct Deadline {
+    began: Instant,
     last_try_at: Instant,
     ends_at: Instant,
 }
@@ -30,7 +31,7 @@ impl Deadline {
     pub fn after(timeout: Duration) -> Self {
         let (now, timeout) = (Instant::now(), timeout.min(FOREVER));
         let last_try_at = now + timeout - LAST_TRY_TIME.min(timeout / 10);
-        Self { last_try_at, ends_at: now + timeout.max(LAST_TRY_TIME) }
+        Self { began: now, last_try_at, ends_at: now + timeout.max(LAST_TRY_TIME) }
     }
 
     /// A transaction does not start in the last third of its time, up to what a node may take over a
@@ -57,9 +58,20 @@ impl Deadline {
         self.answer_by().min(self.last_run_at())
     }
 
-    /// A little after the last try, so that a transaction which has only just started survives a conflict.
+    /// The same for a start that has yet to leave the client's queue. A backlog is served from its oldest
+    /// sale, and one that left with no time for its answer would only take the node from the others.
+    pub fn leave_queue_by(self) -> Instant {
+        self.start_by().min(self.last_try_at + LAST_TRY_TIME)
+    }
+
+    /// Well after the last try, so that a transaction which has only just started survives conflicts.
     fn last_run_at(self) -> Instant {
-        self.last_try_at + LAST_TRY_TIME.min((self.ends_at - self.last_try_at) / 2)
+        self.last_try_at + (self.ends_at - self.last_try_at) / 2
+    }
+
+    /// When the call began, or later by the time that does not count.
+    pub fn began(self) -> Instant {
+        self.began
     }
 
     /// No try after the first begins later than this.
@@ -75,7 +87,11 @@ impl Deadline {
     /// Leaves out time that the caller spent on its own work.
     #[must_use]
     pub fn extended(self, by: Duration) -> Self {
-        Self { last_try_at: self.last_try_at + by, ends_at: self.ends_at + by }
+        Self {
+            began: self.began + by,
+            last_try_at: self.last_try_at + by,
+            ends_at: self.ends_at + by,
+        }
     }
 
     /// Notes that run number `runs` of a transaction has ended, after taking `own_time` once it had

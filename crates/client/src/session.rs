@@ -8,13 +8,13 @@ use parking_lot::Mutex;
 use prost::Message;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, Outbox, SESSION};
-use crate::node::{Address, no_answer, silence};
+use crate::node::{ANSWER_TIME_MAX, Address, no_answer, silence};
 use crate::starts::{Ending, Next, Starts};
-use crate::{Bytes, ErrorKind, VolumeName, error::Fault};
+use crate::{Bytes, ErrorKind, VolumeName, deadline::Deadline, error::Fault};
 
 /// Takes in the previews of one start, as they arrive.
 pub type Previewer = Arc<dyn Fn(proto::Update) + Send + Sync>;
@@ -41,6 +41,8 @@ struct Waiting {
     starts: Starts<(VolumeName, Call)>,
 }
 
+type Awaited = oneshot::Receiver<Result<Reply, Fault>>;
+
 struct Caller {
     reply: oneshot::Sender<Result<Reply, Fault>>,
     previewer: Option<Previewer>,
@@ -52,7 +54,8 @@ struct Caller {
 /// How a call passes the [queue of starts](Starts).
 enum Passage<'a> {
     Direct,
-    Start(&'a VolumeName),
+    /// With when its transaction began.
+    Start(&'a VolumeName, Instant),
     StartWithTurn(Option<Previewer>),
     Finish(&'a VolumeName),
 }
@@ -137,22 +140,42 @@ impl Session {
         self.exchange(kind, Passage::Direct, by)
     }
 
-    /// The same for the start of an attempt, which may have to wait for earlier ones.
+    /// The same for the start of an attempt, which may have to wait for earlier ones. It keeps its
+    /// place among them for as long as the node answers, and the client `stays` with that node.
     pub fn begin(
         &self,
         volume: &VolumeName,
         begin: proto::Begin,
+        deadline: Deadline,
+        stays: impl Fn() -> bool,
+    ) -> impl Future<Output = Result<Reply, Fault>> {
+        let entered =
+            self.enter(call::Kind::Begin(begin), Passage::Start(volume, deadline.began()));
+        async move {
+            let ((number, mut reply), mut by) = (entered?, deadline.leave_queue_by());
+            loop {
+                let later = match timeout_at(by, &mut reply).await {
+                    Ok(Ok(reply)) => return reply,
+                    Ok(Err(_)) => None,
+                    Err(_) => self.waiting.lock().start_due(number, deadline),
+                };
+                let later = later.filter(|later| *later > by && stays());
+                by = later.ok_or_else(|| self.give_up(number, Some(volume)))?;
+            }
+        }
+    }
+
+    /// The same for a start that asks for a turn.
+    pub fn begin_in_turn(
+        &self,
+        begin: proto::Begin,
         previewer: Option<Previewer>,
         by: Instant,
     ) -> impl Future<Output = Result<Reply, Fault>> {
-        let passage = match begin.turn_ms {
-            0 => Passage::Start(volume),
-            _ => Passage::StartWithTurn(previewer),
-        };
-        self.exchange(call::Kind::Begin(begin), passage, by)
+        self.exchange(call::Kind::Begin(begin), Passage::StartWithTurn(previewer), by)
     }
 
-    /// The same for its end.
+    /// The same for an attempt's end.
     pub fn finish(
         &self,
         volume: &VolumeName,
@@ -162,28 +185,29 @@ impl Session {
         self.exchange(call::Kind::Finish(finish), Passage::Finish(volume), by)
     }
 
-    /// The call is sent or queued at once, so the future need not carry it.
     fn exchange(
         &self,
         kind: call::Kind,
         passage: Passage<'_>,
         by: Instant,
     ) -> impl Future<Output = Result<Reply, Fault>> {
-        let starts_on = if let Passage::Start(volume) = passage { Some(volume) } else { None };
-        let (sender, reply) = oneshot::channel();
-        let entered = self.waiting.lock().enter(kind, passage, sender);
-        // If the stream has just broken, the router fails the caller.
-        let number = entered.map(|(number, due)| {
-            due.into_iter().for_each(|call| send(&self.outbox, &call));
-            number
-        });
+        let entered = self.enter(kind, passage);
         async move {
-            let number = number?;
-            match tokio::time::timeout_at(by, reply).await {
+            let (number, reply) = entered?;
+            match timeout_at(by, reply).await {
                 Ok(Ok(reply)) => reply,
-                _ => Err(self.give_up(number, starts_on)),
+                _ => Err(self.give_up(number, None)),
             }
         }
+    }
+
+    /// The call is sent or queued at once, so no future need carry it.
+    fn enter(&self, kind: call::Kind, passage: Passage<'_>) -> Result<(u64, Awaited), Fault> {
+        let (sender, reply) = oneshot::channel();
+        let (number, due) = self.waiting.lock().enter(kind, passage, sender)?;
+        // If the stream has just broken, the router fails the caller.
+        due.into_iter().for_each(|call| send(&self.outbox, &call));
+        Ok((number, reply))
     }
 
     fn give_up(&self, number: u64, starts_on: Option<&VolumeName>) -> Fault {
@@ -225,11 +249,12 @@ impl Waiting {
         self.last_number += 1;
         let (number, now) = (self.last_number, Instant::now());
         let (call, is_start) =
-            (Call { number, kind: Some(kind) }, matches!(passage, Passage::Start(_)));
+            (Call { number, kind: Some(kind) }, matches!(passage, Passage::Start(..)));
         let (due, volume, previewer) = match passage {
             Passage::Direct => (Some(call), None, None),
-            Passage::Start(volume) => {
-                let (volume, due) = self.starts.offer(volume, (volume.clone(), call), now).unzip();
+            Passage::Start(volume, since) => {
+                let (volume, due) =
+                    self.starts.offer(volume, (volume.clone(), call), since, now).unzip();
                 (due, volume, None)
             }
             Passage::StartWithTurn(previewer) => {
@@ -246,6 +271,15 @@ impl Waiting {
             Caller { reply, previewer, in_flight: volume.zip(Some(now)), is_start },
         );
         Ok((number, due))
+    }
+
+    /// Until when a start is worth waiting for. In the queue, only if the node has answered since it came.
+    fn start_due(&self, number: u64, deadline: Deadline) -> Option<Instant> {
+        match &self.callers.get(&number)?.in_flight {
+            Some((_, sent_at)) => Some(deadline.start_by().min(*sent_at + ANSWER_TIME_MAX)),
+            None if self.is_mute || self.last_number_at_answer < number => None,
+            None => Some(deadline.leave_queue_by()),
+        }
     }
 
     fn start_more(&mut self, outbox: &Outbox, now: Instant) {
@@ -302,10 +336,11 @@ impl Router {
     }
 
     fn receive(&self, message: Bytes, decoded: &mut Answers) -> Result<(), Fault> {
+        let is_heartbeat = message.is_empty();
         decoded.merge(message).map_err(|_| Fault::misfit())?;
         decoded.answers.drain(..).for_each(|answer| self.route(answer));
-        // The count comes with each batch of answers, or right after it.
-        if decoded.begun > 0 {
+        // The count comes with each batch of answers, or right after it. Time alone can free a start too.
+        if decoded.begun > 0 || is_heartbeat {
             let (waiting, now) = (&mut *self.waiting.lock(), Instant::now());
             waiting.starts.reached(std::mem::take(&mut decoded.begun), now);
             waiting.start_more(&self.outbox, now);
@@ -340,6 +375,9 @@ impl Router {
             waiting.last_number_at_answer = waiting.last_number;
             let caller = waiting.callers.remove(&number);
             if let Some(Caller { in_flight: Some((volume, since)), is_start, .. }) = &caller {
+                if let Err(Fault::Answered(ErrorKind::Overloaded(_))) = reply {
+                    waiting.starts.refused(volume, Instant::now());
+                }
                 let ending = match &mut reply {
                     _ if *is_start => Ending::Started(since.elapsed()),
                     Ok(Reply::Commit(_)) => Ending::Saved,
@@ -358,3 +396,6 @@ impl Router {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

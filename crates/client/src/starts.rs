@@ -7,10 +7,14 @@
 //! other. One is among its shard's unanswered starts, so that a lane that is away does not fill the
 //! node's memory. And one is among the few that are sent ahead of those that the node has admitted.
 //!
+//! The oldest start goes first, as it has the least time left. A backlog is [spread out](replay).
 //! Starts wait until their callers' deadlines, unless the node keeps saving commits and the queue still
 //! grows. That is a lasting overload, in which waiting would not help.
 
-use std::collections::{BTreeMap, VecDeque};
+mod line;
+mod replay;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use fencepost_core::{Shard, limits::WAIT_IN_OVERLOAD};
@@ -18,6 +22,8 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::VolumeName;
+use line::{Line, Queue, Waiter, pop_if};
+use replay::Replay;
 
 /// The starts that may be on their way, and as many again for each [`AHEAD_TIME`] of round trip.
 const AHEAD: usize = 64;
@@ -29,6 +35,11 @@ const AHEAD_MIN: usize = 8;
 /// The calls that a volume may have in flight at first. Its window grows with each commit that is saved
 /// while only that window holds starts back, and returns to this size with conflicts and long waits.
 const WINDOW: usize = 24;
+/// A window does not grow for this long after a refusal. Refusals that came again sooner would look
+/// like a lasting overload.
+const GROWTH_PAUSE: Duration = Duration::from_secs(4);
+/// With fewer calls than this in flight, a backlog is not spread out.
+const FEW_CALLS: usize = 64;
 /// The queue is judged over periods of this length.
 const PERIOD: Duration = Duration::from_secs(1);
 /// A queue that loses so many in a row is overloaded.
@@ -63,17 +74,18 @@ pub struct Starts<T> {
     volumes: FxHashMap<VolumeName, Volume<T>>,
     /// The volumes in which a call has ended while starts wait.
     opened: Vec<VolumeName>,
-    /// The starts that have their places in their volumes' windows.
-    line: VecDeque<Waiter<T>>,
-    /// Those that have had to wait for such a place, oldest first. At the line's end a busy volume would
-    /// get one window for each pass through it. So they join at its head, for every other start.
-    busy: BTreeMap<(Instant, u64), Waiter<T>>,
-    busy_count: u64,
-    is_busy_next: bool,
-    /// Those that have come to the head of the line while their shards had no room.
-    aside: FxHashMap<Shard, VecDeque<Waiter<T>>>,
+    /// The starts that have their places in their volumes' windows: those that got them at once, and
+    /// those that had to wait. In one line a busy volume would get one window for each pass through it.
+    lines: [Line<T>; 2],
+    /// The second line gets at most every other start.
+    was_busy_last: bool,
+    offered: u64,
     /// Each shard's unanswered starts. No volume counts for more than [`WINDOW`].
     unanswered: [usize; Shard::COUNT],
+    /// The unanswered starts and commits: each shard's, and all.
+    calls: [usize; Shard::COUNT],
+    all_calls: usize,
+    replays: [Replay; Shard::COUNT],
     /// When those were sent that the node has not admitted.
     ahead: VecDeque<Instant>,
     ahead_max: usize,
@@ -84,16 +96,14 @@ pub struct Starts<T> {
     trend: Trend,
 }
 
-struct Waiter<T> {
-    volume: VolumeName,
-    since: Instant,
-    has_waited_for_window: bool,
-    start: T,
-}
+const QUIET: usize = 0;
+const BUSY: usize = 1;
 
 struct Volume<T> {
-    waiting: VecDeque<Waiter<T>>,
+    waiting: Queue<T>,
     window: usize,
+    /// If that was within [`GROWTH_PAUSE`].
+    refused_at: Option<Instant>,
     /// The calls that have places in the window, and the starts among them that the node has.
     in_flight: usize,
     unanswered: usize,
@@ -116,22 +126,23 @@ struct Trend {
 
 impl<T> Default for Starts<T> {
     fn default() -> Self {
-        let (volumes, opened, line, aside, ahead, ahead_cut, reached, quickest, trend) =
+        let (volumes, opened, lines, ahead, ahead_cut, reached, quickest, trend) =
             Default::default();
-        let (busy, busy_count, is_busy_next) = Default::default();
+        let (was_busy_last, offered) = Default::default();
         let (unanswered, ahead_max) = ([0; Shard::COUNT], AHEAD);
         Self {
             volumes,
             opened,
-            line,
-            aside,
+            lines,
+            was_busy_last,
+            offered,
             unanswered,
+            calls: [0; Shard::COUNT],
+            all_calls: 0,
+            replays: std::array::from_fn(|_| Replay::default()),
             ahead,
             ahead_max,
             ahead_cut,
-            busy,
-            busy_count,
-            is_busy_next,
             reached,
             quickest,
             trend,
@@ -141,30 +152,32 @@ impl<T> Default for Starts<T> {
 
 impl<T> Starts<T> {
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
-    pub fn offer(&mut self, name: &VolumeName, start: T, now: Instant) -> Option<T> {
+    /// Its wait counts from `since`, so the sales that an outage has held back go oldest first.
+    pub fn offer(
+        &mut self,
+        name: &VolumeName,
+        start: T,
+        since: Instant,
+        now: Instant,
+    ) -> Option<T> {
         self.trend.growth += 1;
-        let (shard, has_room) = (name.shard(), self.line.is_empty() && self.has_room());
-        let is_shard_full = !self.has_room_in(shard);
+        let shard = name.shard();
+        let is_free = self.has_room()
+            && self.has_room_in(shard, since, now)
+            && self.lines.iter().all(|line| line.head(shard).is_none());
         let volume = Self::volume(&mut self.volumes, name);
-        let queue = if volume.waiting.is_empty() && volume.has_room() {
-            volume.in_flight += 1;
-            if is_shard_full {
-                self.aside.entry(shard).or_default()
-            } else if has_room {
-                self.send(name, now);
-                return Some(start);
-            } else {
-                &mut self.line
-            }
-        } else {
-            &mut volume.waiting
-        };
-        queue.push_back(Waiter {
-            volume: name.clone(),
-            since: now,
-            has_waited_for_window: false,
-            start,
-        });
+        let has_place = volume.waiting.is_empty() && volume.has_room();
+        volume.in_flight += usize::from(has_place);
+        if has_place && is_free {
+            self.send(name, since, now);
+            return Some(start);
+        }
+        self.offered += 1;
+        let waiter = Waiter { volume: name.clone(), arrival: (since, self.offered), start };
+        match has_place {
+            true => self.lines[QUIET].push(waiter),
+            false => drop(volume.waiting.insert(waiter.arrival, waiter)),
+        }
         None
     }
 
@@ -176,20 +189,36 @@ impl<T> Starts<T> {
     /// Notes that an attempt's commit was sent. It must be [ended](Self::ended) too.
     pub fn committing(&mut self, name: &VolumeName) {
         Self::volume(&mut self.volumes, name).in_flight += 1;
+        self.count_call(name.shard());
+    }
+
+    /// Notes that the node had no room for a call, before that is [ended](Self::ended).
+    pub fn refused(&mut self, name: &VolumeName, now: Instant) {
+        let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
+        (volume.window, volume.refused_at) = (WINDOW.max(volume.window / 2), Some(now));
     }
 
     /// Notes that a call is no longer in flight.
     pub fn ended(&mut self, name: &VolumeName, ending: Ending) {
+        let shard = name.shard();
+        self.all_calls -= 1;
+        self.calls[shard.index()] -= 1;
+        if let Ending::Saved = ending {
+            self.replays[shard.index()].keep(self.calls[shard.index()]);
+        }
+        let has_room = self.has_room() && self.lines[BUSY].head(shard).is_none();
         let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
         if let Ending::Started(_) = ending {
-            self.unanswered[name.shard().index()] -= usize::from(volume.unanswered <= WINDOW);
+            self.unanswered[shard.index()] -= usize::from(volume.unanswered <= WINDOW);
             volume.unanswered -= 1;
         }
         let shrunk = WINDOW.max(volume.window - 2);
         volume.window = match ending {
             Ending::Started(took) if took > WAIT_IN_OVERLOAD => shrunk,
             Ending::Lost => shrunk,
-            Ending::Saved if !volume.waiting.is_empty() && self.line.is_empty() => {
+            Ending::Saved
+                if !volume.waiting.is_empty() && has_room && volume.refused_at.is_none() =>
+            {
                 volume.window + 1
             }
             Ending::Started(_) | Ending::Saved | Ending::Failed => volume.window,
@@ -203,13 +232,13 @@ impl<T> Starts<T> {
     /// Notes that a start's caller has stopped waiting. No queue is searched, as a backlog may be very
     /// long: a start that `is_gone` is dropped when it comes to the head.
     pub fn withdraw(&mut self, name: &VolumeName, is_gone: impl Fn(&T) -> bool) {
-        while let Some(queue) = self.aside.get_mut(&name.shard())
-            && let Some(gone) = queue.pop_front_if(|first| is_gone(&first.start))
-        {
-            self.leave_window(&gone.volume);
-        }
         if let Some(Volume { waiting, .. }) = self.volumes.get_mut(name) {
-            while waiting.pop_front_if(|first| is_gone(&first.start)).is_some() {}
+            while pop_if(waiting, |first| is_gone(&first.start)).is_some() {}
+        }
+        for line in [QUIET, BUSY] {
+            while let Some(gone) = self.lines[line].pop_if(name.shard(), |it| is_gone(&it.start)) {
+                self.leave_window(&gone.volume);
+            }
         }
     }
 
@@ -237,37 +266,34 @@ impl<T> Starts<T> {
         if let Some(refused) = self.fill_windows(now) {
             return Some(Next::Refuse(refused));
         }
-        self.aside.retain(|_, queue| !queue.is_empty());
-        while let Some(shard) = self.head_of_line().filter(|shard| !self.has_room_in(*shard)) {
-            self.aside.entry(shard).or_default().extend(self.line.pop_front());
-        }
-        let shard = self.aside.keys().copied().find(|shard| self.has_room_in(*shard));
-        let has_room = self.has_room();
-        let queue = shard.and_then(|it| self.aside.get_mut(&it)).unwrap_or(&mut self.line);
-        let first = queue.front()?;
-        let is_busy = first.has_waited_for_window;
-        // Each of its two waits may take that long.
-        let waited = (now - first.since).saturating_sub(WAIT_IN_OVERLOAD * is_busy.into());
-        let is_refused = self.trend.refuses(waited) || is_gone(&first.start);
-        let Waiter { volume, start, .. } = queue.pop_front_if(|_| is_refused || has_room)?;
-        // A refusal does not use up a go.
-        self.is_busy_next = if is_refused { self.is_busy_next || is_busy } else { !is_busy };
+        let (line, shard) = self.next_in_line(now)?;
+        let (has_room, mut is_refused) = (self.has_room(), false);
+        let Waiter { volume, start, arrival: (since, _) } =
+            self.lines[line].pop_if(shard, |first| {
+                // Each of a busy volume's two waits may take that long.
+                let excused = if line == BUSY { WAIT_IN_OVERLOAD } else { Duration::ZERO };
+                let waited = (now - first.arrival.0).saturating_sub(excused);
+                is_refused = self.trend.refuses(waited) || is_gone(&first.start);
+                is_refused || has_room
+            })?;
         if is_refused {
             self.leave_window(&volume);
             return Some(Next::Refuse(start));
         }
-        self.send(&volume, now);
+        self.was_busy_last = line == BUSY;
+        self.send(&volume, since, now);
         Some(Next::Send(start))
     }
 
-    fn head_of_line(&mut self) -> Option<Shard> {
-        if (self.is_busy_next || self.line.is_empty())
-            && let Some((_, oldest)) = self.busy.pop_first()
-        {
-            self.line.push_front(oldest);
-            self.is_busy_next = false;
-        }
-        self.line.front().map(|first| first.volume.shard())
+    fn next_in_line(&self, now: Instant) -> Option<(usize, Shard)> {
+        let firsts = [QUIET, BUSY].into_iter().filter_map(|line| {
+            let (arrival, shard) = self.lines[line]
+                .heads
+                .iter()
+                .find(|((since, _), shard)| self.has_room_in(*shard, *since, now))?;
+            Some((line == BUSY && self.was_busy_last, arrival, line, *shard))
+        });
+        firsts.min().map(|(.., line, shard)| (line, shard))
     }
 
     /// Gives starts the free places in their windows, until one is to be refused. It never looks at a
@@ -275,19 +301,18 @@ impl<T> Starts<T> {
     fn fill_windows(&mut self, now: Instant) -> Option<T> {
         while let Some(name) = self.opened.last() {
             if let Some(volume) = self.volumes.get_mut(name)
-                && let Some(first) = volume.waiting.front()
-                && let is_refused = self.trend.refuses(now - first.since)
+                && let Some((since, _)) = volume.waiting.keys().next()
+                && let is_refused = self.trend.refuses(now - *since)
                 && (is_refused || volume.has_room())
-                && let Some(waiter) = volume.waiting.pop_front()
+                && let Some((_, waiter)) = volume.waiting.pop_first()
             {
                 volume.in_flight += 1;
+                volume.refused_at.take_if(|at| now > *at + GROWTH_PAUSE);
                 if is_refused {
                     self.leave_window(&waiter.volume);
                     return Some(waiter.start);
                 }
-                self.busy_count += 1;
-                let key = (waiter.since, self.busy_count);
-                self.busy.insert(key, Waiter { has_waited_for_window: true, ..waiter });
+                self.lines[BUSY].push(waiter);
             } else {
                 self.opened.pop();
             }
@@ -295,12 +320,20 @@ impl<T> Starts<T> {
         None
     }
 
-    fn send(&mut self, name: &VolumeName, now: Instant) {
+    fn send(&mut self, name: &VolumeName, since: Instant, now: Instant) {
+        let shard = name.shard();
+        self.count_call(shard);
+        self.replays[shard.index()].sent(since, now);
         let volume = self.volumes.get_mut(name).expect("it stays while it has a call");
         volume.unanswered += 1;
-        self.unanswered[name.shard().index()] += usize::from(volume.unanswered <= WINDOW);
+        self.unanswered[shard.index()] += usize::from(volume.unanswered <= WINDOW);
         self.ahead.push_back(now);
         self.trend.growth -= 1;
+    }
+
+    fn count_call(&mut self, shard: Shard) {
+        self.calls[shard.index()] += 1;
+        self.all_calls += 1;
     }
 
     /// Frees a place in a volume's window. A volume that is idle then is forgotten.
@@ -318,16 +351,23 @@ impl<T> Starts<T> {
         self.ahead.len() + self.ahead_cut < self.ahead_max
     }
 
-    fn has_room_in(&self, shard: Shard) -> bool {
+    fn has_room_in(&self, shard: Shard, since: Instant, now: Instant) -> bool {
         self.unanswered[shard.index()] < self.ahead_max
+            && (self.all_calls < FEW_CALLS || self.replays[shard.index()].allows(since, now))
     }
 
     fn volume<'a>(
         all: &'a mut FxHashMap<VolumeName, Volume<T>>,
         name: &VolumeName,
     ) -> &'a mut Volume<T> {
-        let (waiting, in_flight, unanswered) = Default::default();
-        all.entry(name.clone()).or_insert(Volume { waiting, window: WINDOW, in_flight, unanswered })
+        let (waiting, refused_at, in_flight, unanswered) = Default::default();
+        all.entry(name.clone()).or_insert(Volume {
+            waiting,
+            window: WINDOW,
+            refused_at,
+            in_flight,
+            unanswered,
+        })
     }
 }
 
@@ -364,203 +404,4 @@ impl Trend {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TICK: Duration = Duration::from_millis(50);
-
-    /// A volume whose callers stop waiting.
-    const GONE: char = '0';
-
-    fn name(volume: char) -> VolumeName {
-        volume.to_string().parse().unwrap()
-    }
-
-    fn offer(starts: &mut Starts<char>, volume: char, count: usize, now: Instant) -> usize {
-        (0..count).filter_map(|_| starts.offer(&name(volume), volume, now)).count()
-    }
-
-    /// Those that are sent, and those that are refused.
-    fn poll(starts: &mut Starts<char>, now: Instant) -> (String, String) {
-        let (mut sent, mut refused) = (String::new(), String::new());
-        while let Some(next) = starts.poll(now, |start| *start == GONE) {
-            match next {
-                Next::Send(start) => sent.push(start),
-                Next::Refuse(start) => refused.push(start),
-            }
-        }
-        (sent, refused)
-    }
-
-    /// A volume with 200 sales a second that each wait at the node, beside one whose calls never end.
-    struct Shop {
-        starts: Starts<char>,
-        now: Instant,
-        in_flight: usize,
-    }
-
-    impl Shop {
-        fn new() -> Self {
-            let (mut starts, now) = (Starts::default(), Instant::now());
-            offer(&mut starts, 'z', 100, now);
-            let mut shop = Self { starts, now, in_flight: 0 };
-            shop.run(3, 400);
-            shop
-        }
-
-        /// Sells while the node saves so many a second. Gives the refusals, and the queue at the end.
-        fn run(&mut self, seconds: usize, saved_per_s: usize) -> (usize, usize) {
-            let mut refused = String::new();
-            for _ in 0..20 * seconds {
-                self.now += TICK;
-                self.in_flight += offer(&mut self.starts, 'a', 10, self.now);
-                for _ in 0..saved_per_s / 20 {
-                    let Some(left) = self.in_flight.checked_sub(1) else { break };
-                    self.starts.ended(&name('a'), Ending::Started(2 * WAIT_IN_OVERLOAD));
-                    self.starts.committing(&name('a'));
-                    self.starts.ended(&name('a'), Ending::Saved);
-                    self.starts.reached(u64::MAX, self.now);
-                    let polled = poll(&mut self.starts, self.now);
-                    self.in_flight = left + polled.0.len();
-                    refused += &polled.1;
-                }
-            }
-            assert!(!refused.contains('z'));
-            (refused.len(), self.starts.volumes.get(&name('a')).map_or(0, |it| it.waiting.len()))
-        }
-    }
-
-    #[test]
-    fn an_outage_a_slow_recovery_and_their_backlog_refuse_nothing() {
-        let mut shop = Shop::new();
-        assert_eq!(shop.run(20, 0), (0, 4000 - WINDOW));
-        assert_eq!(shop.run(4, 40).0, 0);
-        assert_eq!(shop.run(50, 300), (0, 0));
-    }
-
-    #[test]
-    fn a_node_that_comes_back_cold_has_time_to_warm_but_not_for_ever() {
-        let mut shop = Shop::new();
-        shop.run(3, 0);
-        assert_eq!(shop.run(20, 100).0, 0);
-        assert!(shop.run(10, 100).0 > 0);
-    }
-
-    #[test]
-    fn a_lasting_overload_is_refused_early_until_it_ends() {
-        let mut shop = Shop::new();
-        shop.run(10, 100);
-        let (refused, queue) = shop.run(10, 100);
-        assert!(refused == 1000 && queue <= 60, "{refused} and {queue}");
-        assert_eq!(shop.run(2, 400).1, 0);
-        assert_eq!((shop.run(3, 100).0, shop.run(3, 400)), (0, (0, 0)));
-    }
-
-    #[test]
-    fn a_volumes_window_grows_while_it_commits_and_conflicts_let_no_rivals_in() {
-        let (mut starts, now) = (Starts::default(), Instant::now());
-        assert_eq!(offer(&mut starts, 'a', 1000, now), WINDOW);
-        let mut end = |count, ending| {
-            (0..count).for_each(|_| starts.ended(&name('a'), ending));
-            starts.reached(u64::MAX, now);
-            poll(&mut starts, now).0.len()
-        };
-        assert_eq!(end(WINDOW, Ending::Saved), 2 * WINDOW);
-        assert_eq!(end(2 * WINDOW, Ending::Lost), 0);
-        (0..2 * WINDOW).for_each(|_| starts.leave_window(&name('a')));
-        assert_eq!(poll(&mut starts, now).0.len(), WINDOW);
-    }
-
-    #[test]
-    fn a_flood_on_some_volumes_does_not_hold_up_another() {
-        let (mut starts, now) = (Starts::default(), Instant::now());
-        let sent = ['a', 'b', 'c', 'd'].map(|volume| offer(&mut starts, volume, 1000, now));
-        assert_eq!((sent, offer(&mut starts, 'e', 1, now)), ([24, 24, 16, 0], 0));
-        assert_eq!(poll(&mut starts, now).0, "");
-        starts.reached(33, now);
-        assert_eq!(poll(&mut starts, now).0, "c".repeat(8) + &"d".repeat(24) + "e");
-    }
-
-    /// The share of a node's 2,000 starts a second that busy volumes get, beside 6,000 of quiet ones.
-    fn share_in_overload(busy_volumes: usize) -> f64 {
-        let (mut starts, mut now, mut sent) = (Starts::default(), Instant::now(), Vec::new());
-        let mut answered = 0;
-        for step in 0..100 * (RECOVERY_PERIODS + 15) {
-            now += Duration::from_millis(10);
-            let busy = (0..10 * busy_volumes).map(|sale| format!("busy-{}", sale / 10));
-            for shop in (0..60).map(|sale| format!("quiet-{step}-{sale}")).chain(busy) {
-                let shop = shop.parse::<VolumeName>().unwrap();
-                sent.extend(starts.offer(&shop, shop.clone(), now));
-            }
-            for shop in &sent[answered..answered + 20] {
-                starts.committing(shop);
-                starts.ended(shop, Ending::Started(TICK));
-                starts.ended(shop, Ending::Saved);
-            }
-            answered += 20;
-            starts.reached(answered as u64, now);
-            while let Some(next) = starts.poll(now, |_| false) {
-                if let Next::Send(shop) = next {
-                    sent.push(shop);
-                }
-            }
-        }
-        let last = sent.iter().rev().take(10_000);
-        last.filter(|shop| shop.as_str().starts_with("busy")).count() as f64 / 10_000.0
-    }
-
-    #[test]
-    fn in_an_overload_busy_volumes_get_their_windows_but_no_more_than_half() {
-        let shares = [2, 40].map(share_in_overload);
-        assert!(shares.iter().all(|share| (0.3..0.51).contains(share)), "{shares:?}");
-    }
-
-    #[test]
-    fn a_shard_that_answers_nothing_is_sent_little_and_holds_up_no_other() {
-        let (mut starts, now) = (Starts::default(), Instant::now());
-        let shops = (0..).map(|number| format!("shop-{number}").parse::<VolumeName>().unwrap());
-        let away = Vec::from_iter(shops.filter(|it| it.shard() == name('a').shard()).take(200));
-        let mut sent = 0;
-        for shop in &away {
-            sent += starts.offer(shop, 'a', now).into_iter().count();
-            starts.reached(u64::MAX, now);
-            sent += poll(&mut starts, now).0.len();
-        }
-        assert_eq!((sent, offer(&mut starts, 'a', 1, now)), (AHEAD, 0));
-        assert_eq!(offer(&mut starts, 'b', 1, now), 1);
-        starts.ended(&away[0], Ending::Started(TICK));
-        assert_eq!(poll(&mut starts, now).0, "a");
-    }
-
-    #[test]
-    fn starts_that_nobody_waits_for_are_not_sent_and_leave_no_trace() {
-        let (mut starts, now) = (Starts::default(), Instant::now());
-        (0..AHEAD).for_each(|_| starts.passed(now));
-        offer(&mut starts, GONE, 100, now);
-        starts.withdraw(&name(GONE), |_| true);
-        starts.reached(u64::MAX, now);
-        assert_eq!(poll(&mut starts, now).0, "");
-        assert!(starts.volumes.is_empty());
-    }
-
-    #[test]
-    fn fewer_are_sent_ahead_while_they_wait_at_the_node() {
-        let (mut starts, mut now) = (Starts::default(), Instant::now());
-        ('a'..='z').for_each(|volume| _ = offer(&mut starts, volume, 1000, now));
-        let sent = [0, 150, 0, 0, 0].map(|wait_ms| {
-            now += Duration::from_millis(wait_ms);
-            starts.reached(u64::MAX, now);
-            poll(&mut starts, now).0.len()
-        });
-        assert_eq!(sent, [64, 8, 16, 32, 64]);
-    }
-
-    #[test]
-    fn more_are_sent_ahead_to_a_distant_node() {
-        let (mut starts, now) = (Starts::default(), Instant::now());
-        starts.passed(now);
-        starts.reached(u64::MAX, now + 3 * AHEAD_TIME);
-        let sent = ('a'..='z').map(|volume| offer(&mut starts, volume, 1000, now));
-        assert_eq!(sent.sum::<usize>(), 4 * AHEAD);
-    }
-}
+mod tests;

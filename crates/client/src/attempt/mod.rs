@@ -165,7 +165,12 @@ impl Client {
             let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { deadline.start_by() };
             let previewed = waiter.and(held).map(|held| Previewed::new(self, volume, held));
             let previewer = previewed.clone().map(Previewed::previewer);
-            let reply = match session.begin(volume, begin, previewer, by).await {
+            let stays = || self.nodes.retries.node_for(Some(volume)) == this.index;
+            let reply = match turn {
+                Some(_) => session.begin_in_turn(begin, previewer, by).await,
+                None => session.begin(volume, begin, deadline, stays).await,
+            };
+            let reply = match reply {
                 Err(Fault::Answered(ErrorKind::Overloaded(_)))
                     if waiter.is_some() && asked.elapsed() > REQUEST_TIME_MAX / 2 =>
                 {

@@ -154,3 +154,20 @@ async fn sales_wait_out_an_outage_but_not_past_their_timeout() {
     assert!(outcome.expect("it outlived its 2 s").unwrap_err().kind().is_transient());
     assert_eq!(stock(&client, "shop").await, SALES);
 }
+
+/// A busy machine makes the round trip as long. See journal/bugs/backlog-fails-its-sales.md.
+#[tokio::test]
+#[should_panic(expected = "the known miss")]
+async fn a_backlog_on_one_page_outruns_a_hot_shop_although_round_trips_are_long() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let round_trip = Duration::from_millis(10);
+    let distance =
+        fencepost_cluster::Distance::start(cluster.node(0).advertised(), round_trip).unwrap();
+    let till = Client::new(&format!("http://{}", distance.address())).unwrap();
+    bump(&till, "shop", 1).await;
+    let began = Instant::now();
+    join_all((0..100).map(|_| bump(&till, "shop", 1))).await;
+    let per_s = 100.0 / began.elapsed().as_secs_f64();
+    assert_eq!(stock(&till, "shop").await, 101);
+    assert!(per_s > 300.0, "the known miss: {per_s:.0} sales a second");
+}

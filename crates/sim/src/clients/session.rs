@@ -32,10 +32,14 @@ pub struct Rerun(Rc<Session>, VolumeName);
 
 impl Session {
     /// Waits until a start may be sent. `None` if the client sheds it.
-    pub async fn queue(self: &Rc<Self>, volume: &VolumeName) -> Option<(Start, InFlight)> {
+    pub async fn queue(
+        self: &Rc<Self>,
+        volume: &VolumeName,
+        since: Instant,
+    ) -> Option<(Start, InFlight)> {
         let (send, sent) = oneshot::channel();
         let at_once =
-            self.starts.borrow_mut().offer(volume, (volume.clone(), send), Instant::now());
+            self.starts.borrow_mut().offer(volume, (volume.clone(), send), since, Instant::now());
         match at_once {
             Some(_) => Some((Start(self.clone()), self.in_flight(volume.clone()))),
             None => sent.await.ok(),
