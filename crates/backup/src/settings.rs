@@ -132,8 +132,7 @@ pub fn another_cluster() -> Error {
 /// A single key is given without a version, so it is always read.
 async fn list(source: &Store, name: &str) -> Result<Vec<Listed>> {
     if name.ends_with('/') {
-        // An empty object is some tool's marker of a folder.
-        return Ok(source.list(name).await?.into_iter().filter(|it| it.size_bytes > 0).collect());
+        return source.list(name).await;
     }
     Ok(vec![Listed { key: name.into(), size_bytes: 0, version: None }])
 }

@@ -9,17 +9,20 @@ use fencepost_bucket::{
     Bucket, BucketError, Condition, Identity, Listed, MemoryBucket, Object, Pace, Store, Version,
     VirtualHost,
 };
-use fencepost_core::{Lane, Shard, Tenure, Timestamp};
+use fencepost_core::{
+    Changes, CommitId, Head, Lane, Proposal, Resize, Result, Shard, Timestamp, VolumeName, Write,
+};
+use fencepost_history::{History, ShardHistory};
 use fencepost_log::Manifest;
-use fencepost_wire::segments::{Extent, Index, ObjectId, Role, Segment};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::choice::choose;
-use crate::{Backup, Options, forks::Entries, generation::Generation, settings::Settings};
+use crate::{Backup, Options, Source, forks::Entries, generation::Generation, settings::Settings};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+const BRIEFLY: Option<Duration> = Some(Duration::from_secs(1));
 
 /// A generation as release 0.5 stores it.
 #[derive(Serialize, Deserialize)]
@@ -63,6 +66,51 @@ impl Site {
         for _ in 0..count {
             assert_eq!(self.next_night(keep).await, "");
         }
+    }
+
+    async fn back_up(&self, takes_over: bool) -> Result<()> {
+        let ends = (self.cluster.clone(), self.vault.clone());
+        let options = Options { place: "s3://shops/live".into(), keep: None, takes_over };
+        Backup::open(ends, options, Arc::default(), |_| ()).await?.once().await
+    }
+
+    /// Reads all that a recovery would, and gives its generation.
+    async fn check(&self, time: Option<Timestamp>) -> Result<u64> {
+        let source = Source::open(self.vault.clone(), time, Arc::default(), |_| ()).await?;
+        Ok(source.check().await?.generation)
+    }
+
+    /// Leaves the cluster one commit, which is always the same, in the segment with this number.
+    async fn store_the_sale(&self, segment: u32) {
+        let (volume, empty) = ("shop".parse::<VolumeName>().unwrap(), ShardHistory::default());
+        let sale = Proposal {
+            volume: volume.clone(),
+            id: CommitId::from_random(1),
+            base: Head::default().into(),
+            reads: None,
+            changes: Changes::of(vec![Write { page: 0, offset: 0, data: "sold".into() }]).unwrap(),
+            resize: Resize::Fit,
+            attributes: Default::default(),
+        };
+        let commit = sale.into_commit(&Head::default(), VirtualHost::START);
+        let (history, home) = (History::new(self.cluster.clone(), 1 << 20, None), volume.shard());
+        let tail = history.tail(&empty, vec![(String::new(), (volume, commit.into()))]).await;
+        let (sold, tail) = history.seal_tail((home, segment), &empty, tail.unwrap()).await.unwrap();
+        let tail = tail.unwrap();
+        self.cluster.create(&tail.part.key(), tail.bytes).await.unwrap();
+        let of = |shard| Arc::new(if shard == home { sold.clone() } else { empty.clone() });
+        let manifest = Manifest::recovered(Shard::all().map(|shard| (shard, 1, of(shard))));
+        self.cluster.delete(&[Manifest::key(Lane::FIRST)]).await.unwrap();
+        self.cluster.create(&Manifest::key(Lane::FIRST), manifest.seal()).await.unwrap();
+    }
+
+    /// Makes it, and gives its bytes.
+    async fn first_generation(&self, is_of_0_5: bool) -> Bytes {
+        self.nights(1, None).await;
+        if is_of_0_5 {
+            self.as_if_made_by_0_5().await;
+        }
+        self.vault.get(&Generation::key(1)).await.unwrap().unwrap().bytes
     }
 
     async fn generations(&self) -> Vec<u64> {
@@ -137,27 +185,66 @@ async fn a_backup_that_was_moved_loses_its_past_neither_early_nor_late() {
 
 #[tokio::test(start_paused = true)]
 async fn a_generation_that_came_back_long_after_its_objects_went_goes_again() {
-    let site = Site::new().await;
-    site.nights(3, None).await;
-    let (key, shard) = (Generation::key(2), Shard::all().next().unwrap());
-    let (mut late, _) = site.vault.load::<Generation>(&key).await.unwrap().unwrap();
-    let object = ObjectId { shard, tenure: Tenure::default(), nonce: 1, role: Role::Young };
-    let gone = Extent::start_of(object).next(100);
-    Arc::make_mut(&mut late.shards.get_mut(&shard).unwrap().history).segments.push(Segment {
-        level: 0,
-        time: Timestamp(1),
-        weight_bytes: 100,
-        index: Index::Leaf(gone),
-        has_cuts: false,
-        heads: gone,
-        ledger: None,
-        trim: None,
-    });
-    site.vault.delete(std::slice::from_ref(&key)).await.unwrap();
-    sleep(DAY / 12).await;
-    site.vault.create(&key, late.seal()).await.unwrap();
-    site.nights(1, None).await;
-    assert_eq!(site.generations().await, [1, 3, 4]);
+    for is_of_0_5 in [false, true] {
+        let site = Site::new().await;
+        site.store_the_sale(0).await;
+        let late = site.first_generation(is_of_0_5).await;
+        site.store_the_sale(1).await;
+        site.nights(2, BRIEFLY).await;
+        assert_eq!(site.generations().await, [2, 3]);
+        site.vault.create(&Generation::key(1), late).await.unwrap();
+        site.nights(1, None).await;
+        assert_eq!(site.generations().await, [2, 3, 4]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_came_back_whole_can_be_recovered_and_expires_when_it_would_have() {
+    for is_of_0_5 in [false, true] {
+        let site = Site::new().await;
+        site.store_the_sale(0).await;
+        let late = site.first_generation(is_of_0_5).await;
+        let time = site.vault.host().now();
+        site.nights(4, Some(7 * DAY)).await;
+        site.vault.delete(&[Generation::key(1)]).await.unwrap();
+        site.vault.create(&Generation::key(1), late).await.unwrap();
+        site.nights(1, None).await;
+        assert_eq!(site.check(Some(time)).await, Ok(1));
+        site.nights(1, Some(9 * DAY / 2)).await;
+        assert_eq!(site.generations().await, Vec::from_iter(2..=7));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the newest generation lacks an object")]
+async fn a_sweeps_late_delete_takes_nothing_from_a_copy_that_has_taken_over() {
+    let (mut site, bucket) = (Site::new().await, Arc::new(Watched::default()));
+    site.vault = Store::new(bucket.clone(), site.cluster.host().clone());
+    for segment in [0, 1] {
+        site.store_the_sale(segment).await;
+        site.nights(2, BRIEFLY).await;
+    }
+    site.store_the_sale(0).await;
+    fencepost_consumers::mark_copied(&site.cluster).await.unwrap();
+    site.back_up(true).await.unwrap();
+    site.check(None).await.unwrap();
+
+    let late = bucket.deleted.lock().clone();
+    bucket.objects.delete(&late).await.unwrap();
+    let checked = site.check(None).await;
+    site.back_up(false).await.unwrap();
+    site.check(None).await.expect("the next backup mends it");
+    checked.expect("the newest generation lacks an object");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_that_has_lost_all_its_bytes_is_damaged() {
+    for key in ["consumers/audit", "expiry/00"] {
+        let site = Site::new().await;
+        site.cluster.create(key, Bytes::new()).await.unwrap();
+        let refusal = site.back_up(false).await.unwrap_err().to_string();
+        assert!(refusal.contains(&format!("{key} is damaged")), "{refusal}");
+    }
 }
 
 /// A whole generation takes a second to read.
@@ -166,6 +253,7 @@ struct Watched {
     objects: MemoryBucket,
     /// When each of those reads began.
     reads: Mutex<Vec<Instant>>,
+    deleted: Mutex<Vec<String>>,
 }
 
 #[async_trait]
@@ -197,6 +285,7 @@ impl Bucket for Watched {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.deleted.lock().extend_from_slice(keys);
         self.objects.delete(keys).await
     }
 }

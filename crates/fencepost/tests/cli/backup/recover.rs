@@ -4,6 +4,8 @@ use fencepost_bucket::Condition;
 
 use super::{damage::flipped, *};
 
+const NODE: &str = "fencepost node --store $STORE --listen 127.0.0.1:0 --cache-dir c";
+
 async fn replace(store: &Store, key: &str, bytes: Option<bytes::Bytes>) {
     store.delete(&[key.into()]).await.unwrap();
     if let Some(bytes) = bytes {
@@ -17,7 +19,11 @@ async fn a_damaged_backup_and_a_prefix_in_use_are_refused_with_nothing_changed()
     shell.ok("head -c 2M /dev/urandom > a; fencepost import large a");
     shell.sell(1);
     shell.succeeds(&spare.backup());
-    let bucket = spare.bucket();
+    let (bucket, volumes) = (spare.bucket(), shell.volumes());
+    spare.0.succeeds(RECOVER);
+    let mut copies = spare.0.objects().await;
+    copies.retain(|key, _| key.starts_with("shards/"));
+    spare.0.remove("").await;
     for key in [spare.keys("shards/").await, spare.keys("generations/").await].concat() {
         let sound = bucket.get(&key).await.unwrap().unwrap().bytes;
         let first_frame = u32::from_le_bytes(sound[3..7].try_into().unwrap()) as usize;
@@ -25,14 +31,22 @@ async fn a_damaged_backup_and_a_prefix_in_use_are_refused_with_nothing_changed()
         for damaged in [Some(flipped(&sound)), Some(cut), None] {
             let is_none_left = damaged.is_none() && key.starts_with("generations/");
             let cause = if is_none_left { "no backup".into() } else { format!("{key} is damaged") };
+            let may_show_late = damaged.is_some() && key.starts_with("shards/");
             replace(&bucket, &key, damaged).await;
-            spare.0.fails(RECOVER, &cause);
             spare.0.fails(&format!("{RECOVER} --dry-run"), &cause);
-            // What it has copied stays for the next try, and nothing else may be there.
-            spare.0.remove("shards/").await;
             assert_eq!(spare.0.objects().await, Objects::new());
+            spare.0.fails(RECOVER, &cause);
+            replace(&bucket, &key, Some(sound.clone())).await;
+
+            // Damage that shows only in copying leaves the marker, and sound copies for the next try.
+            let mut left = spare.0.objects().await;
+            if may_show_late && left.remove("shards/recovering").is_some() {
+                left.retain(|key, bytes| copies.get(key) != Some(bytes));
+                spare.0.fails(NODE, "identity");
+                assert_eq!(spare.recovered("").await, volumes);
+            }
+            assert!(left.is_empty(), "{:?}", left.keys());
         }
-        replace(&bucket, &key, Some(sound)).await;
     }
     spare.0.succeeds(&format!("fencepost recover --from {BACKUP_URL} --dry-run"));
     spare.0.fails(&format!("fencepost recover --from {BACKUP_URL}"), "--store");
@@ -53,9 +67,7 @@ async fn a_recovery_that_was_killed_keeps_nodes_out_and_can_be_run_again() {
     shell.succeeds(&spare.backup());
     for path in [".upload0", "lanes/00/manifest", "identity"] {
         cut_short(&spare, path).await;
-        spare
-            .0
-            .fails("fencepost node --store $STORE --listen 127.0.0.1:0 --cache-dir c", "identity");
+        spare.0.fails(NODE, "identity");
         spare
             .0
             .fails(&format!("{RECOVER} --time 2999-01-01T00:00:00Z"), "to another time has begun");
