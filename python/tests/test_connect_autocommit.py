@@ -138,27 +138,50 @@ def test_a_released_savepoint_saves_nothing_by_itself(connect, overtake):
 
 
 LOADER = f"""
-import contextlib, sqlite3, sys
+import concurrent.futures, contextlib, sqlite3, sys
 id = type = 7
-db = sqlite3.connect(":memory:", uri=True, autocommit=False)
-db.enable_load_extension(True)
-db.load_extension(sys.argv[1])
-db.execute("ATTACH ? AS bank", [sys.argv[2]])
-db.execute("{DEBIT}")
-input("waiting\\n")
-for step in (db.commit, lambda: db.execute("{DEBIT}")):
-    with contextlib.suppress(sqlite3.OperationalError):
-        step()
+
+def main():
+    db = sqlite3.connect(":memory:", uri=True, autocommit=False)
+    db.enable_load_extension(True)
+    if "SQL" in sys.argv[3]:
+        db.execute("SELECT load_extension(?)", [sys.argv[1]]).fetchall()
+    else:
+        db.load_extension(sys.argv[1])
+    db.execute("ATTACH ? AS bank", [sys.argv[2]])
+    db.execute("{DEBIT}")
+    input("waiting\\n")
+    for step in (db.commit, lambda: db.execute("{DEBIT}")):
+        with contextlib.suppress(sqlite3.OperationalError):
+            step()
+
+if "thread" in sys.argv[3]:
+    begun = concurrent.futures.Future()
+    work = concurrent.futures.ThreadPoolExecutor().submit(lambda: begun.result() or main())
+    # The main thread keeps Python's lock until it waits, and then runs nothing more.
+    sys.setswitchinterval(1000)
+    begun.set_result(None)
+    work.result()
+else:
+    main()
 """
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the main thread can look, and it waits"
+)
 
 
-def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume):
+@pytest.mark.parametrize(
+    "load", ["call", "call in a thread", "SQL", pytest.param("SQL in a thread", marks=UNSEEN)]
+)
+def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume, load):
     uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
-    command = [sys.executable, "-c", LOADER, fencepost.extension_path(), uri]
+    command = [sys.executable, "-c", LOADER, fencepost.extension_path(), uri, load]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as loader:
         loader.stdout.readline()
         overtake()
         loader.communicate(b"\n")
+    if loader.returncode:
+        pytest.fail("the program has failed")
     assert balances(connect()) == [5, 5]
 
 

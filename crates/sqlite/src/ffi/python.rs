@@ -38,6 +38,7 @@ type AddHook = unsafe extern "C" fn(Hook, *mut c_void) -> c_int;
 type Clear = unsafe extern "C" fn();
 type State = unsafe extern "C" fn() -> *mut c_void;
 type Run = unsafe extern "C" fn(*const c_char) -> c_int;
+type Defer = unsafe extern "C" fn(unsafe extern "C" fn(*mut c_void) -> c_int, *mut c_void) -> c_int;
 type Address = unsafe extern "C" fn(*mut c_void) -> *const Fields;
 type GetItem = unsafe extern "C" fn(*mut c_void, isize) -> *mut c_void;
 
@@ -70,23 +71,38 @@ pub(super) fn watch() {
     });
 }
 
-/// Has Python show the hook the connections that are open already, such as the one that loads us.
+/// Finds the connections that are open already, such as the one that loads us.
 unsafe fn find_older() {
+    let names = [c"PyThreadState_GetUnchecked", c"_PyThreadState_UncheckedGet"];
+    unsafe {
+        let has_state = |name| {
+            transmute::<*mut c_void, Option<State>>(symbol(name)).is_some_and(|it| !it().is_null())
+        };
+        if names.into_iter().any(has_state) {
+            show_connections(null_mut());
+        } else if has_state(c"PyGILState_GetThisThreadState")
+            && let Some(defer) =
+                transmute::<*mut c_void, Option<Defer>>(symbol(c"Py_AddPendingCall"))
+        {
+            // A load from within SQL comes without Python's lock. The main thread runs this next.
+            defer(show_connections, null_mut());
+        }
+    }
+}
+
+/// Has Python show the hook every open connection. It needs Python's lock.
+unsafe extern "C" fn show_connections(_: *mut c_void) -> c_int {
     // With globals of its own, since the program may have given `id` or `type` another meaning.
     const SCRIPT: &CStr = c"__import__('builtins').exec(\"import gc, sys; [sys.audit(\
         'fencepost.older', id(it) + object.__basicsize__) \
         for module in [sys.modules.get('_sqlite3')] if module \
         for it in gc.get_objects() if issubclass(type(it), module.Connection)]\", {})";
-    let names = [c"PyThreadState_GetUnchecked", c"_PyThreadState_UncheckedGet"];
     unsafe {
-        let states = names.map(|name| transmute::<*mut c_void, Option<State>>(symbol(name)));
-        // A load from within SQL comes without Python's lock.
-        if states.into_iter().flatten().any(|state| !state().is_null())
-            && let Some(run) = transmute::<*mut c_void, Option<Run>>(symbol(c"PyRun_SimpleString"))
-        {
+        if let Some(run) = transmute::<*mut c_void, Option<Run>>(symbol(c"PyRun_SimpleString")) {
             run(SCRIPT.as_ptr());
         }
     }
+    0
 }
 
 /// SQLite is opening a connection, for any driver.
