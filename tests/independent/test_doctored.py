@@ -368,6 +368,16 @@ def a_cursor_runs_ahead_of_its_saves(model):
 
 
 @caught_by(cursor_checks.cursors_are_kept_and_only_rise)
+def a_save_that_was_refused_is_stored(model):
+    at = final_positions(model)[0]
+    at["after"] += 1
+    save = one(model, "save", 200, lambda entry: entry["consumer"] == "reader")
+    refusal = {"status": 410, "answer": {"error": "expired", "oldest": at["after"] + 1}}
+    # It ends after every look, so only its status can show that the last one is wrong.
+    return save | refusal | {"cursors": {at["volume"]: at["after"]}, "t1": float("inf")}
+
+
+@caught_by(cursor_checks.cursors_are_kept_and_only_rise)
 def a_cursor_is_lost(model):
     final_positions(model).pop(0)
 

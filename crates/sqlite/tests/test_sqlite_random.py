@@ -10,17 +10,18 @@ from volumes import assert_sound, one
 STEPS = 500
 
 
-def statement(rng):
+def statement(rng, empty):
     table, other = (f"t{rng.randrange(4)}" for _ in range(2))
     key, savepoint = rng.randrange(300), f"s{rng.randrange(2)}"
     blob = rng.randbytes(rng.choice([0, 10, 900, 5000, 70_000]))
     span = f"k BETWEEN {key} AND {key + rng.randrange(120)}"
     # An empty blob under an index on `substr` is a rare value, which a till may not write.
-    text = "iif({0} = x'', '', {0})".format
+    text = ("iif({0} = x'', '', {0})" if empty == "text" else "{}").format
+    term = "substr(b, 1, 200)" if empty == "text" else "b"
     choices = [
         (5, f"CREATE TABLE IF NOT EXISTS {table}(k INTEGER PRIMARY KEY, n CHECK(n < 400), b TEXT)"),
         (1, f"DROP TABLE {table}"),
-        (2, f"CREATE INDEX i{key % 4} ON {table}(n, substr(b, 1, 200))"),
+        (2, f"CREATE INDEX i{key % 4} ON {table}(n, {term})"),
         (1, f"DROP INDEX i{key % 4}"),
         (1, f"ALTER TABLE {table} ADD COLUMN c{key % 3} DEFAULT {key}"),
         (1, f"ALTER TABLE {table} RENAME TO {other}"),
@@ -56,8 +57,9 @@ def outcome(db, sql, values):
         return error.sqlite_errorname, db.in_transaction
 
 
+@pytest.mark.parametrize("empty", ["text", "blob"])
 @pytest.mark.parametrize("seed", range(9))
-def test_random_sql_matches_a_local_file(connect, cluster, volume, tmp_path, seed):
+def test_random_sql_matches_a_local_file(connect, cluster, volume, tmp_path, seed, empty):
     rng, path = random.Random(seed), tmp_path / "local.db"
     # Each connection's caches go stale while the others write. Those on one node share their pages.
     nodes, cache = [0, 1, 2 if seed < 5 else 0], ["1MiB", "256MiB"][seed % 2]
@@ -73,7 +75,7 @@ def test_random_sql_matches_a_local_file(connect, cluster, volume, tmp_path, see
     for step in range(STEPS):
         if not local.in_transaction and rng.random() < 0.3:
             remote, local = rng.choice(pairs)
-        sql, values = statement(rng)
+        sql, values = statement(rng, empty)
         assert outcome(remote, sql, values) == outcome(local, sql, values), (step, sql)
     remote.commit()
     local.commit()

@@ -43,14 +43,17 @@ class Access:
         return answer["baton"], answer["results"][-1]["response"]["result"]["rows"]
 
 
-class Pauses:
+class Pauses(threading.Thread):
     """Notices when this whole process stands still, as in a long collection of its garbage."""
 
     def __init__(self):
+        super().__init__(daemon=True)
         self._ticked_at, self._paused_until = time.monotonic(), 0.0
+        self.is_over = threading.Event()
+        self.start()
 
-    def watch(self, is_over):
-        while not is_over.wait(SALE_GAP_S):
+    def run(self):
+        while not self.is_over.wait(SALE_GAP_S):
             now = time.monotonic()
             if now - self._ticked_at > PAUSE_S:
                 self._paused_until = now
@@ -78,9 +81,7 @@ class Selling:
         tills = [volume for volume in self.sold for _ in range(TILLS_OF_A_SHOP)]
         self._threads = [threading.Thread(target=self._till, args=[it]) for it in tills]
         self._last_sale_began = dict.fromkeys(self._threads, 0.0)
-        self._pauses = Pauses()
         if "http" in kinds:
-            self._threads.append(threading.Thread(target=self._pauses.watch, args=[self._is_over]))
             self._threads.append(threading.Thread(target=self._keep_probing))
 
     def __enter__(self):
@@ -89,6 +90,8 @@ class Selling:
                 self.access.sql(self.urls[0], volume, "CREATE TABLE sales(id)")
         # A node that has never been probed stops without notice.
         self._probe()
+        # It must tick for exactly as long as tills sell, or a node's stall could pass for a pause.
+        self._pauses = Pauses()
         for thread in self._threads:
             thread.daemon = True
             thread.start()
@@ -99,6 +102,7 @@ class Selling:
         self._is_over.set()
         for thread in self._threads:
             thread.join()
+        self._pauses.is_over.set()
         if kind is None:
             assert not self.failures, self.failures
             for volume, sold in self.sold.items():
@@ -154,6 +158,7 @@ class Selling:
                 access.sql(secrets.choice(self.ready), volume, "COMMIT", baton=baton)
             except AssertionError as refusal:
                 if "SQLITE_BUSY" in str(refusal) and self._pauses.any_since(began):
+                    print(f"a till of {volume} stood still, and sells again")
                     continue
                 raise
             yield sale

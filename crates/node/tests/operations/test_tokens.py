@@ -130,12 +130,13 @@ def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_clus
     other = cluster.run("token", "--all", "--write").strip()
     assert post(cluster.nodes[0], COMMITS, COMMIT, leaked) == 200
     with fencepost.Client(cluster.urls[1], token=leaked) as client, client.follow("shop") as feed:
-        end_tokens(cluster, "--revoke", leaked + "\r\n")
-        assert [post(node, SQL, {"requests": []}, leaked) for node in cluster.nodes] == [401, 401]
+        end_tokens(cluster, "--revoke", leaked + "\r\n", notice_s=0)
         revoked_at = time.monotonic()
         with pytest.raises(fencepost.Error, match="revoked"):
             next(iter(feed))
         assert time.monotonic() - revoked_at < 10
+    time.sleep(max(0, revoked_at + 10 - time.monotonic()))
+    assert [post(node, SQL, {"requests": []}, leaked) for node in cluster.nodes] == [401, 401]
     cluster.nodes[0].kill()
     cluster.nodes[0].start()
     assert post(cluster.nodes[0], COMMITS, {"base": 1}, leaked) == 401

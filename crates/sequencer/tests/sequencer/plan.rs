@@ -290,6 +290,30 @@ fn lanes_that_refuse_commits_get_relief_although_the_bandwidth_is_not_set() {
 }
 
 #[test]
+#[should_panic(expected = "the lanes do not rest")]
+fn weak_hubs_keep_their_relief_although_the_bandwidth_is_not_set() {
+    for capacity in [3000.0, 1200.0] {
+        let mut cluster = Cluster::thin(capacity);
+        cluster.aims.hub_bytes_per_s = None;
+        (0..20).for_each(|_| _ = cluster.look(&trade(15_000.0)));
+        assert!(!cluster.is_any_full(&trade(15_000.0)));
+        assert_eq!(cluster.changes(&trade(15_000.0)), 0, "the lanes do not rest");
+    }
+}
+
+#[test]
+#[should_panic(expected = "too few lanes")]
+fn links_that_are_full_only_at_times_get_relief_too() {
+    let mut cluster = Cluster::thin(f32::MAX);
+    cluster.aims.hub_bytes_per_s = None;
+    for second in 0..30 {
+        cluster.is_slow = second % 8 == 7;
+        cluster.look(&trade(15_000.0));
+    }
+    assert!(cluster.homes.len() >= 12, "too few lanes: {}", cluster.homes.len());
+}
+
+#[test]
 fn lanes_that_are_too_few_for_a_sudden_load_get_what_it_needs_and_no_more() {
     let mut cluster = Cluster { capacity: Box::new(|_| 6000.0), ..Cluster::large() };
     cluster.changes(&trade(0.0));

@@ -187,6 +187,7 @@ impl Network for Reach {
         other.spawn(Box::pin(async move { drop(reply.send(peer.answer(question).await)) }));
         let answer = answer.await.map_err(io::Error::other);
         let bytes = answer.as_ref().map_or(0, Bytes::len);
+        trace::add("network: byte of an answer", bytes as u64);
         other.processor.spend(Cost::message(bytes));
         self.wires.cross(other.node, self.process.node, bytes).await;
         self.process.processor.spend(Cost::message(bytes));

@@ -269,7 +269,7 @@ fn a_node_that_missed_commits_keeps_its_pages() {
 }
 
 #[test]
-fn a_volume_of_few_chunks_is_warmed_from_a_sibling() {
+fn a_volume_of_few_chunks_is_warmed_from_a_sibling_and_each_page_is_copied_about_once() {
     let setup = || {
         Setup::nodes(2).configured(|_, config| {
             (config.tuning.chunk_pages, config.tuning.small_pages) = (100, 8);
@@ -281,12 +281,16 @@ fn a_volume_of_few_chunks_is_warmed_from_a_sibling() {
         read(&clients, 1, &shop(), LARGE).await;
         sell(&clients, 1).await;
 
-        let reads = watch_uploads(&clients);
+        let (reads, bytes) =
+            (watch_uploads(&clients), trace::counted("network: byte of an answer"));
         let (cold, volume) = (clients.cluster.node(0), shop());
         let misses = all.chunks(20).map(|some| clients.read(&cold, &volume, At::Head, &some[..1]));
         join_all(misses).await.into_iter().for_each(|read| drop(read.unwrap().unwrap()));
         crowd(&clients).await;
         sleep(ms(1000)).await;
+        let copied_pages =
+            (trace::counted("network: byte of an answer") - bytes) as usize / PAGE_BYTES;
+        assert!((all.len()..all.len() * 5 / 4).contains(&copied_pages), "{copied_pages}");
         clients.cluster.kill(sibling.number());
         read(&clients, 0, &shop(), LARGE).await;
         assert_eq!(reads.keys(), [""; 0]);
