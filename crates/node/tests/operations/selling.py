@@ -3,6 +3,7 @@
 import json
 import secrets
 import ssl
+import sys
 import threading
 import time
 from contextlib import closing, suppress
@@ -158,7 +159,7 @@ class Selling:
                 access.sql(secrets.choice(self.ready), volume, "COMMIT", baton=baton)
             except AssertionError as refusal:
                 if "SQLITE_BUSY" in str(refusal) and self._pauses.any_since(began):
-                    print(f"a till of {volume} stood still, and sells again")
+                    print(f"a till of {volume} stood still, and sells again", file=sys.stderr)
                     continue
                 raise
             yield sale
