@@ -7,4 +7,5 @@
 - **Cause:** The trace went by names alone. Where places decide, it took all results, or in those two cases none.
 - **Fix:** `dbfile::results` matches each result with its name by its place, from both ends if there is a `*`. Conditions of `CASE`, `iif` and `WHERE` are left out. A path of `json_each` limits the members that count.
 - **Tests:** `test_results_count_by_their_places_and_not_by_conditions` and the two after it, in `tests/sqlites/test_full_text.py`. Each form is tried with a text, which must pass, and a rare real, which must not.
-- **Cost:** None. A `*` that is renamed still stands for all columns, so there an untidy real in any of them is left to the nodes.
+- **A review of the fix,** by another model, found that it missed a `UNION` whose first name stands in parentheses or before `COLLATE`, and that a renamed `*` still stood for all columns. Names now pass over both, and a `*` of one table or view is spelled out.
+- **Cost:** The trace still errs towards refusing. A renamed `*` over a join, a subquery or a `WITH` stands for all columns, and a path that ends in `[0]`, or none, for all members. An untidy real in any of those is left to the nodes.

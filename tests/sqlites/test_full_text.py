@@ -98,8 +98,19 @@ ADDED = "TRIGGER added AFTER INSERT ON items BEGIN INSERT INTO search"
         f"{ADDED} VALUES (iif(new.kg * 2.5 < 1, '', new.{{}}), 0); END",
         f"{ADDED} VALUES ((SELECT {{}} FROM items WHERE kg * 2.5 > 1), 0); END",
         f"{ADDED} SELECT column1, 0 FROM (VALUES (''), (new.{{}})); END",
+        f"VIEW v AS {TOTALS}; CREATE VIEW shelf AS SELECT * FROM v UNION SELECT w.* FROM v AS w",
+        "VIEW v(id, name, price, kg) AS SELECT * FROM items;"
+        "CREATE VIEW shelf AS SELECT id, {} text, 0 total FROM v",
+        f"VIEW v AS SELECT {{}}, kg FROM items; CREATE {ADDED} SELECT * FROM v LIMIT 1; END",
+        f"VIEW v AS SELECT {{}} FROM items; CREATE {ADDED} VALUES ((SELECT * FROM v), 0); END",
+        f"{ADDED} VALUES ((SELECT {{}} FROM items ORDER BY kg), 0); END",
+        "VIEW shelf AS SELECT id, (text COLLATE NOCASE), total "
+        f"FROM ({JAM}) UNION SELECT id, {{}}, kg FROM items",
     ],
-    ids=["list", "union", "with", "star", "unindexed", "case", "iif", "where", "values"],
+    ids=[
+        *("list", "union", "with", "star", "unindexed", "case", "iif", "where", "values", "stars"),
+        *("listed star", "inserted star", "scalar star", "order", "collate"),
+    ],
 )
 def test_results_count_by_their_places_and_not_by_conditions(
     commands, till, refusal, source, indexed

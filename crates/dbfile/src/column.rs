@@ -67,6 +67,13 @@ impl<'a> Column<'a> {
     }
 }
 
+/// The names of those in a `CREATE TABLE`, as they are spelled.
+pub fn column_names<'a>(table: &[&'a str]) -> Vec<&'a str> {
+    let items = table.splitn(2, |word| *word == "(").nth(1).map(list).unwrap_or_default();
+    let firsts = items.iter().filter_map(|item| item.first().copied());
+    firsts.filter(|word| !OF_TABLE.iter().any(|it| is(it, word))).collect()
+}
+
 /// The name and the expression of each in a `CREATE TABLE`.
 pub fn virtual_columns<'a>(table: &'a [&'a str]) -> impl Iterator<Item = (String, &'a [&'a str])> {
     let start = table.iter().position(|word| *word == "(").map_or(table.len(), |at| at + 1);

@@ -93,6 +93,7 @@ impl<'a> FullTexts<'a> {
         is_indexed: impl Fn(String) -> bool,
     ) -> Result<Sources, Tangled> {
         for (table, words) in self.inserts.remove(name).unwrap_or_default() {
+            let words = self.lineage.spelled_out(&words)?;
             let columns = words.strip_prefix(&["("]).map_or_else(|| columns.to_vec(), list);
             let is_indexed = |it: &&[&str]| it.first().is_some_and(|name| is_indexed(folded(name)));
             let rows = self.lineage.rows(&words)?;

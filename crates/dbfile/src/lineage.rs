@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use crate::column::virtual_columns;
+use crate::column::{column_names, virtual_columns};
 use crate::expression::is_plain_path;
 use crate::literal::is_number;
 use crate::results::{self, Row, is_star, matched, without_conditions};
@@ -19,6 +19,8 @@ const ARITHMETIC: [&str; 6] = ["+", "-", "*", "/", "round", "sum"];
 const TO_REAL: [&str; 7] = ["avg", "double", "float", "julianday", "pow", "real", "sqrt"];
 /// A node does this for an import, so its work is bounded. A step is about one word.
 const STEPS_MAX: usize = 1 << 20;
+/// A `*` is followed through this many views.
+const VIEWS_DEEP_MAX: usize = 8;
 
 /// What is done with the columns of each table. Names are in lower case, and some are no column's.
 pub type Sources = BTreeMap<String, Uses>;
@@ -59,6 +61,50 @@ impl<'a> Lineage<'a> {
         if self.steps <= STEPS_MAX { Ok(()) } else { Err(Tangled) }
     }
 
+    /// A statement with the columns in the place of each `*` that stands for one table or view.
+    pub fn spelled_out(&mut self, words: &[&'a str]) -> Result<Vec<&'a str>, Tangled> {
+        self.spell_out(words, VIEWS_DEEP_MAX)
+    }
+
+    fn spell_out(&mut self, words: &[&'a str], depth: usize) -> Result<Vec<&'a str>, Tangled> {
+        let mut stars = HashMap::<_, Vec<_>>::new();
+        // A `WITH` can hide a table behind its own name.
+        let is_plain = depth > 0 && !words.iter().any(|word| is(word, "WITH"));
+        for mut at in (0..words.len()).filter(|at| is_plain && is(words[*at], "SELECT")) {
+            self.spend(results::before_from(&words[at + 1..]).len())?;
+            let Some((results, source)) = results::of_one_source(&words[at + 1..]) else {
+                continue;
+            };
+            for result in list(results) {
+                at += result.len() + 1;
+                if is_star(result) {
+                    stars.extend(self.columns_of(&source, depth - 1)?.map(|it| (at - 1, it)));
+                }
+            }
+        }
+        let spell = |(at, word): (usize, &&'a str)| match stars.get(&at) {
+            Some(columns) => Vec::from_iter(columns.chunks(1)).join(&","),
+            None => vec![*word],
+        };
+        Ok(words.iter().enumerate().flat_map(spell).collect())
+    }
+
+    fn columns_of(&mut self, source: &str, depth: usize) -> Result<Option<Vec<&'a str>>, Tangled> {
+        let Some(entry) = self.named.get(source).copied() else { return Ok(None) };
+        self.spend(entry.sql.len() / 2)?;
+        let words = lexemes(&entry.sql);
+        let columns = if entry.kind == "view" {
+            let words = self.spell_out(&words, depth)?;
+            let view = results::queries(&words, |steps| self.spend(steps))?.pop();
+            view.unwrap_or_default().header().iter().map(|entry| results::name(entry)).collect()
+        } else {
+            // Those of a virtual table are for its module to say.
+            entry.root.map(|_| column_names(&words)).unwrap_or_default()
+        };
+        let are_names = columns.iter().all(|word| *word != "*" && !word.starts_with('\''));
+        Ok((are_names && !columns.is_empty()).then_some(columns))
+    }
+
     /// The results of a statement, without those of its subqueries.
     pub fn rows<'b, 'c>(&mut self, words: &'b [&'c str]) -> Result<Vec<Row<'b, 'c>>, Tangled> {
         Ok(results::queries(words, |steps| self.spend(steps))?.pop().unwrap_or_default().rows)
@@ -84,7 +130,7 @@ impl<'a> Lineage<'a> {
             let words = lexemes(&entry.sql);
             if entry.kind == "view" {
                 unseen.extend(names(&words));
-                queries.push(words);
+                queries.push(self.spelled_out(&words)?);
             } else {
                 tables.push((name, words));
             }
@@ -109,6 +155,9 @@ impl<'a> Lineage<'a> {
             }
             self.spend(meaning.words.len())?;
             let shown = without_conditions(meaning.words);
+            if shown.windows(2).any(|it| it[0] == "*" && is(it[1], "FROM")) {
+                unseen.push(Meaning { words: &["*"], query: meaning.query });
+            }
             for name in names(&shown) {
                 unseen.extend(meanings.remove(&name).unwrap_or_default());
                 seen.insert(name);
@@ -135,7 +184,7 @@ impl<'a> Lineage<'a> {
             queries.pop_if(|_| number == 0);
             for words in calls_that_walk_json(statement) {
                 self.spend(words.len())?;
-                for name in ["value", "atom"] {
+                for name in ["atom", "fullkey", "key", "path", "value"] {
                     meanings.entry(name.into()).or_default().push(Meaning { words, query: None });
                 }
             }
@@ -149,7 +198,7 @@ impl<'a> Lineage<'a> {
                     self.spend(entries.len())?;
                     for entry in entries {
                         let meaning = Meaning { words, query: Some(number) };
-                        meanings.entry(results::name(entry)).or_default().push(meaning);
+                        meanings.entry(folded(results::name(entry))).or_default().push(meaning);
                     }
                 }
             }

@@ -78,7 +78,8 @@ pub fn queries<'a, 'b, E>(
     Ok(ended)
 }
 
-fn before_from<'a, 'b>(words: &'a [&'b str]) -> &'a [&'b str] {
+/// The results of a `SELECT`, whose keyword `words` follow.
+pub fn before_from<'a, 'b>(words: &'a [&'b str]) -> &'a [&'b str] {
     let (mut depth, mut last) = (0, "");
     let own = words.iter().take_while(|word| {
         depth += i32::from(**word == "(") - i32::from(**word == ")");
@@ -112,8 +113,28 @@ pub fn matched<'a, 'b, 'c>(
 }
 
 /// That of an entry of a header: its alias, or its column. A `*` keeps that name.
-pub fn name(entry: &[&str]) -> String {
-    entry.last().map(|word| folded(word)).unwrap_or_default()
+pub fn name<'a>(mut entry: &[&'a str]) -> &'a str {
+    loop {
+        entry = match entry {
+            [inner @ .., ")"] => inner,
+            [inner @ .., keyword, _] if is(keyword, "COLLATE") => inner,
+            _ => return entry.last().copied().unwrap_or_default(),
+        };
+    }
+}
+
+/// The results of a `SELECT` that reads one table or view alone, and its name. `words` follow the keyword.
+pub fn of_one_source<'a, 'b>(words: &'a [&'b str]) -> Option<(&'a [&'b str], String)> {
+    let results = before_from(words);
+    let [from, source, rest @ ..] = &words[results.len()..] else { return None };
+    let is_end = |word: &&str| *word == ")" || ENDS.iter().any(|end| is(end, word));
+    let is_alone = match Vec::from_iter(rest.iter().take(3).take_while(|it| !is_end(it)))[..] {
+        [] => true,
+        [alias] => *alias != "(",
+        [keyword, _alias] => is(keyword, "AS"),
+        _ => false,
+    };
+    (is(from, "FROM") && is_alone).then(|| (results, folded(source)))
 }
 
 /// An expression's words without its conditions, which only choose among its values.
@@ -134,7 +155,7 @@ pub fn without_conditions<'a>(words: &[&'a str]) -> Vec<&'a str> {
             condition = match *word {
                 "(" if kept.last().is_some_and(|it| is(it, "iif")) => Some((depth, ",")),
                 _ if is(word, "CASE") || is(word, "WHEN") => Some((depth, "THEN")),
-                _ if is(word, "WHERE") => Some((depth, "UNION")),
+                _ if is(word, "WHERE") || is(word, "ORDER") => Some((depth, "UNION")),
                 _ => None,
             };
             kept.push(word);
