@@ -6,4 +6,6 @@
 - **Fix:** The refusal of a `ROLLBACK` marks its baton as given up, and a request that starts with `BEGIN` then gets a fresh stream. Any other statement fails as before, and a repeated `COMMIT` or `ROLLBACK` gets its outcome.
   Letting every `BEGIN` pass would not do, since a driver may send its own in the middle of a sale.
 - **Test:** "transaction() goes on after both its COMMIT and its ROLLBACK were refused", in `serverless.test.js`.
+- **A review of the fix,** by another model, found that it could save half a sale. If that `BEGIN` was refused too, the stream was free, while the driver still believed in its transaction and sent its next batch without a `BEGIN`.
+  The stream now stays failed and marked until a `BEGIN` has worked: `test_nothing_commits_by_itself_if_the_begin_after_a_rollback_is_refused_too`.
 - **Cost:** A node of 0.5 calls a marked baton invalid, and so ends that stream.

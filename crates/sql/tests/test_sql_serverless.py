@@ -1,5 +1,6 @@
 """Turso's serverless drivers, which forget their baton at any status but 200."""
 
+import json
 import subprocess
 from itertools import product
 from pathlib import Path
@@ -96,3 +97,24 @@ def test_the_python_driver_reads_a_text_with_other_ends_of_lines(cluster, volume
     db = turso_serverless.connect(f"{cluster.urls[0]}/v1/volumes/{volume}/sql/")
     name = "thé\u2028vert\u2029\x85"
     assert db.execute("SELECT ?", [name]).fetchall() == [(name,)]
+
+
+def test_nothing_commits_by_itself_if_the_begin_after_a_rollback_is_refused_too(till):
+    def refuse(*statements):
+        requests = [{"type": "execute", "stmt": it} for it in statements]
+        with pytest.raises(SqlError) as refusal:
+            till.post(
+                "v3/pipeline", json.dumps({"baton": till.baton, "requests": requests}).encode()
+            )
+        till.baton = refusal.value.body["baton"]
+        return refusal.value.code
+
+    till.run("BEGIN", SELL)
+    # A node marks the baton so when it refuses a ROLLBACK.
+    till.baton += "!"
+    for _ in range(2):
+        assert refuse({"sql": "BEGIN"}, {"sql_id": 1}) == "INVALID"
+        assert refuse({"sql": RICE}) == "STREAM_EXPIRED"
+    till.run("BEGIN")
+    till.run(SELL, "COMMIT")
+    assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]

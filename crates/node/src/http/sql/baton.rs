@@ -45,12 +45,16 @@ pub fn after_refusal(
     let is_ended = matches!(refused, Refused::Ended(_));
     let (Refused::Ended(mut failure) | Refused::Unended(mut failure)) = refused;
     let begins = aim == Aim::Begin;
-    let is_given_up = aim == Aim::RollBack || (is_given_up(&sent) && !begins);
+    let stays_given_up = is_given_up(&sent) && !begins;
     let sent = String::from(sent.trim_end_matches(GIVEN_UP));
     let bare = sent.trim_start_matches([SPENT, IN_DOUBT]);
     let id = match unchecked(bare) {
         Some(Baton::Held { number, is_open: true, .. }) => number.commit_id(),
         Some(Baton::Free(_)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
+            // Its driver may still believe in the old transaction, and so leave out a BEGIN.
+            if stays_given_up {
+                return (Some(format!("{SPENT}{bare}{GIVEN_UP}")), failure);
+            }
             return (Some(if begins { format!("{SPENT}{bare}") } else { sent }), failure);
         }
         None if bare.is_empty() && (begins || is_spent(&sent)) => {
@@ -70,15 +74,17 @@ pub fn after_refusal(
         BatonState::Spent => format!("{SPENT}{bare}"),
         BatonState::InDoubt => format!("{IN_DOUBT}{bare}"),
     };
-    next.extend(is_given_up.then_some(GIVEN_UP));
+    next.extend((stays_given_up || aim == Aim::RollBack).then_some(GIVEN_UP));
     (Some(next), failure)
 }
 
 /// The baton with which these requests run. It is the one that was `sent`, unless that is given up
-/// and they begin another transaction.
+/// and they begin another transaction. A new one keeps that mark, in case they are refused.
 pub fn renewed_for(requests: &[StreamRequest], sent: String, keys: &Keys) -> String {
     match (is_given_up(&sent) && start_with_begin(requests)).then(|| open(keys, &sent)) {
-        Some(Ok((Baton::Held { settings, .. }, _))) => seal(keys, Baton::Free(settings), None),
+        Some(Ok((Baton::Held { settings, .. } | Baton::Free(settings), _))) => {
+            format!("{}{GIVEN_UP}", seal(keys, Baton::Free(settings), None))
+        }
         _ => sent,
     }
 }
