@@ -3,6 +3,8 @@
 //! A full-text index keeps a deleted row's words until its segments are merged, and statistics keep
 //! samples of each index. Neither step changes the result of a query.
 
+use std::collections::HashMap;
+
 use fencepost_dbfile::samples::{Field, query_of_row};
 use fencepost_dbfile::words::{quoted, tokens};
 use fencepost_dbfile::{for_merging, is_full_text};
@@ -46,39 +48,51 @@ impl Connection {
 
     /// The others stay, since plans rest on them.
     fn drop_samples_of_lost_rows(&mut self) -> Result<(), Stop> {
-        for [rowid] in self.rows("SELECT rowid || '' FROM sqlite_stat4")? {
-            let rowid = text(&rowid);
-            match self.has_row_of_sample(rowid) {
-                Ok(true) => {}
+        let indexes = self.rows("SELECT name, sql FROM sqlite_schema WHERE type = 'index'")?;
+        let indexes: HashMap<_, _> =
+            indexes.iter().map(|[name, sql]| (text(name), text(sql))).collect();
+        let samples =
+            self.rows("SELECT tbl, idx, group_concat(rowid) FROM sqlite_stat4 GROUP BY 1, 2")?;
+        for [table, index, rowids] in samples.iter().map(|row| row.each_ref().map(text)) {
+            let sql = indexes.get(index).copied().unwrap_or_default();
+            match self.drop_samples_of_index(table, index, sql, rowids) {
                 // The index may need a function or a collation of its program.
-                Ok(false) | Err(Stop::Statement(_)) => {
-                    self.first_value(&format!("DELETE FROM sqlite_stat4 WHERE rowid = {rowid}"))?;
-                }
-                Err(stop) => return Err(stop),
+                Err(Stop::Statement(_)) => self.drop_samples(rowids)?,
+                outcome => outcome?,
             }
         }
         Ok(())
     }
 
-    fn has_row_of_sample(&mut self, rowid: &str) -> Result<bool, Stop> {
-        let about = format!(
-            "SELECT tbl, (SELECT sql FROM sqlite_schema WHERE type = 'index' AND name = idx), sample
-             FROM sqlite_stat4 WHERE rowid = {rowid}"
-        );
-        let Some([table, sql, Value::Blob { value }]) = self.rows(&about)?.pop() else {
-            return Ok(false);
-        };
-        let fields = self.rows(&format!(
-            "SELECT cid, name FROM sqlite_stat4 AS sample, pragma_index_xinfo(idx)
-             WHERE sample.rowid = {rowid} ORDER BY seqno"
-        ))?;
-        let layout = Vec::from_iter(fields.iter().map(|[number, name]| match number {
+    fn drop_samples_of_index(
+        &mut self,
+        table: &str,
+        index: &str,
+        sql: &str,
+        rowids: &str,
+    ) -> Result<(), Stop> {
+        let fields = self.rows(&format!("PRAGMA index_xinfo({})", quoted(index)))?;
+        let layout = Vec::from_iter(fields.iter().map(|[_, number, name]| match number {
             Value::Integer { value: -1 } => Field::Rowid,
             Value::Integer { value: -2 } => Field::Expression,
             _ => Field::Column(text(name).into()),
         }));
-        let query = query_of_row(text(&table), text(&sql), &layout, &value);
-        query.map_or(Ok(false), |query| Ok(self.first_value(&query)?.is_some()))
+        let samples =
+            format!("SELECT rowid || '', sample FROM sqlite_stat4 WHERE rowid IN ({rowids})");
+        for [rowid, sample] in self.rows(&samples)? {
+            if let Value::Blob { value } = sample
+                && let Some(query) = query_of_row(table, sql, &layout, &value)
+                && self.first_value(&query)?.is_some()
+            {
+                continue;
+            }
+            self.drop_samples(text(&rowid))?;
+        }
+        Ok(())
+    }
+
+    fn drop_samples(&mut self, rowids: &str) -> Result<(), Stop> {
+        self.first_value(&format!("DELETE FROM sqlite_stat4 WHERE rowid IN ({rowids})")).map(drop)
     }
 
     fn merge_segments(&mut self, index: &str, sql: &str) -> Result<(), Stop> {
