@@ -51,6 +51,8 @@ class Broker(ThreadingTCPServer):
         super().__init__((host, 0), Connection)
         self.host, self.port, self.tls = host, self.server_address[1], tls
         self.partitions, self.connections, self.throttle_ms = 1, 0, 0
+        # The ports of the cluster's brokers. The first leads every partition.
+        self.ports = [self.port]
         # So many of the next answers list no topic.
         self.empty_listings = 0
         # The codes with which it refuses the next batches. With 0 it takes one.
@@ -92,12 +94,15 @@ class Connection(BaseRequestHandler):
 
     def metadata(self, _: Fields) -> bytes:
         broker = self.server
-        itself = bytes(4) + string(broker.host) + struct.pack(">i", broker.port) + string("")
+        listed = [
+            struct.pack(">i", number) + string(broker.host) + struct.pack(">i", port) + string("")
+            for number, port in enumerate(broker.ports)
+        ]
         partitions = [struct.pack(">hi", 0, it) + bytes(12) for it in range(broker.partitions)]
         topics = [bytes(2) + string("rows") + bytes(1) + array(partitions)]
         if broker.empty_listings:
             broker.empty_listings, topics = broker.empty_listings - 1, []
-        return bytes(4) + array([itself]) + string("") + bytes(4) + array(topics)
+        return bytes(4) + array(listed) + string("") + bytes(4) + array(topics)
 
     def produce(self, request: Fields) -> bytes:
         broker, verdicts = self.server, []

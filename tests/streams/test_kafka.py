@@ -57,6 +57,18 @@ def test_a_broker_that_lists_no_topic_as_it_starts_is_waited_for(cluster, broker
     assert (process.poll(), broker.empty_listings) == (None, 0)
 
 
+def test_it_goes_on_without_the_broker_that_its_url_names(cluster, broker, sink, volume):
+    with Broker() as first:
+        first.ports.insert(0, broker.port)
+        sink(url=f"kafka://127.0.0.1:{first.port}/rows")
+        until(lambda: broker.records)
+        first.verify_request = lambda *_: False
+        broker.refusals = [NOT_LEADER]
+        cluster.run("sql", volume, "INSERT INTO t VALUES (1)")
+        until(lambda: broker.records[0] == 2, 60)
+        first.shutdown()
+
+
 def test_a_lasting_refusal_ends_the_sink(broker, sink):
     broker.refusals = [CLUSTER_AUTHORIZATION_FAILED]
     assert "ClusterAuthorizationFailed" in ends(sink("--once"), 1)

@@ -14,7 +14,7 @@ pub struct Message {
     pub lsn: Lsn,
     /// Whether it ends its commit.
     pub is_last: bool,
-    is_snapshot: bool,
+    pub is_snapshot: bool,
     table: Option<Arc<str>>,
     pub key: Vec<u8>,
     pub value: Vec<u8>,

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, USER_AGENT};
 use reqwest::{Certificate, StatusCode, Url, redirect};
 
-use super::sender::{Refusal, count_within, in_time};
+use super::sender::{Refusal, count_within, in_time, time_for};
 use super::{Message, Options};
 
 /// Common firewalls refuse a request that has none.
@@ -42,7 +42,7 @@ impl Hook {
     ) -> Result<(), Refusal> {
         let count = count_within(messages, bytes_max);
         if count > 0 {
-            in_time(self.post(&messages[..count])).await?;
+            in_time(time_for(messages), self.post(&messages[..count])).await?;
             messages.drain(..count);
         }
         Ok(())

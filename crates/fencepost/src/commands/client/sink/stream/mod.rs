@@ -12,6 +12,7 @@ mod envelope;
 mod hook;
 mod kafka;
 mod sender;
+mod skips;
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
@@ -21,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::envelope::{Envelopes, Message};
 use self::sender::{Refusal, Sender};
+use self::skips::until_skipped;
 use super::Args;
 use super::goal::{Goal, STOPPED};
 
@@ -94,20 +96,31 @@ pub async fn run(
     let consumer = args.consumer.as_ref();
     let consumer = consumer.context("this target keeps no cursors, so give --consumer a name")?;
     let mut sender = Sender::new(target, !args.once, interrupted.clone());
-    let opening = async {
-        // A misspelt topic must not leave a consumer behind, which would hold retention back.
-        sender.deliver(&mut Vec::new(), || ()).await?;
-        args.persist(&interrupted, || open(args, consumer.as_str(), client)).await
-    };
-    let opened = interrupted.run_until_cancelled(opening).await;
-    let Some((worker, goal)) = opened.transpose()?.flatten() else {
-        ensure!(!args.once, STOPPED);
-        return Ok(());
-    };
-    let mut relay = Relay { args, worker, goal, envelopes: Envelopes::default() };
-    let relayed = relay.run(&mut sender, &interrupted).await;
-    let left = relay.worker.leave().await;
-    relayed.and(left.map_err(Into::into))
+    loop {
+        let opening = async {
+            // A misspelt topic must not leave a consumer behind, which would hold retention back.
+            sender.deliver(&mut Vec::new(), |_| ()).await?;
+            args.persist(&interrupted, || open(args, consumer.as_str(), client)).await
+        };
+        let opened = interrupted.run_until_cancelled(opening).await;
+        let Some((worker, goal)) = opened.transpose()?.flatten() else {
+            ensure!(!args.once, STOPPED);
+            return Ok(());
+        };
+        let mut relay = Relay {
+            args,
+            client,
+            consumer: consumer.as_str(),
+            worker,
+            goal,
+            envelopes: Envelopes::default(),
+        };
+        let relayed = relay.run(&mut sender, &interrupted).await;
+        let left = relay.worker.leave().await;
+        if let (End::Done, ()) = (relayed?, left?) {
+            return Ok(());
+        }
+    }
 }
 
 async fn open(args: &Args, consumer: &str, client: &Client) -> fencepost::Result<(Worker, Goal)> {
@@ -132,9 +145,17 @@ async fn open(args: &Args, consumer: &str, client: &Client) -> fencepost::Result
 
 struct Relay<'a> {
     args: &'a Args,
+    client: &'a Client,
+    consumer: &'a str,
     worker: Worker,
     goal: Goal,
     envelopes: Envelopes,
+}
+
+enum End {
+    Done,
+    /// Some of what it had read has been skipped, so it must start again from the saved cursors.
+    Skipped,
 }
 
 #[derive(Default)]
@@ -142,20 +163,38 @@ struct Batch {
     messages: Vec<Message>,
     bytes: usize,
     /// Its whole commits, in order.
-    commits: Vec<(VolumeName, Cursor)>,
+    commits: Vec<Commit>,
 }
 
+type Commit = (VolumeName, Cursor);
+
 impl Relay<'_> {
-    async fn run(&mut self, sender: &mut Sender, interrupted: &CancellationToken) -> Result<()> {
+    async fn run(&mut self, sender: &mut Sender, interrupted: &CancellationToken) -> Result<End> {
         while !self.goal.is_done() && !interrupted.is_cancelled() {
             let mut batch = Batch::default();
             let gathered = interrupted.run_until_cancelled(self.gather(&mut batch)).await;
-            let delivered =
-                sender.deliver(&mut batch.messages, || self.worker.note_progress()).await;
-            self.ack(batch);
+            let Batch { mut messages, commits, .. } = batch;
+            let skipped = until_skipped(self.client, self.consumer, &messages);
+            let ack = |left: &[Message]| {
+                self.worker.note_progress();
+                for (volume, at) in split_confirmed(&commits, left).0 {
+                    self.worker.ack_up_to(volume, *at);
+                }
+            };
+            // Commits without rows need no request, and a skip must start just after the saved cursor.
+            ack(&messages);
+            let delivered = tokio::select! {
+                biased;
+                delivered = sender.deliver(&mut messages, ack) => delivered,
+                () = skipped => return Ok(End::Skipped),
+            };
+            ack(&messages);
+            for (volume, at) in split_confirmed(&commits, &messages).1 {
+                self.goal.await_again(volume, at.lsn);
+            }
             delivered.and(gathered.unwrap_or(Ok(())))?;
         }
-        self.goal.verdict()
+        self.goal.verdict().map(|()| End::Done)
     }
 
     /// Waits for an event, and takes it with all that have arrived behind it.
@@ -199,17 +238,15 @@ impl Relay<'_> {
             batch.messages.push(message);
         }
     }
+}
 
-    /// Marks each volume's commits before the first of which a message is left.
-    fn ack(&mut self, Batch { messages, commits, .. }: Batch) {
-        let left = BTreeMap::from_iter(messages.iter().rev().map(|it| (&it.volume, it.lsn)));
-        for (volume, at) in commits {
-            match left.get(&volume).is_none_or(|lsn| at.lsn < *lsn) {
-                true => self.worker.ack_up_to(&volume, at),
-                false => self.goal.await_again(&volume, at.lsn),
-            }
-        }
-    }
+/// Each volume's commits before the first of which a message is left, and the others.
+fn split_confirmed<'a>(
+    commits: &'a [Commit],
+    left: &[Message],
+) -> (Vec<&'a Commit>, Vec<&'a Commit>) {
+    let left = BTreeMap::from_iter(left.iter().rev().map(|it| (&it.volume, it.lsn)));
+    commits.iter().partition(|(volume, at)| left.get(volume).is_none_or(|lsn| at.lsn < *lsn))
 }
 
 impl Options {

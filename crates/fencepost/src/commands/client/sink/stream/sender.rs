@@ -12,7 +12,7 @@ use crate::commands::client::follow::warn;
 /// One request has this much, unless it is a single row. Kafka and nginx take 1 MB by default.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
 /// After this long without an answer, a request is sent again.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
+pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
 /// A request that was halved doubles again after an answer this soon, and otherwise grows by a fifth.
 const QUICK_ANSWER: Duration = Duration::from_secs(9);
 const RETRY_AFTER_MIN: Duration = Duration::from_millis(100);
@@ -64,18 +64,18 @@ impl Sender {
         Self { target, waits, interrupted, request_bytes, request_bytes_max }
     }
 
-    /// Removes the messages as the target confirms them, and reports each such step. After an
-    /// interruption it waits for the answer that is due, and leaves the other messages.
+    /// Removes the messages as the target confirms them, and shows those left after each such
+    /// step. After an interruption it waits for the answer that is due, and leaves the other messages.
     pub async fn deliver(
         &mut self,
         messages: &mut Vec<Message>,
-        on_progress: impl Fn(),
+        on_progress: impl Fn(&[Message]),
     ) -> Result<()> {
         let mut pause = RETRY_AFTER_MIN;
         while self.interrupted.run_until_cancelled(self.target.rest()).await.is_some() {
             let began = Instant::now();
             let Err(refusal) = self.target.send(messages, self.request_bytes).await else {
-                on_progress();
+                on_progress(messages);
                 if messages.is_empty() {
                     break;
                 }
@@ -125,7 +125,38 @@ pub fn count_within(messages: &[Message], bytes_max: usize) -> usize {
     whole.filter(|_| count < messages.len()).map_or(count, |last| last + 1)
 }
 
-pub async fn in_time<T>(call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
-    let silent = |_| Refusal::Unclear(anyhow!("the target gave no answer in {ANSWER_TIME_MAX:?}"));
-    timeout(ANSWER_TIME_MAX, call).await.map_err(silent)?
+/// The time for the request that begins with these messages.
+pub fn time_for(messages: &[Message]) -> Duration {
+    time_for_row(messages.first().map_or(0, Message::size_bytes))
+}
+
+/// A row cannot be halved, so a large one gets the time of as many requests as it would fill. Its
+/// progress is no guide, since sockets and proxies take megabytes at once.
+fn time_for_row(bytes: usize) -> Duration {
+    ANSWER_TIME_MAX * bytes.div_ceil(REQUEST_BYTES_MAX).max(1) as u32
+}
+
+pub async fn in_time<T>(
+    time: Duration,
+    call: impl Future<Output = Result<T, Refusal>>,
+) -> Result<T, Refusal> {
+    let silent = |_| Refusal::Unclear(anyhow!("the target gave no answer in {time:?}"));
+    timeout(time, call).await.map_err(silent)?
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_row_has_time_to_cross_a_slow_link_and_silence_still_ends() {
+        let is_confirmed = async |bytes, seconds| {
+            in_time(time_for_row(bytes), sleep(Duration::from_secs(seconds)).map(Ok)).await.is_ok()
+        };
+        assert!(is_confirmed(4_000_000, 32).await);
+        assert!(!is_confirmed(4_000_000, 161).await);
+        assert!(!is_confirmed(1000, 21).await);
+    }
 }

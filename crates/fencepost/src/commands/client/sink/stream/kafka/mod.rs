@@ -24,7 +24,7 @@ use tokio_rustls::TlsConnector;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::connection::{Access, Address, Connection, check};
-use super::sender::{Refusal, count_within, in_time};
+use super::sender::{ANSWER_TIME_MAX, Refusal, count_within, in_time, time_for};
 use super::{Message, Options};
 
 const USUAL_PORT: u16 = 9092;
@@ -50,6 +50,8 @@ pub enum Mechanism {
 
 pub struct Kafka {
     brokers: Vec<Address>,
+    /// The other brokers that the last of them has listed.
+    spares: Vec<Address>,
     topic: TopicName,
     access: Access,
     /// Each partition's leader, if it has one. Empty until a broker has told, and after any failure.
@@ -59,6 +61,12 @@ pub struct Kafka {
     has_seen_topic: bool,
     /// A broker whose quota is used up confirms a request, and reads no other until then.
     rests_until: Instant,
+}
+
+/// What a broker tells of its cluster.
+struct Listing {
+    leaders: Vec<Option<Address>>,
+    spares: Vec<Address>,
 }
 
 impl Kafka {
@@ -87,6 +95,7 @@ impl Kafka {
             brokers: brokers.split(',').map(address).collect::<Result<_>>()?,
             topic: TopicName(topic.to_owned().into()),
             access: Access { tls, sasl: sasl.transpose()? },
+            spares: Vec::new(),
             leaders: Vec::new(),
             connections: BTreeMap::new(),
             has_seen_topic: false,
@@ -101,7 +110,8 @@ impl Kafka {
         bytes_max: usize,
     ) -> Result<(), Refusal> {
         if self.leaders.is_empty() {
-            (self.leaders, self.has_seen_topic) = (self.find_leaders().await?, true);
+            Listing { leaders: self.leaders, spares: self.spares } = self.find_leaders().await?;
+            self.has_seen_topic = true;
         }
         let mut shares = BTreeMap::<_, (Option<Connection>, Vec<Message>)>::new();
         for message in messages.drain(..) {
@@ -110,7 +120,8 @@ impl Kafka {
             shares.entry(leader).or_insert_with(kept).1.push(message);
         }
         let sends = shares.into_iter().map(async |(leader, (kept, mut share))| {
-            (in_time(self.produce(leader, kept, &mut share, bytes_max)).await, share)
+            let time = time_for(&share);
+            (in_time(time, self.produce(leader, kept, &mut share, bytes_max)).await, share)
         });
         let (mut outcomes, mut refusal) = (join_all(sends).await, None);
         outcomes.sort_by_key(|(sent, _)| sent.is_ok());
@@ -137,22 +148,34 @@ impl Kafka {
         (xxh3_64(message.volume.as_str().as_bytes()) % self.leaders.len() as u64) as i32
     }
 
-    /// Asks all brokers at once, so that one which is silent delays nothing.
-    async fn find_leaders(&self) -> Result<Vec<Option<Address>>, Refusal> {
-        let ask = |broker| in_time(self.ask_for_leaders(broker));
+    /// The URL's brokers come first, as a spare may have left the cluster since it was listed.
+    async fn find_leaders(&self) -> Result<Listing, Refusal> {
+        match self.ask_all(&self.brokers).await {
+            Err(refusal @ (Refusal::ForNow(_) | Refusal::Unclear(_)))
+                if !self.spares.is_empty() =>
+            {
+                self.ask_all(&self.spares).await.or(Err(refusal))
+            }
+            answer => answer,
+        }
+    }
+
+    /// Asks them at once, so that one which is silent delays nothing.
+    async fn ask_all(&self, brokers: &[Address]) -> Result<Listing, Refusal> {
+        let ask = |broker| in_time(ANSWER_TIME_MAX, self.ask_for_leaders(broker));
         let (mut answers, mut refusal) =
-            (FuturesUnordered::from_iter(self.brokers.iter().map(ask)), None);
+            (FuturesUnordered::from_iter(brokers.iter().map(ask)), None);
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(leaders) => return Ok(leaders),
+                Ok(listing) => return Ok(listing),
                 Err(lasting @ Refusal::ForGood(_)) => refusal = Some(lasting),
                 Err(passing) => _ = refusal.get_or_insert(passing),
             }
         }
-        Err(refusal.expect("the URL names a broker"))
+        Err(refusal.expect("there is a broker to ask"))
     }
 
-    async fn ask_for_leaders(&self, broker: &Address) -> Result<Vec<Option<Address>>, Refusal> {
+    async fn ask_for_leaders(&self, broker: &Address) -> Result<Listing, Refusal> {
         let wanted = MetadataRequestTopic::default().with_name(Some(self.topic.clone()));
         let request = MetadataRequest::default()
             .with_topics(Some(vec![wanted]))
@@ -177,7 +200,8 @@ impl Kafka {
             let place = leaders.get_mut(partition.partition_index as usize).ok_or_else(misfit)?;
             *place = leader.map(|it| (bare(&it.host), it.port as u16));
         }
-        Ok(leaders)
+        let listed = answer.brokers.iter().map(|it| (bare(&it.host), it.port as u16));
+        Ok(Listing { leaders, spares: listed.filter(|it| !self.brokers.contains(it)).collect() })
     }
 
     /// Sends a leader the first of its messages, and removes those that it confirms. Those of a
