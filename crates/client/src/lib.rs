@@ -18,6 +18,7 @@ mod fork;
 mod history;
 mod import;
 mod lease;
+mod link;
 mod node;
 mod prefetch;
 mod preview;

@@ -4,17 +4,21 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
-use fencepost_proto::{error_of, fencepost_client::FencepostClient, frames};
-use hyper::http::uri::Authority;
+use fencepost_proto::{
+    ReadReply, ReadRequest, error_of, fencepost_client::FencepostClient, frames,
+};
+use http_body_util::BodyExt;
+use hyper::http::{Response, uri::Authority};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::{Interceptor, interceptor::InterceptedService};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
+use tower::util::MapResponse;
 
 use crate::connection::Tls;
-use crate::{ErrorKind, Options, Result, error::Fault, feeds::Feeds, session::Session};
+use crate::{ErrorKind, Options, Result, error::Fault, feeds::Feeds, link::Link, session::Session};
 
 /// A node answers within 10 s. One that has not by now never will.
 pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(11);
@@ -31,12 +35,15 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// Past this another connection is opened. Common proxies allow 128.
 const CONNECTION_STREAMS_MAX: usize = 128;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
+/// Has a node wait long for the answers to its pings on this connection.
+pub const BULK_HEADER: &str = "fencepost-bulk";
 
 // Otherwise stalled exports could use up their connection's window, and stall the others.
 const _: () =
     assert!(CONNECTION_STREAMS_MAX as u32 * STREAM_WINDOW_BYTES < CONNECTION_WINDOW_BYTES);
 
-pub type Rpc = FencepostClient<InterceptedService<Channel, Bearer>>;
+type Line = InterceptedService<Channel, Bearer>;
+pub type Rpc = FencepostClient<Line>;
 
 /// Adds the token to each request.
 #[derive(Clone)]
@@ -64,11 +71,32 @@ impl Interceptor for Bearer {
 }
 
 /// The right to one stream on a connection, until it is dropped.
-pub struct Seat(Arc<Rpc>);
+pub struct Seat(Arc<Line>);
 
 impl Seat {
     pub fn rpc(&self) -> Rpc {
-        Rpc::clone(&self.0)
+        Rpc::new(Line::clone(&self.0)).max_decoding_message_size(frames::ANSWER_BYTES_MAX)
+    }
+}
+
+/// Connections of one kind.
+#[derive(Default)]
+struct Pool(Mutex<Vec<Arc<Line>>>);
+
+impl Pool {
+    fn seat(&self, open: impl FnOnce() -> Line) -> Seat {
+        let mut lines = self.0.lock();
+        let free = lines.iter().find(|line| Arc::strong_count(line) <= CONNECTION_STREAMS_MAX);
+        Seat(free.cloned().unwrap_or_else(|| {
+            let line = Arc::new(open());
+            lines.push(line.clone());
+            line
+        }))
+    }
+
+    /// Gives no more seats on this one's connection.
+    fn retire(&self, seat: &Seat) {
+        self.0.lock().retain(|line| !Arc::ptr_eq(line, &seat.0));
     }
 }
 
@@ -89,7 +117,9 @@ pub struct Node {
     session: Mutex<Arc<Opening>>,
     feeds: Mutex<Weak<Feeds>>,
     /// For all other calls, so that no transaction waits behind bulk data.
-    connections: Mutex<Vec<Arc<Rpc>>>,
+    connections: Pool,
+    /// For large reads, behind which a ping may wait for long.
+    patient_connections: Pool,
 }
 
 impl Address {
@@ -144,8 +174,15 @@ impl Address {
 impl Node {
     pub fn new(url: String, options: &Options) -> Result<Self> {
         let address = Arc::new(Address::new(url, options)?);
-        let (session, feeds, connections) = Default::default();
-        Ok(Self { url: address.url.clone(), address, session, feeds, connections })
+        let (session, feeds, connections, patient_connections) = Default::default();
+        Ok(Self {
+            url: address.url.clone(),
+            address,
+            session,
+            feeds,
+            connections,
+            patient_connections,
+        })
     }
 
     /// The open session. The node has answered on it, so a fault here means that nothing was sent.
@@ -177,14 +214,39 @@ impl Node {
 
     /// Room for one more stream.
     pub fn seat(&self) -> Seat {
-        let mut connections = self.connections.lock();
-        let free = connections.iter().find(|rpc| Arc::strong_count(rpc) <= CONNECTION_STREAMS_MAX);
-        Seat(free.cloned().unwrap_or_else(|| {
-            let rpc = FencepostClient::new(self.address.channel(STREAM_WINDOW_BYTES, SILENCE_MAX));
-            let rpc = Arc::new(rpc.max_decoding_message_size(frames::ANSWER_BYTES_MAX));
-            connections.push(rpc.clone());
-            rpc
-        }))
+        self.connections.seat(|| self.address.channel(STREAM_WINDOW_BYTES, SILENCE_MAX))
+    }
+
+    /// Makes a read that takes as long as the link needs. The session tells whether the node lives.
+    pub async fn large_read(
+        &self,
+        by: Instant,
+        link: &Link,
+        request: ReadRequest,
+    ) -> Result<ReadReply, Fault> {
+        let session = self.session(by).await?;
+        let seat =
+            self.patient_connections.seat(|| self.address.patient_channel(STREAM_WINDOW_BYTES));
+        let watch = |response: Response<_>| {
+            let (link, began) = (link.clone(), Instant::now());
+            response.map(|body| {
+                BodyExt::map_frame(body, move |frame| {
+                    link.note_piece(began);
+                    frame
+                })
+            })
+        };
+        let mut rpc = FencepostClient::new(MapResponse::new(Line::clone(&seat.0), watch))
+            .max_decoding_message_size(frames::ANSWER_BYTES_MAX);
+        let mut request = Request::new(request);
+        request.metadata_mut().insert(BULK_HEADER, 1.into());
+        let Some(answer) = link.wait(by, || session.is_open(), Box::pin(rpc.read(request))).await
+        else {
+            // Its pings would take minutes to show that the connection is dead.
+            self.patient_connections.retire(&seat);
+            return Err(silence(&self.url));
+        };
+        answer.map(tonic::Response::into_inner).map_err(|status| fault_of(&self.url, &status))
     }
 
     /// Makes one call outside the session.

@@ -86,7 +86,7 @@ impl Client {
             self.nodes.ask_within(Tries::new(deadline, Some(&name)), move |this| async move {
                 let request = ReadRequest { volume: volume.into(), lsn, pages: pages.to_vec() };
                 let reply = if pages.len() > SESSION_READ_PAGES_MAX {
-                    this.node.call(this.by, async |mut rpc| rpc.read(request).await).await?
+                    this.node.large_read(this.by, &self.nodes.large_reads.link, request).await?
                 } else if let Reply::Read(reply) =
                     this.session_call(call::Kind::Read(request)).await?
                 {

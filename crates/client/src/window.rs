@@ -1,7 +1,7 @@
 //! How many large reads a client has under way.
 //!
-//! They share its link, and each has a fixed time for its answer. With more than the link carries in
-//! that time, all would fail, and all would start again. So their number follows how long they take.
+//! They share its link, so with too many none would end for long, and a break would lose them all.
+//! Their number follows how long each has to share the link. A wait for the bucket does not count.
 
 use std::time::Duration;
 
@@ -9,16 +9,16 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::{Result, deadline::Deadline};
+use crate::{Result, deadline::Deadline, link::Link, snapshot::READS_IN_FLIGHT_MAX};
 
 const READS_MAX: usize = 1024;
-/// A read that ends this soon makes room for three more, and one within `QUICK` for one.
-const VERY_QUICK: Duration = Duration::from_millis(500);
+/// A read makes room for as many more as the link would carry in this time.
 const QUICK: Duration = Duration::from_millis(1500);
-/// One that takes longer gives its room up. A ping waits as long, and a node allows it 4 s.
+/// One that takes longer gives its room up.
 const SLOW: Duration = Duration::from_secs(3);
 
 pub struct Window {
+    pub link: Link,
     room: Semaphore,
     /// Its size, and when a read last succeeded.
     state: Mutex<(usize, Option<Instant>)>,
@@ -26,7 +26,7 @@ pub struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { room: Semaphore::new(1), state: Mutex::new((1, None)) }
+        Self { link: Link::default(), room: Semaphore::new(1), state: Mutex::new((1, None)) }
     }
 }
 
@@ -42,14 +42,16 @@ impl Window {
         let permit = self.room.acquire().await.expect("it is never closed");
         let excused =
             self.state.lock().1.map_or(Duration::ZERO, |at| at.saturating_duration_since(came));
-        let began = Instant::now();
+        let busy_before = self.link.busy_time();
         let answer = read(deadline.extended(excused)).await;
-        let ((size, succeeded_at), took) = (&mut *self.state.lock(), began.elapsed());
+        let took = self.link.busy_time().saturating_sub(busy_before);
+        let (size, succeeded_at) = &mut *self.state.lock();
         *succeeded_at = answer.is_ok().then(Instant::now).or(*succeeded_at);
         // Only a window that is full has shown that the link carries as much.
         let may_grow = answer.is_ok() && self.room.available_permits() == 0 && *size < READS_MAX;
         if may_grow && took < QUICK {
-            let more = if took < VERY_QUICK { 3 } else { 1 };
+            let more =
+                READS_IN_FLIGHT_MAX.min((QUICK.as_micros() / took.as_micros().max(1)) as usize);
             *size += more;
             self.room.add_permits(more);
         } else if took > SLOW && *size > 1 {
@@ -57,5 +59,21 @@ impl Window {
             permit.forget();
         }
         answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::try_join_all};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_the_bucket_does_not_pass_for_a_narrow_link() {
+        let (window, began, wait) = (Window::default(), Instant::now(), Duration::from_secs(2));
+        let read =
+            |_| window.admit(Deadline::after(wait * 15), |_| tokio::time::sleep(wait).map(Ok));
+        try_join_all((0..READS_IN_FLIGHT_MAX).map(read)).await.unwrap();
+        assert_eq!(began.elapsed(), 2 * wait);
     }
 }

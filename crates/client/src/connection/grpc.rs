@@ -14,7 +14,7 @@ use tonic::{Request, Status, Streaming, client::Grpc};
 use tower::util::MapResponse;
 
 use super::{Outbox, Purpose};
-use crate::node::{Address, fault_of, no_answer};
+use crate::node::{Address, BULK_HEADER, fault_of, no_answer};
 use crate::{Bytes, error::Fault};
 
 const WINDOW_BYTES: u32 = 32 << 20;
@@ -57,7 +57,7 @@ pub async fn open(
     };
     let mut request = Request::new(messages);
     let channel = if purpose.is_bulk {
-        request.metadata_mut().insert("fencepost-bulk", 1.into());
+        request.metadata_mut().insert(BULK_HEADER, 1.into());
         to.patient_channel(WINDOW_BYTES)
     } else {
         to.channel(WINDOW_BYTES, purpose.silence_max)
