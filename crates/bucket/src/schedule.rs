@@ -100,6 +100,14 @@ impl Schedule {
         self.again_at = self.again_at.max(self.began + moved_after + wait);
     }
 
+    /// Keeps progress from putting the next copy off past when the call is overdue by its start.
+    pub fn doubt_connection(&mut self) {
+        let overdue_at = self.began + self.overdue_after;
+        if overdue_at < self.again_at {
+            (self.again_at, self.is_early) = (overdue_at, false);
+        }
+    }
+
     /// A copy has been sent, and there are now so many beside the call's own.
     pub fn sent(&mut self, hedges: usize) {
         (self.is_early, self.is_waiting) = (hedges < EARLY_HEDGES_MAX, false);

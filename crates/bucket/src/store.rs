@@ -514,6 +514,13 @@ impl Store {
             {
                 furthest_bytes = bytes;
                 schedule.moved(at, paced_for);
+                // A node's link is wide, so the fault may lie with this one connection.
+                if !self.may_be_thin
+                    && hedges.is_empty()
+                    && connections.try_acquire(call.urgency).is_some()
+                {
+                    schedule.doubt_connection();
+                }
                 if schedule.next_at() > Instant::now() {
                     continue;
                 }

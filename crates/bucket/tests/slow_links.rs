@@ -22,6 +22,8 @@ struct Uplink {
     progress: Mutex<Option<Progress>>,
     /// It dies after so many more pieces.
     pieces_left: AtomicUsize,
+    /// After so many more puts, the others take a fast way.
+    slow_puts_left: AtomicUsize,
 }
 
 #[async_trait]
@@ -33,6 +35,9 @@ impl Bucket for Uplink {
         _: Condition,
         _: Pace,
     ) -> Result<Version, BucketError> {
+        if self.slow_puts_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err() {
+            return Ok(Version::new());
+        }
         for sent in (0..bytes.len()).step_by(PIECE_BYTES) {
             if sent == 0 || sent + (4 << 20) <= bytes.len() {
                 *self.progress.lock() = Some((bytes.len().min(sent + (4 << 20)), Instant::now()));
@@ -65,9 +70,18 @@ impl Bucket for Uplink {
 }
 
 fn uplink(pieces: usize) -> Store {
+    uplink_for(usize::MAX, pieces)
+}
+
+fn uplink_for(puts: usize, pieces: usize) -> Store {
     let (turn, progress) = Default::default();
     Store::new(
-        Arc::new(Uplink { turn, progress, pieces_left: pieces.into() }),
+        Arc::new(Uplink {
+            turn,
+            progress,
+            pieces_left: pieces.into(),
+            slow_puts_left: puts.into(),
+        }),
         SystemHost::shared(),
     )
 }
@@ -89,6 +103,14 @@ async fn a_put_fails_as_soon_after_it_stops_as_one_that_never_moved() {
         began.elapsed().as_secs()
     };
     assert_eq!([fails_after(0).await, fails_after(400).await], [41, 141]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_sends_a_copy_beside_one_slow_connection() {
+    let (store, began) = (uplink_for(1, usize::MAX), Instant::now());
+    store.create("key", vec![0; 16 << 20].into()).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(25), "{:?}", began.elapsed());
+    assert_eq!(store.counts().repeats, 1);
 }
 
 #[tokio::test]
