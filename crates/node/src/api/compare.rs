@@ -36,8 +36,11 @@ impl Caller {
             }
             Ok(Diff { from, to, pages: runs.into() })
         });
+        let job = self.node().observer.readiness.while_bucket_answers(job);
         let late = "the comparison is still running; ask this node again for its result";
-        timeout_at(deadline, job).await.unwrap_or_else(|_| Err(Error::Unavailable(late.into())))
+        let result =
+            timeout_at(deadline, job).await.map_err(|_| Error::Unavailable(late.into()))?;
+        result.unwrap_or_else(|| Err(Error::Unavailable("this node cannot read its bucket".into())))
     }
 }
 

@@ -61,7 +61,8 @@ impl Caller {
             let _held = ticket;
             restore(service, request, pass, clients).await
         });
-        settle(id, job).await
+        let job = self.node().observer.readiness.while_bucket_answers(job);
+        settle(id.clone(), async { job.await.unwrap_or(Err(Error::OutcomeUnknown { id })) }).await
     }
 }
 

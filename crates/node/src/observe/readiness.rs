@@ -16,6 +16,8 @@ const PROBE_AGE_MAX: Duration = Duration::from_secs(1);
 /// While a lane changes hands, no node has a link to it. They must not all fail a probe for that.
 const LINK_WAIT_MAX: Duration = Duration::from_secs(2);
 const LINK_LOOK_GAP: Duration = Duration::from_millis(20);
+/// A request that waits for a job looks this often whether the node still has its bucket.
+const BUCKET_LOOK_GAP: Duration = Duration::from_secs(2);
 /// A node that has not been asked for this long is behind no balancer.
 const ASKING_GAP_MAX: Duration = Duration::from_secs(60);
 
@@ -45,9 +47,7 @@ impl Readiness {
         if self.service.status().lanes.iter().all(|lane| lane.damage.is_some()) {
             return Some("the bucket is damaged; `fencepost status` and the log say how\n");
         }
-        let reads =
-            async { self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok() };
-        match tokio::join!(reads, timeout(LINK_WAIT_MAX, self.linked())) {
+        match tokio::join!(self.reads_bucket(), timeout(LINK_WAIT_MAX, self.linked())) {
             (false, _) => Some("this node cannot read its bucket\n"),
             (_, Err(_)) => Some("this node reaches no sequencer; its log may say why\n"),
             _ => None,
@@ -61,6 +61,24 @@ impl Readiness {
             tracing::info!("stopping in {notice:?}: /readyz fails, so that traffic goes elsewhere");
             sleep(notice).await;
         }
+    }
+
+    /// Waits for a job, unless the node cannot read its bucket twice in a row. Clients take an answer
+    /// at the deadline for work that goes on, and only an earlier one sends them to another node.
+    pub async fn while_bucket_answers<T>(&self, job: impl Future<Output = T>) -> Option<T> {
+        let fails = async || {
+            sleep(BUCKET_LOOK_GAP).await;
+            !self.reads_bucket().await
+        };
+        tokio::select! {
+            biased;
+            result = job => Some(result),
+            () = async { while !(fails().await && fails().await) {} } => None,
+        }
+    }
+
+    async fn reads_bucket(&self) -> bool {
+        self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok()
     }
 
     async fn linked(&self) {
