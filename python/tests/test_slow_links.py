@@ -50,7 +50,9 @@ def slow_link(cluster):
         server.shutdown(socket.SHUT_RDWR)
 
 
-def test_each_kind_of_transfer_passes_at_its_second_try(client, volume, slow_link, tmp_path):
+def test_each_kind_of_transfer_passes_at_its_second_try(
+    cluster, client, volume, slow_link, tmp_path
+):
     client.commit(volume, 0, WRITES)
     client.snapshot(volume).export(tmp_path / "pages")
     pages = range(len(WRITES))
@@ -64,6 +66,7 @@ def test_each_kind_of_transfer_passes_at_its_second_try(client, volume, slow_lin
         "commit": lambda distant: distant.commit(f"{volume}-a", 0, WRITES),
         "import": lambda distant: distant.import_file(f"{volume}-b", tmp_path / "pages"),
         "export": lambda distant: distant.snapshot(volume).export(tmp_path / "copy"),
+        "command": lambda _: cluster.run("export", volume, tmp_path / "c", "--node", slow_link.url),
         "read": lambda distant: distant.snapshot(volume).read_many(pages),
         "transact": lambda distant: distant.transact(volume, lambda tx: tx.read_many(pages)),
     }
