@@ -50,9 +50,7 @@ def slow_link(cluster):
         server.shutdown(socket.SHUT_RDWR)
 
 
-def test_each_kind_of_transfer_passes_at_its_second_try(
-    cluster, client, volume, slow_link, tmp_path
-):
+def test_each_kind_of_transfer_passes_at_its_second_try(client, volume, slow_link, tmp_path):
     client.commit(volume, 0, WRITES)
     client.snapshot(volume).export(tmp_path / "pages")
     pages = range(len(WRITES))
@@ -66,7 +64,6 @@ def test_each_kind_of_transfer_passes_at_its_second_try(
         "commit": lambda distant: distant.commit(f"{volume}-a", 0, WRITES),
         "import": lambda distant: distant.import_file(f"{volume}-b", tmp_path / "pages"),
         "export": lambda distant: distant.snapshot(volume).export(tmp_path / "copy"),
-        "command": lambda _: cluster.run("export", volume, tmp_path / "c", "--node", slow_link.url),
         "read": lambda distant: distant.snapshot(volume).read_many(pages),
         "transact": lambda distant: distant.transact(volume, lambda tx: tx.read_many(pages)),
     }
@@ -83,6 +80,12 @@ def test_each_kind_of_transfer_passes_at_its_second_try(
     with ThreadPoolExecutor(len(transfers)) as pool:
         runs = {name: pool.submit(run, transfer) for name, transfer in transfers.items()}
     assert {name: run.exception() for name, run in runs.items()} == dict.fromkeys(transfers)
+
+
+def test_so_does_the_commands_export(cluster, client, volume, slow_link, tmp_path):
+    client.commit(volume, 0, WRITES)
+    cluster.run("export", volume, tmp_path / "copy", "--node", slow_link.url)
+    assert (tmp_path / "copy").read_bytes() == b"".join(write.data for write in WRITES)
 
 
 def test_a_frozen_node_is_left_long_before_a_slow_link_would_be(start_cluster, monkeypatch):
