@@ -4,7 +4,8 @@ import os
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from select import select
 from threading import Thread
 from types import SimpleNamespace
 
@@ -115,3 +116,20 @@ def test_a_connection_that_is_dead_does_not_pass_for_slow(client, volume, slow_l
             slow_link.forget()
             assert client.commit(volume, base) == next(feed).lsn
             assert time.monotonic() - began < 20
+
+
+def test_a_connection_that_has_failed_a_probe_gets_no_other(monkeypatch):
+    monkeypatch.setattr(fencepost._nodes, "_PROBE_TIME_MAX_S", 0.1)
+    # Otherwise gRPC would dial again by itself.
+    options = [("grpc.enable_http_proxy", 0), ("grpc.min_reconnect_backoff_ms", 600_000)]
+    monkeypatch.setattr(fencepost._nodes, "_MAIN_OPTIONS", options)
+    with socket.create_server(("127.0.0.1", 0)) as silent, ExitStack() as stack:
+        node = fencepost._nodes.Node(f"127.0.0.1:{silent.getsockname()[1]}", None, None)
+        stack.callback(node.close)
+        connections, deadline = [], time.monotonic() + 30
+        while len(connections) < 2:
+            assert time.monotonic() < deadline
+            with pytest.raises(fencepost.Unavailable):
+                node.check_silence(3, 12)
+            if select([silent], [], [], 0)[0]:
+                connections.append(stack.enter_context(silent.accept()[0]))

@@ -4,6 +4,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
+import fencepost
+
 
 def test_they_go_to_another_node_before_the_first_gives_its_job_up(guarded, tmp_path):
     def fill(byte):
@@ -24,6 +26,9 @@ def test_they_go_to_another_node_before_the_first_gives_its_job_up(guarded, tmp_
     fill(1)
     fill(2)
     jobs, began = [["restore", "a", "--lsn", "2"], ["diff", "b", "2", "3"]], time.monotonic()
-    with ThreadPoolExecutor() as pool:
+    access = {"token": cluster.env["FENCEPOST_TOKEN"], "ca_file": cluster.env["FENCEPOST_CA_FILE"]}
+    with fencepost.Client(cluster.urls[::-1], **access) as client, ThreadPoolExecutor() as pool:
+        in_python = pool.submit(client.diff, "b", 2, 3)
         list(pool.map(lambda job: cluster.run(*job, *sick_first), jobs))
+    assert in_python.exception() is None
     assert time.monotonic() - began < 60

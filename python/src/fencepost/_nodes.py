@@ -6,6 +6,7 @@ import re
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
+from functools import partial
 from typing import TypeVar
 
 import grpc
@@ -19,6 +20,8 @@ from .v1 import fencepost_pb2 as pb
 _URL = re.compile(r"((?P<scheme>https?)://)?(?P<host>[\w.-]+|\[[\da-f:.]+\])(:(?P<port>\d+))?/*")
 # A node answers within 10 s, whatever has failed behind it.
 _ANSWER_TIME_MAX_S = 12.0
+# Only a node whose work goes on takes longer than this to say that it has no result.
+_REQUEST_TIME_MAX_S = 8.0
 # One message may take longer on a slow link. So each silence doubles the next limit, for this long.
 _SLOW_LINK_S = 600.0
 _BACKOFF_S = 0.01
@@ -33,6 +36,8 @@ _CHANNEL_OPTIONS = [
     # Despite its name, this is how long one attempt to connect may take.
     ("grpc.min_reconnect_backoff_ms", 4000),
 ]
+# Otherwise all of a process's channels with the same options have one connection.
+_UNSHARED = ("grpc.use_local_subchannel_pool", 1)
 _PING_LIMITS = ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
 # Pings find a frozen or cut-off node sooner than its silence does.
 _MAIN_OPTIONS = [*_CHANNEL_OPTIONS, *((limit, 4000) for limit in _PING_LIMITS)]
@@ -41,7 +46,7 @@ _MAIN_OPTIONS = [*_CHANNEL_OPTIONS, *((limit, 4000) for limit in _PING_LIMITS)]
 _BULK_OPTIONS = [
     *_CHANNEL_OPTIONS,
     *((limit, 120_000) for limit in _PING_LIMITS),
-    ("grpc.use_local_subchannel_pool", 1),
+    _UNSHARED,
 ]
 _BULK_HEADER = ("fencepost-bulk", "1")
 _PROBE_TIME_MAX_S = 3.5
@@ -80,11 +85,9 @@ class Node:
 
     def __init__(self, url: str, token: str | None, authorities: bytes | None) -> None:
         self.url = url
-        self._main = _open_channel(url, authorities, _MAIN_OPTIONS)
-        self._open_bulk: Callable[[], grpc.Channel] = lambda: _open_channel(
-            url, authorities, _BULK_OPTIONS
-        )
-        self._bulk, self._bulk_until = self._open_bulk(), 0.0
+        self._open = partial(_open_channel, url, authorities)
+        self._main = self._open(_MAIN_OPTIONS)
+        self._bulk, self._bulk_until = self._open(_BULK_OPTIONS), 0.0
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
@@ -134,14 +137,17 @@ class Node:
 
     def check_silence(self, quiet_s: float, limit_s: float) -> None:
         """Raises if a stream that has been quiet for so long is to end."""
-        if quiet_s < limit_s and self._lives():
-            return
+        if quiet_s < limit_s:
+            if self._lives():
+                return
+            # The probe may be behind a transfer, whose bytes stay in the sockets when it ends.
+            self._main = self._open([*_MAIN_OPTIONS, _UNSHARED])
         # Calls that fall silent together count once.
         now = time.monotonic()
         if quiet_s >= limit_s and all(now - at > limit_s / 2 for at in self._silences):
             self._silences.append(now)
         # No ping would soon tell if that connection is dead. It ends with the last of its calls.
-        self._answered, self._bulk = False, self._open_bulk()
+        self._answered, self._bulk = False, self._open(_BULK_OPTIONS)
         self._bulk_until = now + _SLOW_LINK_S
         raise Unreachable(f"{self.url} was silent for over {quiet_s:.0f} s")
 
@@ -211,15 +217,16 @@ class Nodes:
         """Does work that is safe to repeat, on one node after another.
 
         `stay` is for long work that goes on in a node after its answer is due, and that a second
-        request joins. It keeps to a node for as long as that answers at all.
+        request joins. It keeps to a node for as long as that answers only at its deadline.
         """
         patience = Patience(self.timeout_s)
         while True:
-            node = self.current
+            node, began = self.current, time.monotonic()
             try:
                 return work(node)
             except Unavailable as error:
-                if isinstance(error, Unreachable) or not stay:
+                is_working = stay and time.monotonic() - began > _REQUEST_TIME_MAX_S
+                if isinstance(error, Unreachable) or not is_working:
                     self.leave(node, error)
                 patience.wait(error)
 
