@@ -37,5 +37,5 @@ def _reader(path: Path, size: int, number: int) -> list[str]:
         return [dd, f"if={path}", f"bs={size}", f"skip={number}", "count=1"]
     # Where Python is embedded, `sys.executable` is the program that embeds it.
     name = f"python{sys.version_info.major}.{sys.version_info.minor}{sys.abiflags}"
-    python = os.path.join(sys.base_exec_prefix, "bin", name)
+    python = str(Path(sys.base_exec_prefix, "bin", name))
     return [python, "-I", "-S", "-c", _READ, str(path), str(number * size), str(size)]
