@@ -3,6 +3,8 @@
 `fencepost bench --scenario stampede --scale 1` should be level in 8 s, with no sale refused, none waiting over 5 s, and 3 reads a subscriber. **It still misses all four.**
 No sale is refused as `overloaded` now, but sales of hot volumes run out of time.
 
+Later work found [why sales failed](bugs/backlog-fails-its-sales.md), and took in both commits that are left out below.
+
 ## Causes, and what was changed
 
 | found | how we knew | change |

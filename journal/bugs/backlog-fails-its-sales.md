@@ -26,6 +26,27 @@ So sales failed after the subscribers had caught up, with a third of the cores i
 **Tests.** `a_start_keeps_its_place_in_a_long_queue_unless_its_node_is_mute_or_has_been_left`, `no_sale_fails_after_an_outage_if_the_node_keeps_up`, `a_backlog_at_its_deadline_wastes_none_of_the_nodes_work`,
 `the_oldest_start_goes_first_whenever_it_was_offered`, `a_backlog_drains_quickly_without_moving_to_the_node` and `a_window_that_the_node_has_no_room_for_stays_smaller_for_a_while`.
 
+## Measurements
+
+Each figure is one run on 32 cores of an AMD EPYC, without link-time optimisation. No answer was wrong in those that reached their audit. The *draft* had a lead of 250 ms, and lacked the last fix.
+0.5 and the draft took turns on one machine, and the fix ran on another. The changes were not measured singly.
+
+| | 0.5 | the draft | the fix |
+|---|---|---|---|
+| That stampede: sales that failed | 427,704 | 18,162 | 23,355 |
+| Of those, on volumes that are not contended | over 374,000 | 0 | 0 |
+| Subscribers were level; the backlog ended, s | 21.7; 61.6 | 23.6; 79.7 | 23.4; 92.3 |
+| With `--settle 50`: failed before the subscribers returned; after | | | 326; **374,125** |
+| The bucket hangs for 30 s, at `--scale 0.25 --pages 32 --nodes 4` on 8 cores: failed after its return | 208,857; 204,151 | 36,219 | 35,891 |
+| Of those, later than 2 s after | over 179,000 | | 12,803 |
+| The same two at `--scale 0.1` | 8,165; over 1,500 | 8,523; 0 | 7,572; 0 |
+| `--scale 2.5 --pages 64 --warmup 24`: saved a second, once the client sheds | 60,000-88,000 | 43,000-72,000 | 51,000-70,000 |
+
+The draft with a lead of 150 ms failed 25,000 after the outage at `--scale 0.25`. In the first 2 s lanes are being taken again, and the oldest sales run out of time.
+
+The last row is the [ramp that once seemed to collapse](../p99-and-wake-ups.md). It offers 150,000 sales a second, which is about twice what the machine carries.
+Every failure there was the client's quick `overloaded`, and the rate did not collapse. Those runs were stopped before their audits.
+
 ## Attempts that failed
 
 - **The order alone,** as in 2df8fc3e and 3cb9a66b, with the third fix. After an outage at `--scale 0.1`, 89,837 sales failed, against 72,716 on 0.5. That was on a busy machine, at loads that differed. Its three runs for each commit showed the second cause.
@@ -37,5 +58,19 @@ So sales failed after the subscribers had caught up, with a third of the cores i
 Sales that all write one page run one after another, each for a round trip to its client. On a busy machine five such volumes saved 55 a second each while subscribers caught up,
 and 140 to 200 while the other volumes' backlog drained. They get 300. `a_backlog_on_one_page_outruns_a_hot_shop_although_round_trips_are_long` is expected to fail.
 
-**Cost.** A backlog drains at about 150 ms of sales for each commit's time, so more slowly on idle nodes. With commits of over 135 ms it goes only a tenth faster than it came.
+**Subscribers that catch up can still make sales fail.** With `--settle 50` they filled the processor for 30 s, and the nodes saved 42,000 to 55,000 of 60,000 sales a second.
+The 20 s that a client allows after an outage were over, so it shed the rest as `overloaded`. Feeds' threads of low priority do not prevent that, at least while the subscribers share the nodes' machine. We did not run 0.5 that way, and no test shows it.
+
+The nodes also still refused about 5,000 sales after the outage at `--scale 0.25`, in one run of the fix. That was not traced.
+
+## Other leads
+
+- **Answers past 10 s, and a listing without one,** did not come back. 8,000 HTTP clients asked for heads and listings for 15 s, at a node that shared one core with its cluster and other work. All 108,740 got answers, within 5.7 s. They sent no commits and no SQL. A node's 9 s still begin only when it has read a request.
+- **Stalled imports** are [sent again](import-in-doubt-is-not-sent-again.md) by now.
+- We did not try SQL at three times capacity, or many sales with old ids beside a cold writer.
+
+## Cost
+
+Far past capacity, up to a quarter fewer sales may be saved: see the last row. The host withheld three times as much CPU in the new builds' runs, so that is not settled.
+A backlog drains at about 150 ms of sales for each commit's time, so more slowly on idle nodes. With commits of over 135 ms it goes only a tenth faster than it came.
 With a timeout of 30 s, a sale's last run may begin at 26 s and not 23, which leaves its commit less time.
