@@ -12,6 +12,7 @@
 | After a pause, find the inbox's end by a binary search | The last of 40 was served after 8-9 s, with 260 puts. No sale failed in the long cut. 5,000 seeds passed. | 388 edges then crowd a dead sequencer's inbox, where a hub must ring before it takes the lane. `a_crowd_that_reaches_no_watcher_hears_of_the_successor_from_another_lane` ran out of its 30 s. The longest sale on a healthy node rose on three seeds of three, to 2.3 s at most. |
 | The same, but only while the manifest shows that the sequencer reads its inbox | 7.6 s, and that test passed. | Where the lost hubs still reached the bucket, the others linked after 24.6 s in place of 7.3, on one seed. |
 | The first, and all of a node's mailboxes share 40 polls a second | 5,500 reads a second in place of 9,300. | A sale on a healthy node took 4.3 s. |
+| A quarter of the pings through mailboxes, and polls that slow down eight times as fast | 5,212 reads a second in place of 7,969, against the usual 261. No sale failed in either. | It is still 20 times the usual. A dead link goes unnoticed for three times as long, and the longest sale on a healthy node took 2.4 s in place of 1.7. |
 
 The edges' slow steps are what lets hubs ring first. A cure needs an inbox of their own for edges, or entries that need no race, which changes the format.
 

@@ -39,3 +39,4 @@ Every grant, lapse and large reply was logged.
 | A node that is over 512 KiB behind follows from the head | 2.3 s, 10.1 s and failed sales, on three seeds. |
 
 None was kept. [Merging an excerpt's changes](../link-credit.md#excerpts-send-each-byte-once) came later, and ended the failures but not the waits.
+[Fewer copies on the link](full-link-keeps-a-backlog.md) then shortened the waits after the cut.

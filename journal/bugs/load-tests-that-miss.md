@@ -29,6 +29,12 @@ None was kept.
 Of one takeover's reads, 430 were of slots and 121 of segments. A successor must read the log that no segment has yet. The limit is five times a quiet lane's ten reads a second.
 The reads come once: on seed 1, one second had 580-590, and the others 9-35. Nodes that [reach only the bucket](crowd-waits-at-the-inbox.md) miss that limit for another reason.
 
+Two later changes were kept, and shrank these misses without ending them:
+
+- For each batch that its skim lacked, a successor read all eight slots that could hold it. It now reads that batch's own first. On three seeds of `cut_off`, 70-73 reads a second became 55-56, against limits of 55-60.
+  The test is `a_batch_that_a_skim_lacks_costs_one_more_read`.
+- [A lone lane that rations is split](hand-over-keeps-failing.md), which helps on hubs of 8 MB/s. It changed nothing on four seeds of `steady_on_thin_hubs`, whose p99 of hot volumes had been 175-595 ms.
+
 Two limits in `full_links.rs` had been loosened:
 
 - `half_the_bytes_by_loss` asks for 0.8 again, in place of 0.65. Four seeds gave 1.22 to 1.33.

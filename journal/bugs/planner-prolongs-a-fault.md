@@ -18,6 +18,9 @@ A test with the run's 28 lanes on 32 hubs showed that this was not enough. With 
 A hub now counts as slow whenever its lane refuses commits while most others accept more. If no hub is idle, the other lanes take that lane's shards.
 Before, the *last* lane was dropped, and the slow one then moved to its hub, which took four more seconds.
 
+That was later measured in `crates/sim/tests/load/slow_hubs.rs`, where one of five hubs' links shrinks to a third of what a lane sends. The last sale to fail began 6.3 s after that with an idle hub, and 7.9 s after it with none.
+About 100 of 15,000 failed. Twice the peak on 400 machines was not run again.
+
 ## The slow seconds after the healing had a slow hub
 
 From the healing on, one lane's round trips were all late, and it left its hub only 20 s later. It hardly refused anything, so the first fix would have missed it.
@@ -58,6 +61,9 @@ With half the bytes, the limit fell to 0.6, but the least shares of light and he
 | a cut starts from twice what is spent | 0.78; 0.81 | 0.80; 0.926 |
 | no rise past 2.5 times what is spent | 0.78; 0.79, and a slow recovery | 0.93; 0.907 |
 | that, and 0.7 of the least shares | 0.87; 0.798, and a slow recovery | 0.92; 0.930 |
+
+Later, on seed 0, the least shares were made to obey the limit, with three quarters of it for light volumes. That gave 1.05; 0.79 with a takeover, and 0.86; 0.84, so it was not kept either.
+Without it, three seeds of the first test now give 0.72-0.91; 0.79-0.87, and seed 0 of the second 0.73; 1. On two of those three, the first test fails outright and not by its known miss. So it did before [the changes to relays](full-link-keeps-a-backlog.md), with 0.68; 0.83.
 
 ## A hand-over that keeps failing holds off new lanes
 

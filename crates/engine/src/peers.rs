@@ -57,8 +57,11 @@ impl Peer for Engine {
                 })
             }
             Some(Call::Open(lane)) => {
-                if let Ok(manifest) = Manifest::load(&self.env.store, lane).await {
-                    drop(self.lanes.take(manifest).await);
+                if let Ok(manifest) = Manifest::load(&self.env.store, lane).await
+                    && self.lanes.take(manifest).await.is_err()
+                {
+                    // Otherwise the planner would choose this node again and again.
+                    self.lanes.fitness.try_writing(&self.env.store, lane).await;
                 }
                 encode(&self.lanes.settled(lane).await.is_some())
             }

@@ -1,11 +1,13 @@
 //! Notices a bucket that has stopped honouring conditions, and keeps lanes off this node meanwhile.
 //!
 //! On such a bucket a deposed sequencer overwrites its successor's fences, and both acknowledge.
+//! A node that can read the bucket but not write it would only stall a lane, so it stops asking for one.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::{probe_conditions, prove_conditions};
-use fencepost_core::{Error, Result};
+use fencepost_bucket::{RequestKind, Store, probe_conditions, prove_conditions};
+use fencepost_core::{Error, Lane, Result};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -13,19 +15,49 @@ use super::Running;
 
 /// A lane probes when it starts, and then this often if it has stored a slot since.
 const PROBE_GAP: Duration = Duration::from_secs(3);
+/// A trial put and its read have this long, or the time of so many reads on a slow store.
+const TRIAL_TIME: Duration = Duration::from_millis(1500);
+const TRIAL_READS: u32 = 10;
 
-/// Why this node may run no lane, if so.
 #[derive(Default)]
-pub struct Fitness(Mutex<Option<Error>>);
+pub struct Fitness {
+    /// Why this node may run no lane, if so.
+    fault: Mutex<Option<Error>>,
+    /// It still takes a lane that no other node does.
+    cannot_write: AtomicBool,
+}
 
 impl Fitness {
     pub fn check(&self) -> Result<()> {
-        self.0.lock().clone().map_or(Ok(()), Err)
+        self.fault.lock().clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether others should plan lanes for this node.
+    pub fn wants_lanes(&self) -> bool {
+        !self.cannot_write.load(Relaxed)
+    }
+
+    /// Says whether a put is soon answered. If not, the node wants no lanes until one is.
+    pub async fn try_writing(self: &Arc<Self>, store: &Store, lane: Lane) -> bool {
+        let can_write = writes_soon(store, lane).await;
+        if !can_write && !self.cannot_write.swap(true, Relaxed) {
+            tracing::warn!(
+                "this node's puts fail or are slow, so it is given no lane; check its permissions and its path to the object store"
+            );
+            let (this, store) = (self.clone(), store.clone());
+            store.host().clone().detach(async move {
+                while this.cannot_write.load(Relaxed) {
+                    sleep(PROBE_GAP).await;
+                    this.cannot_write.store(!writes_soon(&store, lane).await, Relaxed);
+                }
+            });
+        }
+        can_write
     }
 
     /// Ends the lane once a probe fails. One that gets no answer holds nothing up.
     pub async fn watch(self: Arc<Self>, lane: Arc<Running>) {
-        let (key, mut probed_at) = (format!("probes/lane-{}", lane.lane), None);
+        let (key, mut probed_at) = (probe_key(lane.lane), None);
         let fault = loop {
             let pause = sleep(PROBE_GAP);
             let slots = Some(lane.core.lock().sequencer.slots_durable());
@@ -40,7 +72,7 @@ impl Fitness {
                 return lane.end(fault.into());
             }
         };
-        if self.0.lock().replace(fault.clone()).is_none() {
+        if self.fault.lock().replace(fault.clone()).is_none() {
             tracing::error!(
                 "this node runs no lane until the store passes its trial again: {fault}"
             );
@@ -50,11 +82,20 @@ impl Fitness {
                     sleep(PROBE_GAP).await;
                     if prove_conditions(&store).await.is_ok() {
                         tracing::warn!("the store has passed its trial again");
-                        return *self.0.lock() = None;
+                        return *self.fault.lock() = None;
                     }
                 }
             });
         }
         lane.end(fault.into());
     }
+}
+
+fn probe_key(lane: Lane) -> String {
+    format!("probes/lane-{lane}")
+}
+
+async fn writes_soon(store: &Store, lane: Lane) -> bool {
+    let time = TRIAL_TIME.max(store.usual_time(RequestKind::Get) * TRIAL_READS);
+    matches!(timeout(time, store.create(&probe_key(lane), "A trial.\n".into())).await, Ok(Ok(_)))
 }

@@ -147,9 +147,11 @@ impl Lanes {
     /// name. The lane starts here when that fence appears.
     pub async fn receive(self: &Arc<Self>, lane: Lane) -> Option<u64> {
         let (ready, nonce) = oneshot::channel();
-        let env = self.env.clone();
+        let (env, fitness) = (self.env.clone(), self.fitness.clone());
         drop(self.attempt(lane, async move {
-            let manifest = Manifest::load(&env.store, lane).await?;
+            let trial = fitness.try_writing(&env.store, lane);
+            let (can_write, manifest) = futures::join!(trial, Manifest::load(&env.store, lane));
+            let Some(manifest) = can_write.then_some(manifest?) else { return Ok(None) };
             let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
             let arrivals = Arrival::load_all(&env, manifest.held().collect());
             let (read, arrivals) = futures::join!(takeover.read_log(), arrivals);

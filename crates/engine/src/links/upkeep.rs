@@ -82,7 +82,7 @@ impl Upkeep {
         // Each lane gives way to those before it, so that two never choose the same standby in turn.
         let duties = linker.routes.standby_duties(&env.config.address, lane);
         Presence {
-            sequences: env.may_sequence(),
+            sequences: env.may_sequence() && linker.lanes.fitness.wants_lanes(),
             lanes: running.len() * DUTIES_PER_LANE + duties,
             plans: running.iter().any(|running| running.lane == Lane::FIRST),
             isolated: self.isolated,

@@ -7,6 +7,7 @@ mod chain;
 mod failures;
 mod full_links;
 mod growth;
+mod heirs;
 mod homes;
 mod large;
 mod peak;

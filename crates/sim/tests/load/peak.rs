@@ -122,7 +122,7 @@ fn power_loss_in_full() {
     holds("power-loss --warmup 9");
 }
 
-/// By the schedule, the longest sale takes from under 3 s to for ever. So the ceiling is on failures.
+/// About half of the seeds miss, with a longest sale of up to 7 s.
 #[test]
 #[should_panic(expected = "the known miss")]
 fn partition_with_nearly_full_hubs() {

@@ -2,8 +2,8 @@
 
 use fencepost_core::{Lsn, VolumeName};
 use fencepost_service::{Homes, Service};
-use fencepost_sim::world::{Fate, Request, ms};
-use fencepost_sim::{Cluster, sale, script};
+use fencepost_sim::world::{Fate, Kind, Request, dice, ms, trace};
+use fencepost_sim::{Cluster, Setup, sale, script};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -57,5 +57,33 @@ fn a_home_without_its_store_is_given_up_only_by_a_node_that_has_it() {
         let trap = cut_from_the_store(cluster, vec![others[0]], || Fate::Refused);
         assert!(gives_up(ms(3000)).await.unwrap().is_ok());
         trap.release().await;
+    });
+}
+
+#[test]
+fn a_hub_that_reads_the_bucket_but_cannot_write_it_gets_no_lane_until_it_can() {
+    let setup = || Setup::nodes(3).configured(|_, config| config.lanes_min = 3);
+    script(setup, async |clients| {
+        let cluster = &clients.cluster;
+        open_shop(&clients).await;
+        let has_a_lane = || cluster.lanes_seen_by(1).iter().any(|(hub, _)| *hub == 0);
+        sell_until(&clients, 1, "each hub had a lane", || cluster.lanes_seen_by(1).len() == 3)
+            .await;
+        sleep(ms(3000)).await;
+        let fate = dice::pick(&[Fate::Refused, Fate::Lost, Fate::Late(ms(3000))]);
+        let is_its_put = |request: Request<'_>| request.node == 0 && request.kind == Kind::Put;
+        let trap = Trap::new(cluster, is_its_put, move |_, _| Some(fate.clone()));
+        sell(&clients, 1).await;
+        for number in 0..20 {
+            let shop = format!("shop-{number}").parse().unwrap();
+            clients.sell(&cluster.node(1), &shop).await.unwrap().unwrap();
+        }
+        sleep(ms(15_000)).await;
+        let takeovers = trace::counted("took the lane");
+        sleep(ms(30_000)).await;
+        assert_eq!(trace::counted("took the lane"), takeovers);
+        assert!(!has_a_lane());
+        trap.release().await;
+        sell_until(&clients, 1, "it had a lane again", has_a_lane).await;
     });
 }
