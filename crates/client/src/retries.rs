@@ -195,6 +195,8 @@ impl Retries {
             return probes;
         }
         if !matches!(error, ErrorKind::Overloaded(_)) {
+            // Its last commit does not vouch for a node that has gone since.
+            state.nodes[node].saved_at.take_if(|_| is_absent(error));
             let was_likely = state.nodes[node].is_likely();
             state.leave(node, shard_of(volume));
             // Only spares are left that have not even connected.
@@ -558,6 +560,16 @@ mod tests {
         assert_eq!((shares(&state), state.node_for(6)), ([63, 0, 0, 1, 0], 3));
         state.return_shard();
         assert!(!state.is_away());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_spare_that_has_just_stopped_is_left_at_once() {
+        let (retries, gone) =
+            (Retries::new(2), ErrorKind::Unavailable("Connection refused".into()));
+        retries.failed(0, Some(&shop()), &gone);
+        retries.saved(1, &shop());
+        retries.failed(1, Some(&shop()), &gone);
+        assert_eq!(retries.node_for(Some(&shop())), 0);
     }
 
     #[test]
