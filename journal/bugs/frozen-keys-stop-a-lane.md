@@ -6,4 +6,4 @@
 - **Cause:** Only eight slots can hold a batch. A successor cannot go round them, since any may hold a batch that was acknowledged. Only the manifest says where the log begins,
   and only its replacement takes the old sequencer's right to delete slots. So in this format, no takeover is safe without those keys.
 - **Tests:** `a_lane_sells_past_eight_frozen_slots_in_a_row` and `a_lane_is_taken_while_its_manifest_is_frozen` are expected to fail. They fail outright if the stall outlasts the freeze by 3 s.
-- **Not built:** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.
+- **No fix has been tried in code.** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.

@@ -16,8 +16,10 @@ use crate::LinkId;
 pub const HOME_LAPSE: Duration = Duration::from_secs(30);
 /// The home, its standby, and two for nodes that reach neither.
 const SEATS_MAX: usize = 4;
-/// A home gives way when its tasks cannot run for twice as long as its standby's, and this much more.
+/// A home gives way when its tasks cannot run for this much more of the time than its standby's,
+/// beside what chance can explain.
 const LATE_PERCENT_MARGIN: u8 = 4;
+const CHANCE_PERCENT_MAX: u8 = 10;
 /// A new standby must fetch the whole volume, and one that makes any home late would tour all nodes.
 const NEW_STANDBY_GAP: Duration = Duration::from_secs(300);
 
@@ -36,6 +38,7 @@ struct Seat {
     asked_at: Duration,
     /// `None` unless it could be the home at once.
     late_percent: Option<u8>,
+    has_given_way: bool,
 }
 
 impl Homes {
@@ -54,15 +57,16 @@ impl Homes {
         is_linked: impl Fn(&LinkId) -> bool,
     ) -> impl Iterator<Item = LinkId> {
         self.seats.retain(|seat| is_linked(&seat.link) && now < seat.asked_at + HOME_LAPSE);
-        let seat = Seat { link: asker, asked_at: now, late_percent };
+        let seat = Seat { link: asker, asked_at: now, late_percent, has_given_way: false };
         let cold = Seat { late_percent: None, ..seat };
         match self.seats.iter().position(|seat| seat.link == asker) {
             Some(0) => self.renew_home(seat),
             Some(place) => {
                 // A node that has given way has time again, which it would not have as the home.
-                let faded = self.seats[place].late_percent.map_or(0, |it| it - it.div_ceil(8));
-                self.seats[place] =
-                    Seat { late_percent: late_percent.map(|it| it.max(faded)), ..seat };
+                let Seat { late_percent: before, has_given_way, .. } = self.seats[place];
+                let faded = before.filter(|_| has_given_way).map_or(0, |it| it - it.div_ceil(8));
+                let late_percent = late_percent.map(|it| it.max(faded));
+                self.seats[place] = Seat { late_percent, has_given_way, ..seat };
             }
             None if self.seats.len() < wanted.min(SEATS_MAX) => self.seats.push(cold),
             None if late_percent.is_some_and(|own| self.would_be_relieved_by(own, now)) => {
@@ -88,6 +92,7 @@ impl Homes {
         let both = home.late_percent.zip(self.seats.get(1).and_then(|seat| seat.late_percent));
         self.seats[0] = home;
         if both.is_some_and(|(own, standby)| own >= far_later_than(standby)) {
+            self.seats[0].has_given_way = true;
             self.seats.swap(0, 1);
         }
     }
@@ -108,7 +113,7 @@ impl Homes {
 
 /// The figures of two busy machines differ by chance, and the more so the busier they are.
 fn far_later_than(late_percent: u8) -> u8 {
-    late_percent.saturating_mul(2).saturating_add(LATE_PERCENT_MARGIN)
+    late_percent.saturating_add(late_percent.min(CHANCE_PERCENT_MAX) + LATE_PERCENT_MARGIN)
 }
 
 #[cfg(test)]
