@@ -179,6 +179,18 @@ fn a_commit_of_no_turn_is_settled_behind_a_long_turn() {
 }
 
 #[test]
+#[should_panic(expected = "its id stays refused")]
+fn a_strict_commit_that_was_refused_so_keeps_its_id_in_its_next_turn() {
+    let strict = |turn| Proposal { reads: None, ..sale("a", in_turn(1, turn, 0), 0) };
+    let mut rig = Rig::new();
+    assert_eq!(resend_behind_a_long_turn(&mut rig, strict(7)), "conflict");
+    rig.request(Request::Release(shop(), 8));
+    let (copy, rerun) = (rig.attempt(strict(7), None), rig.attempt(strict(9), None));
+    assert_eq!(rig.answers([copy]), ["Stale"]);
+    assert_ne!(rig.answers([rerun]), ["Stale"], "its id stays refused");
+}
+
+#[test]
 fn only_so_many_commits_wait_for_a_turn() {
     let mut rig = Rig::new();
     rig.turn(1, &[0]);
