@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{PAGE_BYTES, WriteRef};
 
+/// A small [`PageSet`] is not worth moving in order to shrink it.
+const SPARE_RUNS_MAX: usize = 64;
+
 /// A page's position in its volume, from 0.
 pub type PageNo = u32;
 
@@ -126,6 +129,8 @@ impl From<Vec<Range<PageNo>>> for PageSet {
             }
             joins
         });
+        // Budgets count the runs, of which a scan of any length leaves one.
+        runs.shrink_to(SPARE_RUNS_MAX);
         Self(runs)
     }
 }
