@@ -9,14 +9,19 @@ pub struct Budget {
     used_bytes: AtomicUsize,
     /// The part of `used_bytes` that is patches to pages on disk.
     patch_bytes: AtomicUsize,
+    /// The part that is the hashes of those pages.
+    hash_bytes: AtomicUsize,
 }
 
 impl Budget {
     /// Patches to pages on disk should keep within one part in this many.
     const PATCH_SHARE: usize = 8;
+    /// The share past which no more pages go to disk. Eviction from memory does not free their hashes.
+    const HASH_SHARE: f64 = 0.75;
 
     pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, used_bytes: 0.into(), patch_bytes: 0.into() })
+        let (used_bytes, patch_bytes, hash_bytes) = Default::default();
+        Arc::new(Self { limit_bytes, used_bytes, patch_bytes, hash_bytes })
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -32,6 +37,11 @@ impl Budget {
     pub fn patch_fill(&self) -> f64 {
         (Self::PATCH_SHARE * self.patch_bytes.load(Relaxed)) as f64 / self.limit_bytes.max(1) as f64
     }
+
+    /// The same for the hashes.
+    pub fn hash_fill(&self) -> f64 {
+        self.hash_bytes.load(Relaxed) as f64 / Self::HASH_SHARE / self.limit_bytes.max(1) as f64
+    }
 }
 
 /// One owner's part of a [`Budget`], which it gives back when dropped.
@@ -39,27 +49,35 @@ pub struct Charge {
     pub budget: Arc<Budget>,
     bytes: usize,
     patch_bytes: usize,
+    hash_bytes: usize,
 }
 
 impl Charge {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, bytes: 0, patch_bytes: 0 }
+        Self { budget, bytes: 0, patch_bytes: 0, hash_bytes: 0 }
     }
 
     /// Says what the owner holds now, and how much of that is patches.
     pub fn set(&mut self, bytes: usize, patch_bytes: usize) {
-        let change = |total: &AtomicUsize, own: &mut usize, now: usize| {
-            if now != *own {
-                total.fetch_add(now.wrapping_sub(std::mem::replace(own, now)), Relaxed);
-            }
-        };
         change(&self.budget.used_bytes, &mut self.bytes, bytes);
         change(&self.budget.patch_bytes, &mut self.patch_bytes, patch_bytes);
+    }
+
+    /// The same for the owner of a volume's pages on disk.
+    pub fn set_stored(&mut self, hash_bytes: usize, patch_bytes: usize) {
+        change(&self.budget.hash_bytes, &mut self.hash_bytes, hash_bytes);
+        self.set(hash_bytes + patch_bytes, patch_bytes);
+    }
+}
+
+fn change(total: &AtomicUsize, own: &mut usize, now: usize) {
+    if now != *own {
+        total.fetch_add(now.wrapping_sub(std::mem::replace(own, now)), Relaxed);
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.set(0, 0);
+        self.set_stored(0, 0);
     }
 }

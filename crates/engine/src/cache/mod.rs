@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `images` | Pages in memory: at the head, a little behind it, and which to evict. |
 //! | `stored` | Pages on disk: the hash of each image there, and the patches since. |
+//! | `hashes` | The table of those hashes. |
 //! | `index` | Those hashes and patches as a checkpoint writes them. |
 //! | `ages` | When each page last changed, which makes a read of the bucket cheaper. |
 //! | `budget` | The memory that all volumes share. |
@@ -13,6 +14,7 @@
 
 mod ages;
 mod budget;
+mod hashes;
 mod images;
 mod index;
 mod stored;

@@ -13,10 +13,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::budget::{Budget, Charge};
+use super::hashes::{Hashes, UNWRITTEN};
 use super::{by_page, is_sweeping, sweeps};
 
-/// In place of a hash: the page takes no room on disk.
-const UNWRITTEN: u64 = 0;
 /// In place of a hash: the page has room on disk, but what is there is of no use.
 const OUTDATED: u64 = 1;
 /// A page that is in memory too keeps this many bytes of patches. After more, it is cheaper to
@@ -81,8 +80,7 @@ impl Listing {
 /// Pages as of the end of the window that each method is given.
 pub struct Stored {
     charge: Charge,
-    /// By page.
-    hashes: Vec<u64>,
+    hashes: Hashes,
     /// Every write since the image, in order: offset, length, bytes.
     patches: FxHashMap<PageNo, Vec<u8>>,
     patch_bytes: usize,
@@ -93,6 +91,7 @@ pub struct Stored {
 impl Stored {
     pub fn new(budget: Arc<Budget>, Listing { hashes, patches }: Listing) -> Self {
         let (charge, lists) = (Charge::new(budget), FxHashMap::default());
+        let hashes = Hashes::of(&hashes);
         let mut this = Self { charge, hashes, patches: lists, patch_bytes: 0, longest_bytes: 0 };
         for (page, patches) in patches {
             this.append(page, |list| list.extend_from_slice(&patches));
@@ -116,7 +115,7 @@ impl Stored {
     }
 
     fn hash_of(&self, page: PageNo) -> u64 {
-        self.hashes.get(page as usize).copied().unwrap_or(UNWRITTEN)
+        self.hashes.get(page)
     }
 
     /// Takes in the commit that the window gets next.
@@ -126,8 +125,7 @@ impl Stored {
         }
         let uncarried = commit.changes.uncarried().into_iter().flat_map(PageSet::runs);
         for run in uncarried.cloned().chain([commit.cut()]) {
-            let end = run.end.min(self.hashes.len() as PageNo);
-            (run.start..end).for_each(|page| self.outdate(page));
+            self.hashes.written(run).into_iter().for_each(|page| self.outdate(page));
         }
         let is_swamped = self.charge.budget.patch_fill() > PATCH_FILL_MAX;
         for (page, writes) in by_page(commit) {
@@ -203,7 +201,7 @@ impl Stored {
     /// disk has the image that was written last.
     pub fn absorb(&mut self, older: Self) {
         let newer = mem::replace(self, older);
-        for page in (0..newer.hashes.len() as PageNo).filter(|page| newer.has_room_for(*page)) {
+        for page in newer.hashes.written(0..PageNo::MAX) {
             self.set(page, newer.has(page).then(|| (newer.hash_of(page), newer.list(page))));
         }
         self.settle();
@@ -234,11 +232,8 @@ impl Stored {
 
     /// Notes that the page has room on disk, and its hash and patches if it is of use.
     fn set(&mut self, page: PageNo, usable: Option<(u64, &[u8])>) {
-        if self.hashes.len() <= page as usize {
-            self.hashes.resize(page as usize + 1, UNWRITTEN);
-        }
         self.outdate(page);
-        self.hashes[page as usize] = usable.map_or(OUTDATED, |(hash, _)| hash);
+        self.hashes.set(page, usable.map_or(OUTDATED, |(hash, _)| hash));
         if let Some((_, patches @ [_, ..])) = usable {
             self.append(page, |list| list.extend_from_slice(patches));
         }
@@ -256,14 +251,14 @@ impl Stored {
 
     fn outdate(&mut self, page: PageNo) {
         if self.has(page) {
-            self.hashes[page as usize] = OUTDATED;
+            self.hashes.set(page, OUTDATED);
             self.patch_bytes -= self.patches.remove(&page).map_or(0, |list| list.capacity());
         }
     }
 
     fn settle(&mut self) {
         let patch_bytes = self.patch_bytes + self.patches.len() * LIST_BYTES;
-        self.charge.set(self.hashes.capacity() * size_of::<u64>() + patch_bytes, patch_bytes);
+        self.charge.set_stored(self.hashes.weight_bytes(), patch_bytes);
     }
 }
 

@@ -345,3 +345,15 @@ fn a_node_that_has_read_only_the_header_keeps_no_new_page_of_a_commit_with_rows(
     };
     assert_eq!([keeps(&[0], true), keeps(&[0, 1], true), keeps(&[0], false)], [false, true, true]);
 }
+
+#[test]
+fn the_last_page_of_a_large_volume_takes_little_memory_on_disk_also_after_a_restart() {
+    let (budget, pages) = (Budget::new(1 << 20), fencepost_core::limits::PAGES_MAX);
+    let mut stored = Stored::new(budget.clone(), Listing::default());
+    stored.record(&Stretch::new(Head::default()), Lsn::EMPTY, &[(pages - 1, 7)]);
+    let mut listing = Listing::default();
+    stored.list_into(0..pages, &mut listing);
+    let restarted = Stored::new(budget.clone(), listing);
+    assert!(restarted.has(pages - 1) && !restarted.has_room_for(pages - 2));
+    assert!((1..PAGE_BYTES).contains(&budget.used_bytes()), "{}", budget.used_bytes());
+}

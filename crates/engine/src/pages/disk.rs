@@ -9,7 +9,7 @@ use fencepost_core::{PAGE_BYTES, Page, PageNo, VolumeName};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::cache::Owner;
+use crate::cache::{Budget, Owner};
 use crate::disk::{Disk, Files};
 use crate::env::Env;
 
@@ -56,19 +56,21 @@ pub struct DiskCache {
     env: Arc<Env>,
     disk: Arc<dyn Disk>,
     limit_bytes: u64,
+    /// The hashes of scattered pages can fill their share of it before the disk is full.
+    memory: Arc<Budget>,
     usage: Mutex<Usage>,
 }
 
 impl DiskCache {
     /// `None` for a node without a disk.
-    pub fn open(env: &Arc<Env>) -> Option<Self> {
+    pub fn open(env: &Arc<Env>, memory: Arc<Budget>) -> Option<Self> {
         let config = &env.config;
         let limit_bytes = config.disk_bytes.min(MEMORY_FACTOR_MAX * config.cache_bytes as u64);
         let disk = config.disk.clone()?;
         let volumes = BTreeMap::from_iter(disk.found());
         let bytes = volumes.values().map(|files| files.bytes).sum();
         let usage = Usage { volumes, bytes, rests_until: None, is_cramped: bytes > limit_bytes };
-        Some(Self { env: env.clone(), disk, limit_bytes, usage: Mutex::new(usage) })
+        Some(Self { env: env.clone(), disk, limit_bytes, memory, usage: Mutex::new(usage) })
     }
 
     pub fn owner(&self, volume: &VolumeName) -> Owner {
@@ -81,7 +83,7 @@ impl DiskCache {
 
     /// The share of its size that is in use.
     pub fn fill(&self) -> f64 {
-        self.used_bytes() as f64 / self.limit_bytes.max(1) as f64
+        self.memory.hash_fill().max(self.used_bytes() as f64 / self.limit_bytes.max(1) as f64)
     }
 
     pub fn has(&self, volume: &VolumeName) -> bool {
@@ -99,7 +101,8 @@ impl DiskCache {
     pub fn has_room(&self, pages: usize) -> bool {
         let usage = &mut *self.usage.lock();
         let limit_bytes = self.limit_bytes - self.limit_bytes / INDEX_SHARE;
-        let fits = pages == 0 || usage.bytes + (pages * PAGE_BYTES) as u64 <= limit_bytes;
+        let has_bytes = usage.bytes + (pages * PAGE_BYTES) as u64 <= limit_bytes;
+        let fits = pages == 0 || (has_bytes && self.memory.hash_fill() < 1.0);
         usage.is_cramped |= !fits;
         fits && usage.rests_until.is_none_or(|until| until <= Instant::now())
     }

@@ -68,7 +68,7 @@ impl Pages {
     ) -> Arc<Self> {
         let this = Arc::new(Self {
             volumes: Mutex::default(),
-            disk: disk::DiskCache::open(&env),
+            disk: disk::DiskCache::open(&env, replicas.budget.clone()),
             loads: loads::Loads::new(),
             pressure: eviction::Pressure::default(),
             copying: Semaphore::new(COPYING_MAX),
