@@ -10,11 +10,13 @@ use futures::{FutureExt, channel::oneshot};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 
 use super::cache::{self, AnyBlock, BlockCache};
 use super::source::Source;
 use super::span::{Reach, Span};
 use super::{Priority, Requester, ShardReader, shard_reader};
+use crate::Tuning;
 use crate::format::{Block, Extent, ObjectId, Role, frame};
 
 /// A live read decodes up to this much on its own task, rather than wait for a background thread.
@@ -25,6 +27,10 @@ const FLIGHT_BYTES: u32 = 256 << 10;
 const PASSING_SHARE: usize = 8;
 /// The cache of blocks is resized in steps of this share of the budget.
 const RESIZE_STEPS: u64 = 64;
+/// Live reads together may gather this many times the cache's size, within the range.
+const GATHERED_TIMES: usize = 4;
+const GATHERED_BYTES_MIN: usize = 8 << 20;
+const GATHERED_BYTES_MAX: usize = 128 << 20;
 
 /// What was to be read ahead is given up after this long. By then its scan has passed it or ended.
 const PREFETCH_PATIENCE: Duration = Duration::from_secs(4);
@@ -88,6 +94,9 @@ pub struct Loader {
     passing: BlockCache,
     cache_bytes: u64,
     flights: Mutex<Flights>,
+    /// The bytes of the blocks that live reads hold while they wait for their others.
+    gathered: Arc<Semaphore>,
+    gathered_bytes_max: usize,
 }
 
 impl Loader {
@@ -96,7 +105,11 @@ impl Loader {
         cache_bytes: usize,
         shard_reader: Option<Arc<dyn ShardReader>>,
     ) -> Self {
+        let gathered_bytes_max =
+            (GATHERED_TIMES * cache_bytes).clamp(GATHERED_BYTES_MIN, GATHERED_BYTES_MAX);
         Self {
+            gathered: Semaphore::new(gathered_bytes_max).into(),
+            gathered_bytes_max,
             source: Source::new(store, cache_bytes / 2, shard_reader),
             blocks: cache::of_bytes(cache_bytes),
             passing: cache::of_bytes(cache_bytes / PASSING_SHARE),
@@ -153,6 +166,14 @@ impl Loader {
         extents: &[Extent],
         requester: Requester,
     ) -> Result<Vec<Arc<B>>> {
+        let bytes = self.gathered_bytes::<B>(extents, requester);
+        let _room = match self.gathered.try_acquire_many(bytes) {
+            Ok(room) => room,
+            Err(_) => {
+                tracing::debug!("a read waited for room");
+                self.gathered.acquire_many(bytes).await.expect("it is never closed")
+            }
+        };
         let mut blocks = Vec::with_capacity(extents.len());
         for (extent, found) in extents.iter().zip(self.find::<B>(extents, requester)) {
             let block = match found {
@@ -168,8 +189,28 @@ impl Loader {
         Ok(blocks)
     }
 
-    /// Starts to bring blocks into the cache.
+    /// What a read counts as in `gathered`. Catching up has its own caps.
+    fn gathered_bytes<B: Form>(&self, extents: &[Extent], requester: Requester) -> u32 {
+        let is_cached = |at: &Extent| self.cache::<B>().contains_key(&(*at, B::FORM));
+        if requester.priority != Priority::Live
+            || extents.len() < 2
+            || extents.iter().all(is_cached)
+        {
+            return 0;
+        }
+        let usual = Tuning::default();
+        let bytes = extents.iter().dedup().map(|at| match at.object.role {
+            _ if B::IS_PACKED => at.len as usize,
+            Role::Upload(_) => usual.long_block_bytes().max(at.len as usize),
+            _ => usual.block_bytes.max(at.len as usize),
+        });
+        self.gathered_bytes_max.min(bytes.sum()) as u32
+    }
+
+    /// Starts to bring blocks into the cache, if there is room for them.
     pub fn prefetch<B: Form>(self: &Arc<Self>, extents: &[Extent], requester: Requester) {
+        let bytes = self.gathered_bytes::<B>(extents, requester);
+        let Ok(room) = self.gathered.clone().try_acquire_many_owned(bytes) else { return };
         let coming =
             self.find::<B>(extents, requester).into_iter().filter_map(|found| match found {
                 Found::Cached(_) => None,
@@ -178,7 +219,7 @@ impl Loader {
         let flights: Vec<_> = coming.collect();
         if !flights.is_empty() {
             let landed = tokio::time::timeout(PREFETCH_PATIENCE, join_all(flights));
-            self.source.store.host().detach(landed.map(drop));
+            self.source.store.host().detach(landed.map(|_| drop(room)));
         }
     }
 
