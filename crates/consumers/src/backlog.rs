@@ -43,11 +43,14 @@ impl Backlog {
 
     /// Fetches all that the lag of these consumers needs.
     pub async fn of(service: &dyn Service, roll: &Roll, now: Timestamp) -> Result<Self> {
-        let mut volumes = BTreeSet::new();
-        volumes.extend(roll.iter().flat_map(|(_, it)| it.cursors.keys().cloned()));
+        let (mut volumes, mut prefixes) = (BTreeSet::new(), BTreeSet::new());
+        for (_, packed) in roll {
+            let standing = packed.unpack_in_turn().await;
+            volumes.extend(standing.cursors.into_keys());
+            prefixes.extend(standing.prefixes);
+        }
         let mut backlog = Self::new(service, volumes, now).await?;
-        let prefixes = roll.iter().flat_map(|(_, it)| it.prefixes.iter().map(String::as_str));
-        backlog.list(service, prefixes.collect()).await?;
+        backlog.list(service, prefixes.iter().map(String::as_str).collect()).await?;
         backlog.date(service, roll).await;
         Ok(backlog)
     }
@@ -87,21 +90,20 @@ impl Backlog {
 
     /// Looks up when the commits after these cursors were made.
     pub async fn date(&mut self, service: &dyn Service, roll: &Roll) {
-        let cursors = roll.iter().flat_map(|(_, standing)| self.cursors(standing));
-        let ranked = cursors.filter_map(|(volume, after)| {
-            let commits = self.commits(volume, after);
-            let is_head_next = commits == 1 && self.head_time(volume).is_some();
-            (commits > 0 && !is_head_next).then_some((Reverse(commits), volume, after))
-        });
         let mut chosen = BTreeSet::new();
-        for cursor in ranked {
-            if chosen.insert(cursor) && chosen.len() > LOOKS_MAX {
-                chosen.pop_last();
+        for (_, packed) in roll {
+            for (volume, after) in self.cursors(&packed.unpack_in_turn().await) {
+                let commits = self.commits(volume, after);
+                let is_head_next = commits == 1 && self.head_time(volume).is_some();
+                if commits > 0 && !is_head_next {
+                    chosen.insert((Reverse(commits), volume.clone(), after));
+                }
+                if chosen.len() > LOOKS_MAX {
+                    chosen.pop_last();
+                }
             }
         }
-        let chosen =
-            Vec::from_iter(chosen.into_iter().map(|(_, volume, after)| (volume.clone(), after)));
-        let looks = stream::iter(chosen).map(|(volume, after)| async move {
+        let looks = stream::iter(chosen).map(|(_, volume, after)| async move {
             let next = service.head(&volume, At::Lsn(after.next())).await;
             (volume, after, next)
         });

@@ -6,12 +6,15 @@ use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_core::{Error, Result, Timestamp};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::room::{Room, Taken};
 use crate::turn::Turn;
 
 /// Some stores refuse faster changes to one key.
 const WRITE_GAP: Duration = Duration::from_secs(1);
+/// Well below a request's time, so that a write that starts is also waited for.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(4);
 
 /// A value with what makes its bytes unique.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +39,11 @@ impl<T> Stamped<T> {
 
 /// What a cell can hold.
 pub trait Value: Stored + Default + Clone + PartialEq {
+    /// The memory that a write of it takes, if that can be much.
+    fn writing_bytes(&self) -> usize {
+        0
+    }
+
     /// A value that an earlier format stored otherwise reads both forms here.
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
         Stamped::open(key, bytes)
@@ -56,6 +64,8 @@ pub struct Cell<T> {
     seen_at: Instant,
     /// How long before that it was written.
     age: Duration,
+    /// The room in which it is written.
+    taken: Option<Taken>,
 }
 
 impl<T: Value> Cell<T> {
@@ -68,6 +78,7 @@ impl<T: Value> Cell<T> {
             condition: Condition::Absent,
             seen_at: Instant::now(),
             age: Duration::MAX,
+            taken: None,
         };
         if let Some(found) = found {
             cell.adopt(T::open_stamped(&cell.key, &found.bytes)?, found.version);
@@ -104,16 +115,18 @@ impl<T: Value> Cell<T> {
     /// nothing. `change` runs after any wait, so that it can take in all that has come by then.
     pub async fn update<R>(&mut self, change: impl FnMut(&mut T) -> R) -> Result<R> {
         let never = |_: &T, _| None::<Infallible>;
-        let Ok(result) = self.update_in_turn(&mut Turn::default(), never, change).await?;
+        let Ok(result) = self.update_in_turn(&mut Turn::default(), None, never, change).await?;
         Ok(result)
     }
 
     /// The same, for an object that several nodes write all the time. Each keeps one `turn` for it.
     ///
     /// It gives up as soon as `instead` has something for the stored value and its age.
+    /// With a `room`, it writes only within that. After an error the cell is of no more use.
     pub async fn update_in_turn<R, I>(
         &mut self,
         turn: &mut Turn,
+        room: Option<&Room>,
         instead: impl Fn(&T, Duration) -> Option<I>,
         mut change: impl FnMut(&mut T) -> R,
     ) -> Result<Result<R, I>> {
@@ -124,11 +137,19 @@ impl<T: Value> Cell<T> {
             let hold = turn.hold(&self.condition, self.time_at_age(WRITE_GAP));
             let writable_at = turn.unless_overdue(self.time_at_age(WRITE_GAP + hold));
             if writable_at > Instant::now() {
+                (self.value, self.taken) = (T::default(), None);
                 sleep_until(writable_at).await;
                 // Another node may have written meanwhile, which starts a new gap.
                 let waited_for = self.condition.clone();
                 *self = Self::read(&self.store, self.key.clone()).await?;
                 if self.condition != waited_for {
+                    continue;
+                }
+            }
+            if let Some(room) = room.filter(|_| self.taken.is_none()) {
+                self.taken = room.try_take(self.value.writing_bytes());
+                if self.taken.is_none() {
+                    self.read_within(room).await?;
                     continue;
                 }
             }
@@ -154,6 +175,16 @@ impl<T: Value> Cell<T> {
                 }
             }
         }
+    }
+
+    /// Lets go of the value, waits for room, and reads it again.
+    async fn read_within(&mut self, room: &Room) -> Result<()> {
+        let bytes = std::mem::take(&mut self.value).writing_bytes();
+        let why = "this node is saving too many consumers of many volumes; wait, then try again";
+        let taken = timeout(ROOM_WAIT_MAX, room.take(bytes)).await;
+        let taken = Some(taken.map_err(|_| Error::Overloaded(why.into()))?);
+        *self = Self { taken, ..Self::read(&self.store, self.key.clone()).await? };
+        Ok(())
     }
 
     fn time_at_age(&self, age: Duration) -> Instant {

@@ -1,19 +1,24 @@
 //! Reads all consumers, but only those that have changed since the last time.
+//!
+//! It keeps as many as it has memory for. The others are read whenever they are needed.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Listed, Store, Version};
 use fencepost_core::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Standing, cell::Value, record::Record};
+use crate::packed::{NameLists, Packed};
+use crate::{cell::Value, record::Record, room::Room};
 
 pub const FOLDER: &str = "consumers/";
 /// As many as the store runs in the background. 6,000 consumers then take 94 round trips.
 const PARALLEL_READS: usize = 64;
+/// Their objects together.
+const READ_BYTES_MAX: usize = 16 << 20;
 /// The rest that a read earns. Who waits for it makes at most 500 reads a second on average.
 const REST_PER_READ: Duration = Duration::from_millis(2);
 /// A page of a listing has 1,000 entries and costs as much as a dozen reads.
@@ -21,11 +26,12 @@ const ENTRIES_PER_READ: usize = 80;
 /// So much rest may be owed, which lets a store with few consumers never wait.
 const REST_OWED_MAX: Duration = Duration::from_secs(1);
 
-/// Every consumer, in name order.
-pub type Roll = Vec<(String, Arc<Standing>)>;
+/// Consumers, by their names.
+pub type Roll = Vec<(String, Arc<Packed>)>;
 
-#[derive(Default)]
 pub struct Census {
+    bytes_max: usize,
+    reads: Room,
     /// How many counts have started.
     started: AtomicU64,
     /// Held during a count.
@@ -39,6 +45,9 @@ struct Known {
     count: u64,
     /// By key.
     objects: BTreeMap<String, Object>,
+    names: NameLists,
+    /// Those for which there was no room.
+    others: Vec<Listed>,
 }
 
 struct Object {
@@ -46,24 +55,32 @@ struct Object {
     /// version the object has not changed.
     version: Option<Version>,
     /// `None` for a consumer that was removed.
-    standing: Option<Arc<Standing>>,
+    standing: Option<Arc<Packed>>,
 }
 
 impl Census {
+    pub fn new(bytes_max: usize) -> Self {
+        let (started, known, rested_at) = Default::default();
+        Self { bytes_max, reads: Room::new(READ_BYTES_MAX), started, known, rested_at }
+    }
+
+    /// The consumers that it keeps, in name order, and the objects of the others.
+    ///
     /// It has every save that was acknowledged before the call. Callers that wait for one count
     /// share the next, and one that gives up leaves what it has read to the others.
-    pub async fn take(&self, store: &Store) -> Result<Roll> {
+    pub async fn take(&self, store: &Store) -> Result<(Roll, Vec<Listed>)> {
         let too_early = self.started.load(SeqCst);
         let mut known = self.known.lock().await;
         if known.count <= too_early {
             let count = self.started.fetch_add(1, SeqCst) + 1;
-            self.refresh(store, &mut known.objects).await?;
+            known.count = 0;
+            self.refresh(store, &mut known).await?;
             known.count = count;
         }
         let entry = |(key, object): (&String, &Object)| {
             Some((key[FOLDER.len()..].to_owned(), object.standing.clone()?))
         };
-        Ok(known.objects.iter().filter_map(entry).collect())
+        Ok((known.objects.iter().filter_map(entry).collect(), known.others.clone()))
     }
 
     /// How long work that can wait should wait before it takes a count.
@@ -71,25 +88,45 @@ impl Census {
         self.rested_at.lock().as_ref()?.checked_duration_since(Instant::now() + REST_OWED_MAX)
     }
 
-    async fn refresh(&self, store: &Store, objects: &mut BTreeMap<String, Object>) -> Result<()> {
+    async fn refresh(&self, store: &Store, known: &mut Known) -> Result<()> {
+        let Known { objects, names, others, .. } = known;
         let mut listed = store.list(FOLDER).await?;
-        objects.retain(|key, _| listed.binary_search_by(|entry| entry.key.cmp(key)).is_ok());
+        objects.retain(|key, Object { version, .. }| {
+            let found = listed.binary_search_by(|entry| entry.key.cmp(key));
+            version.is_some() && found.is_ok_and(|place| listed[place].version == *version)
+        });
+        names.retain(|list| Arc::strong_count(list) > 1);
         let listing_cost = listed.len() / ENTRIES_PER_READ;
-        listed.retain(|Listed { key, version, .. }| {
-            version.is_none() || objects.get(key).is_none_or(|known| known.version != *version)
-        });
+        listed.retain(|entry| !objects.contains_key(&entry.key));
         self.owe_rest(listing_cost + listed.len());
-        let reads = stream::iter(listed).map(|Listed { key, version, .. }| async move {
-            let found = store.get_unhurried(&key).await?;
-            let opened = found.map(|found| Record::open_stamped(&key, &found.bytes)).transpose()?;
-            let record = opened.map(|stamped| stamped.value).unwrap_or_default();
-            Result::Ok((key, Object { version, standing: record.into_standing().map(Arc::new) }))
-        });
-        let mut reads = reads.buffer_unordered(PARALLEL_READS);
-        while let Some((key, object)) = reads.try_next().await? {
-            objects.insert(key, object);
+        let kept = objects.values().flat_map(|it| &it.standing).map(|it| it.own_bytes());
+        let mut bytes: usize = kept.chain(names.iter().map(|list| list.len())).sum();
+        let mut reads = self.read(store, listed.clone());
+        while bytes < self.bytes_max
+            && let Some((Listed { key, version, .. }, mut standing)) = reads.try_next().await?
+        {
+            bytes += standing.as_mut().map_or(0, |it| it.share_names(names) + it.own_bytes());
+            objects.insert(key, Object { version, standing: standing.map(Arc::new) });
         }
+        listed.retain(|entry| !objects.contains_key(&entry.key));
+        *others = listed;
         Ok(())
+    }
+
+    /// Each object with its consumer, unless that was removed.
+    pub fn read<'a>(
+        &'a self,
+        store: &'a Store,
+        objects: Vec<Listed>,
+    ) -> impl Stream<Item = Result<(Listed, Option<Packed>)>> + Send + Unpin + 'a {
+        let reads = stream::iter(objects).map(move |object| async move {
+            let _room = self.reads.take(object.size_bytes as usize).await;
+            let (found, key) = (store.get_unhurried(&object.key).await?, &object.key);
+            let opened = found.map(|found| Record::open_stamped(key, &found.bytes)).transpose()?;
+            let record = opened.map(|stamped| stamped.value).unwrap_or_default();
+            Ok((object, record.into_standing().map(Packed::from)))
+        });
+        reads.buffer_unordered(PARALLEL_READS)
     }
 
     fn owe_rest(&self, reads: usize) {

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fencepost_bucket::{Store, Urgency};
+use fencepost_bucket::{Listed, Store, Urgency};
 use fencepost_core::{
     Cursor, Error, Gap, Result, Share, Timestamp, VolumeName, limits::REQUEST_TIME_MAX,
 };
-use futures::future::join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::join_all, future::ready};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -17,7 +18,7 @@ use crate::expiry::{Defence, Oldest};
 use crate::handover::{Handover, Peers, RECENT};
 use crate::lineage::{CopyId, Lineage};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record, Standing};
-use crate::{FixedSnapshots, Heartbeat, cell::Cell, turn::Turn};
+use crate::{FixedSnapshots, Heartbeat, cell::Cell, room::Room, turn::Turn};
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
 const REQUESTS_MAX: usize = 80;
@@ -25,6 +26,16 @@ const REQUESTS_MAX: usize = 80;
 const HANDOVERS_MAX: usize = 2;
 /// The cursors that a node remembers to have defended, in some 50 bytes each.
 const DEFENDED_MAX: usize = 1 << 20;
+/// A small node remembers one for each so many bytes that it has for consumers.
+const MEMORY_PER_DEFENDED: usize = 256;
+/// A consumer's own entry there takes as much as so many cursors.
+const DEFENDED_PER_CONSUMER: usize = 8;
+/// For a program that has no budgets.
+const MEMORY_DEFAULT: usize = 1 << 30;
+/// The consumers in one roll, of those that the census does not keep.
+const ROLL_CONSUMERS_MAX: usize = 128;
+/// Turns that no longer matter are dropped whenever their number is a multiple of this.
+const TURNS_STEP: usize = 4096;
 
 struct Save {
     cursors: CheckedCursors,
@@ -58,6 +69,9 @@ pub struct Consumers {
     defended: Arc<Mutex<BTreeMap<String, Defended>>>,
     /// By key, while no task writes for it.
     turns: Arc<Mutex<BTreeMap<String, Turn>>>,
+    defended_max: usize,
+    /// For the consumers that are being written.
+    writing: Room,
     census: Arc<Census>,
     defence: Arc<Defence>,
     lineage: Arc<Lineage>,
@@ -67,9 +81,24 @@ pub struct Consumers {
 impl Consumers {
     /// Sends no request.
     pub fn new(store: Store) -> Self {
-        let (waiting, defended, turns, census, defence, lineage) = Default::default();
-        let store = store.at_most(Urgency::Data).queueing_past(REQUESTS_MAX);
-        Self { store, waiting, defended, turns, census, defence, lineage, peers: None }
+        Self::within(store, MEMORY_DEFAULT)
+    }
+
+    /// The same, with so much memory: half for the consumers that it writes, and half for its census.
+    pub fn within(store: Store, bytes: usize) -> Self {
+        let (waiting, defended, turns, defence, lineage) = Default::default();
+        Self {
+            store: store.at_most(Urgency::Data).queueing_past(REQUESTS_MAX),
+            defended_max: DEFENDED_MAX.min(bytes / MEMORY_PER_DEFENDED),
+            writing: Room::new(bytes / 2),
+            census: Census::new(bytes / 2).into(),
+            peers: None,
+            waiting,
+            defended,
+            turns,
+            defence,
+            lineage,
+        }
     }
 
     /// Shares writes with other nodes too.
@@ -212,7 +241,7 @@ impl Consumers {
     /// The same for a consumer that means to go on from them, which it may not in a copied store
     /// until an operator has confirmed that. If its feed has a prefix, that is stored.
     pub async fn resume(&self, name: &str, prefix: Option<&str>) -> Result<Option<CheckedCursors>> {
-        let record = self.read(name).await?.into_value();
+        let mut record = self.read(name).await?.into_value();
         // Even one that does not exist: it may have been made after the copy was taken.
         if self.lineage.unconfirmed(&self.store, record.confirmed).await?.is_some() {
             return Err(Error::Unconfirmed(format!(
@@ -222,7 +251,12 @@ impl Consumers {
             )));
         }
         if let Some(prefix) = prefix.filter(|prefix| !record.has_prefix(prefix)) {
+            // The write can wait for seconds, and nothing counts a copy of the cursors meanwhile.
+            let had_cursors = !std::mem::take(&mut record.cursors).is_empty();
             self.write(name, CheckedCursors::new(), Occasion::Prefix(prefix.into())).await?;
+            if had_cursors {
+                return self.load(name).await;
+            }
         }
         Ok(record.has_position().then_some(record.cursors))
     }
@@ -259,7 +293,28 @@ impl Consumers {
     /// Every consumer, in name order. It costs a listing, and a read for each consumer that has
     /// changed since the last call.
     pub async fn list(&self) -> Result<Roll> {
-        self.census.take(&self.store).await
+        match self.census.take(&self.store).await? {
+            (all, others) if others.is_empty() => Ok(all),
+            _ => Err(Error::TooLarge(
+                "this node has too little memory for the cursors of all consumers; ask for one by \
+                 its name, or use a node with more memory"
+                    .into(),
+            )),
+        }
+    }
+
+    /// The same in parts and in any order, however little memory there is.
+    pub fn rolls(&self) -> BoxStream<'_, Result<Roll>> {
+        let rolls = self.census.take(&self.store).map_ok(move |(kept, others)| {
+            let entry = |(object, standing): (Listed, Option<_>)| {
+                ready(Ok(standing.map(|it| (object.key[FOLDER.len()..].into(), Arc::new(it)))))
+            };
+            let read =
+                move |some| self.census.read(&self.store, some).try_filter_map(entry).try_collect();
+            stream::iter([Ok(kept)])
+                .chain(stream::iter(others).chunks(ROLL_CONSUMERS_MAX).then(read))
+        });
+        rolls.try_flatten_stream().boxed()
     }
 
     /// How long work that can wait should wait, after [`Consumers::list`] has read much.
@@ -307,7 +362,11 @@ impl Consumers {
             let mut waiting = self.waiting.lock();
             if waiting[&key].is_empty() {
                 waiting.remove(&key);
-                self.turns.lock().insert(key, turn);
+                let mut turns = self.turns.lock();
+                turns.insert(key, turn);
+                if turns.len().is_multiple_of(TURNS_STEP) {
+                    turns.retain(|_, turn| turn.is_recent());
+                }
                 return;
             }
         }
@@ -352,12 +411,15 @@ impl Consumers {
                 merged
             };
             let mut cell = Cell::read(&self.store, key.into()).await?;
-            match cell.update_in_turn(turn, other_writer, merge).await? {
+            match cell.update_in_turn(turn, Some(&self.writing), other_writer, merge).await? {
                 Ok(merged) => break (cell, merged),
-                Err(writers) => match self.hand_over(key, cell.value(), &writers, batch).await {
-                    Some(verdicts) => return Ok(verdicts),
-                    None => silent.extend(writers),
-                },
+                Err(writers) => {
+                    let removals = cell.into_value().removals;
+                    match self.hand_over(key, removals, &writers, batch).await {
+                        Some(verdicts) => return Ok(verdicts),
+                        None => silent.extend(writers),
+                    }
+                }
             }
         };
         let lost = self.defend(key, cell.value(), batch).await?;
@@ -374,7 +436,7 @@ impl Consumers {
     async fn hand_over(
         &self,
         key: &str,
-        &Record { removals, .. }: &Record,
+        removals: u64,
         writers: &[String],
         batch: &mut Vec<Save>,
     ) -> Option<Vec<Result<Share>>> {
@@ -399,12 +461,13 @@ impl Consumers {
         let has_grown = !new.is_empty();
         volumes.extend(new.into_keys().filter(|volume| !lost.contains_key(volume)));
         let mut all = self.defended.lock();
-        if has_grown
-            && all.values().fold(volumes.len(), |sum, it| sum + it.volumes.len()) > DEFENDED_MAX
-        {
+        let count = |it: &Defended| DEFENDED_PER_CONSUMER + it.volumes.len();
+        if has_grown && volumes.len() + all.values().map(count).sum::<usize>() > self.defended_max {
             all.clear();
         }
-        all.insert(key.into(), Defended { removals: record.removals, volumes });
+        if !volumes.is_empty() {
+            all.insert(key.into(), Defended { removals: record.removals, volumes });
+        }
         Ok(lost)
     }
 

@@ -13,8 +13,10 @@ mod expiry;
 mod handover;
 mod lanes;
 mod lineage;
+mod packed;
 mod record;
 mod retention;
+mod room;
 mod snapshots;
 mod turn;
 mod workers;
@@ -26,6 +28,7 @@ pub use expiry::{Oldest, check_expiry, expire, may_expire_before};
 pub use handover::Peers;
 pub use lanes::LanePlan;
 pub use lineage::{CopyId, mark_copied};
+pub use packed::Packed;
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
 pub use retention::{
     Erased, begin_erasing, end_erasing, horizon, retention, set_prefix_retention, set_retention,

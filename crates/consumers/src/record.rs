@@ -19,6 +19,8 @@ pub const CURSORS_MAX: usize = 100_000;
 const GAPS_MAX: usize = 10_000;
 /// The same for the prefixes that it has followed.
 const PREFIXES_MAX: usize = 10_000;
+/// What each of these takes while its consumer is written: as it was, as it becomes, and sealed.
+const ENTRY_BYTES: usize = 400;
 
 /// For each volume, the last LSN that a consumer has handled.
 pub type Cursors = BTreeMap<VolumeName, Lsn>;
@@ -53,7 +55,7 @@ pub struct Standing {
     pub cursors: Cursors,
     /// It is at LSN 0 in each other volume that has one of these prefixes.
     pub prefixes: BTreeSet<String>,
-    confirmed: Option<CopyId>,
+    pub(crate) confirmed: Option<CopyId>,
 }
 
 impl Standing {
@@ -288,6 +290,12 @@ impl Stored for BareRecord {
 }
 
 impl Value for Record {
+    fn writing_bytes(&self) -> usize {
+        let entries = self.cursors.len() + self.snapshots.lsns.len() + self.prefixes.len();
+        let gaps = self.gaps.iter().map(|gap| ENTRY_BYTES + 3 * gap.reason.len());
+        entries * ENTRY_BYTES + gaps.sum::<usize>()
+    }
+
     fn seal_stamped(stamped: &Stamped<Self>) -> Bytes {
         match &stamped.value.snapshots {
             none if *none == FixedSnapshots::default() => stamped.seal(),

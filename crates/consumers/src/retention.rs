@@ -6,10 +6,11 @@ use fencepost_bucket::{Store, envelope, envelope::Stored};
 use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_history::{Horizon, Period, Periods};
 use fencepost_wire::encoding::Added;
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Consumers, Cursors, Roll,
+    Consumers, Cursors,
     cell::{Cell, Stamped, Value},
     expiry::cancel_passes,
 };
@@ -128,27 +129,31 @@ pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
     let mut horizon = Horizon { keep, periods, now, ..Horizon::default() };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
     horizon.before = Some(Timestamp(now.0.saturating_sub(keep_us)));
-    (horizon.keep_after, horizon.keep_whole) = held_by(&consumers.list().await?);
+    (horizon.keep_after, horizon.keep_whole) = held_by(consumers).await?;
     Ok(horizon)
 }
 
 /// The lowest position in each volume that has a cursor, and the prefixes that consumers follow.
-fn held_by(roll: &Roll) -> (Cursors, BTreeSet<String>) {
-    let mut followers = BTreeMap::<&str, usize>::new();
+async fn held_by(consumers: &Consumers) -> Result<(Cursors, BTreeSet<String>)> {
+    let mut followers = BTreeMap::<String, usize>::new();
     // With each lowest cursor, how many of the volume's followers have a cursor in it.
-    let mut volumes = BTreeMap::<&VolumeName, (Lsn, usize)>::new();
-    for (_, standing) in roll {
-        // None of one consumer's prefixes starts with another, so it counts once for a volume.
-        standing.prefixes.iter().for_each(|prefix| *followers.entry(prefix).or_default() += 1);
-        for (volume, &cursor) in &standing.cursors {
-            let (lowest, saved) = volumes.entry(volume).or_insert((cursor, 0));
-            *lowest = cursor.min(*lowest);
-            *saved += usize::from(standing.has_prefix_of(volume));
+    let mut volumes = BTreeMap::<VolumeName, (Lsn, usize)>::new();
+    let mut rolls = consumers.rolls();
+    while let Some(roll) = rolls.try_next().await? {
+        for (_, packed) in roll {
+            let standing = packed.unpack_in_turn().await;
+            for (volume, &cursor) in &standing.cursors {
+                let (lowest, saved) = volumes.entry(volume.clone()).or_insert((cursor, 0));
+                *lowest = cursor.min(*lowest);
+                *saved += usize::from(standing.has_prefix_of(volume));
+            }
+            // None of one consumer's prefixes starts with another, so it counts once for a volume.
+            standing.prefixes.into_iter().for_each(|it| *followers.entry(it).or_default() += 1);
         }
     }
     let positions = volumes.into_iter().map(|(volume, (lowest, saved))| {
         let all: usize = volume.prefixes().filter_map(|prefix| followers.get(prefix)).sum();
-        (volume.clone(), if saved < all { Lsn::EMPTY } else { lowest })
+        (volume, if saved < all { Lsn::EMPTY } else { lowest })
     });
-    (positions.collect(), followers.keys().map(|&prefix| prefix.into()).collect())
+    Ok((positions.collect(), followers.into_keys().collect()))
 }

@@ -56,6 +56,11 @@ impl Turn {
         HOLD_PER_S.mul_f64(ROUND.saturating_sub(free_at - *wrote_at).as_secs_f64())
     }
 
+    /// Whether it still matters for the order of writes.
+    pub fn is_recent(&self) -> bool {
+        self.wrote.as_ref().is_some_and(|(at, _)| at.elapsed() < RIVAL_FOR)
+    }
+
     pub fn note_write(&mut self, version: Condition) {
         self.wrote = Some((Instant::now(), version));
     }

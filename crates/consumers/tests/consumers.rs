@@ -378,7 +378,7 @@ async fn a_list_reads_only_the_consumers_that_have_changed() {
     assert!(store.counts().writes <= 3, "callers share their listings");
     for list in lists.into_iter().map(Result::unwrap) {
         let start =
-            Vec::from_iter(list[..3].iter().map(|(name, at)| (&**name, at.cursors.clone())));
+            Vec::from_iter(list[..3].iter().map(|(name, at)| (&**name, at.unpack().cursors)));
         let at = |lsn| cursors(&[("a", lsn)]);
         assert_eq!(
             (list.len(), start),
@@ -434,4 +434,34 @@ async fn a_crowd_of_first_saves_holds_up_no_other_request_and_ends_in_time() {
     };
     let (saves, ()) = tokio::join!(join_all((0..1000).map(save)), read_beside);
     assert_eq!(saves.into_iter().find(Result::is_err), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_sees_the_consumers_for_which_a_census_has_no_room() {
+    let world = retaining().await;
+    move_many(&world, 300, 9).await;
+    world.node().save("z", cursors(&[("a", 3)])).await.unwrap();
+    let small = Consumers::within(world.store(), 32 << 10);
+    assert_eq!(small.list().await.unwrap_err().code(), "too_large");
+    assert_eq!(horizon(&small).await.unwrap().keep_after, cursors(&[("a", 3)]));
+    let all = futures::TryStreamExt::try_concat(small.rolls()).await.unwrap();
+    assert_eq!(all.len(), 301);
+}
+
+#[tokio::test(start_paused = true)]
+async fn saves_of_large_consumers_take_turns_and_those_that_wait_too_long_are_refused() {
+    let world = World::new();
+    let small = Consumers::within(world.store(), 64 << 10);
+    let save_all = async |node: &Consumers, cursors: Cursors| {
+        let save = async |number| node.save(&format!("c{number}"), cursors.clone()).await;
+        join_all((0..200).map(save)).await
+    };
+    assert!(save_all(&world.node(), many(100)).await.iter().all(Result::is_ok));
+    let verdicts = save_all(&small, cursors(&[("a", 1)])).await;
+    assert!((10..200).contains(&verdicts.iter().flatten().count()));
+    for (number, verdict) in verdicts.into_iter().enumerate() {
+        let stored = small.load(&format!("c{number}")).await.unwrap().unwrap().len();
+        let outcome = (verdict.map_err(|error| error.code()), stored);
+        assert!(matches!(outcome, (Ok(()), 101) | (Err("overloaded"), 100)), "{outcome:?}");
+    }
 }

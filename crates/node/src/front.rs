@@ -57,7 +57,8 @@ impl Front {
         let network =
             peer::PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
         let peers = peer::Savers { network, service: service.clone() };
-        let consumers = Consumers::new(store.clone()).among(Arc::new(peers));
+        let consumers =
+            Consumers::within(store.clone(), budgets.all_consumers()).among(Arc::new(peers));
         // If this fails, the first consumer's request tries again.
         let early = consumers.clone();
         store.host().detach(async move { drop(early.unconfirmed().await) });
@@ -114,6 +115,7 @@ impl Front {
             return peer::answer(&self.parts, self.node.clone(), self.sql.clone(), request).await;
         }
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &head).await?, client.clone());
+        client.seat.admit()?;
         if frames::is_asked_for(&head) {
             return frames::accept(caller, head, self.parts.store.host().clone());
         }

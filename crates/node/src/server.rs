@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, net::SocketAddr, pin::pin, time::Duration};
 
 use axum::body::Body;
+use futures::FutureExt;
 use hyper::{Request, StatusCode, Version, body::Incoming, header, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::{io::InspectReader, sync::CancellationToken, task::TaskTracker};
 
 use crate::api::DEADLINE;
-use crate::bounds::{Budgets, Client, Outgoing, Pools};
+use crate::bounds::{Budgets, Client, Outgoing, Pools, Seat};
 use crate::connection_task::ConnectionTask;
 use crate::front::{self, Front, Parts};
 use crate::pings::{PING_GAP, PING_WAIT_MAX, PingTimer};
@@ -74,6 +75,11 @@ impl Server {
         self.address
     }
 
+    /// What its budgets count for open connections, and for their feeds, sessions and transfers.
+    pub fn counted_bytes(&self) -> usize {
+        self.shared.pools.used_bytes()
+    }
+
     /// Starts to serve.
     pub fn open(&self, parts: Parts) {
         let Shared { front, pools, stopping, .. } = &*self.shared;
@@ -123,7 +129,11 @@ fn protocols(task: ConnectionTask, pings: PingTimer) -> Builder<ConnectionTask> 
 async fn accept(shared: Arc<Shared>, listener: TcpListener) {
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => drop(shared.connections.spawn(greet(shared.clone(), socket))),
+            Ok((socket, address)) => {
+                let seat = shared.pools.connections.seat(address).await;
+                let connection = greet(shared.clone(), socket, seat.clone());
+                shared.connections.spawn(connection.map(move |_| seat.leave()));
+            }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}; check the open-file limit");
@@ -133,17 +143,23 @@ async fn accept(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-async fn greet(shared: Arc<Shared>, socket: TcpStream) -> Option<()> {
+async fn greet(shared: Arc<Shared>, socket: TcpStream, seat: Arc<Seat>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let mut first = [0];
     let peek = timeout(SILENCE_MAX, socket.peek(&mut first));
-    shared.stopping.run_until_cancelled(peek).await?.ok()?.ok()?;
-    let client =
-        Client::new(socket.peer_addr().ok()?, first == [TLS_HANDSHAKE], shared.pools.clone());
+    shared
+        .stopping
+        .run_until_cancelled(seat.evicted.run_until_cancelled(peek))
+        .await??
+        .ok()?
+        .ok()?;
+    let client = Client::new(seat, first == [TLS_HANDSHAKE], shared.pools.clone());
     let socket = Socket::new(socket);
     if client.encrypted {
         let handshake = shared.front.get()?.parts.tls.acceptor.accept(socket);
-        let socket = timeout(DEADLINE, handshake).await.ok()?.ok()?;
+        // Boxed, or each connection would carry the handshake's state for as long as it lives.
+        let handshake = Box::pin(client.seat.evicted.run_until_cancelled(handshake));
+        let socket = timeout(DEADLINE, handshake).await.ok()??.ok()?;
         ConnectionTask::run(|task| serve(shared, socket, client, task)).await;
     } else {
         ConnectionTask::run(|task| serve(shared, socket, client, task)).await;
@@ -162,6 +178,7 @@ async fn serve(
     // A child, so that connections do not all contend for one lock.
     let stopping = shared.stopping.child_token();
     let service = service_fn(|mut request: Request<Incoming>| {
+        let busy = client.seat.begin(request.version() == Version::HTTP_2, client.encrypted);
         pings.note(request.headers());
         request.extensions_mut().insert(task.clone());
         if request.headers().contains_key(header::UPGRADE) {
@@ -178,7 +195,7 @@ async fn serve(
             if response.status() == StatusCode::SWITCHING_PROTOCOLS {
                 client.read_buffer.end();
             }
-            Ok::<_, Infallible>(response.map(|body| Outgoing::new(body, &client)))
+            Ok::<_, Infallible>(response.map(|body| Outgoing::new(body, &client, busy)))
         })
     });
     let reader = client.clone();

@@ -293,6 +293,14 @@ pub struct Follow {
     pub in_portions: bool,
     /// Whether a feed with a prefix leaves damaged shards out, and gives [`FeedItem::Damage`].
     pub partial: bool,
+    /// It is asked before the feed takes on more volumes. A refusal ends the feed.
+    pub allowance: Option<Arc<dyn Allowance>>,
+}
+
+/// The memory that a feed may take.
+pub trait Allowance: Send + Sync + std::fmt::Debug {
+    /// Counts the feed as one of so many volumes, or refuses.
+    fn cover(&self, volumes: usize) -> Result<()>;
 }
 
 /// The next commits of one volume, as in [`FeedItem::Commits`].

@@ -65,7 +65,7 @@ impl Discovery {
         loop {
             let listing = {
                 let mut state = self.catalog.state.lock();
-                state.take_named(feeds, &self.catalog.prefix);
+                state.take_named(feeds, &self.catalog);
                 if state.version >= wanted {
                     let seen = std::mem::replace(&mut self.seen, state.names.len());
                     return Ok(state.names[seen..].to_vec());
@@ -80,10 +80,10 @@ impl Discovery {
 
 impl State {
     /// Catches up without a listing, if all new volumes were named.
-    fn take_named(&mut self, feeds: &Feeds, prefix: &str) {
+    fn take_named(&mut self, feeds: &Feeds, Catalog { prefix, share, .. }: &Catalog) {
         let new_volumes = feeds.routes.new_volumes.lock();
         if let Some(names) = new_volumes.since(self.version) {
-            let own = names.filter(|name| name.as_str().starts_with(prefix));
+            let own = names.filter(|name| name.as_str().starts_with(prefix) && share.covers(name));
             self.add(own.cloned(), new_volumes.version());
         }
     }

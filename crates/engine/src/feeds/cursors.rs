@@ -9,13 +9,14 @@ use std::time::Duration;
 use fencepost_core::{
     Commit, Cursor, Error, Head, Lsn, Result, Shard, Share, Timestamp, VolumeName,
 };
-use fencepost_service::{Feed, FeedItem, Follow, Portion};
+use fencepost_service::{Allowance, Feed, FeedItem, Follow, Portion};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
 };
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use super::portions::{Brake, FETCH_BYTES, Lent};
+use super::shelf::{Counted, Lot};
 use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
 use crate::deadline::{in_time, out_of_time};
 use crate::replicas::{After, Alerts, Replica};
@@ -63,7 +64,7 @@ enum Progress {
 /// Where a volume starts, and whether that is at a deletion.
 type Start = (Arc<Replica>, Cursor, bool);
 
-type Fetch = BoxFuture<'static, (usize, Option<Result<Vec<Arc<Commit>>>>)>;
+type Fetch = BoxFuture<'static, (usize, Option<Result<Lot>>)>;
 
 struct Cursors {
     feeds: Arc<Feeds>,
@@ -75,6 +76,11 @@ struct Cursors {
     /// Volumes that wait for their turn to read the archive.
     behind: VecDeque<usize>,
     fetches: FuturesUnordered<Fetch>,
+    /// By volume, fetched commits that follow its cursor.
+    lots: BTreeMap<usize, Lot>,
+    /// The last item, until the reader asks for the next.
+    handed_out: Option<Counted>,
+    allowance: Option<Arc<dyn Allowance>>,
     /// The read that follows a lone volume's last portion, which runs while that is decoded.
     ahead: Option<Fetch>,
     /// For a feed that follows a prefix.
@@ -108,6 +114,9 @@ impl Feeds {
             table,
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
+            lots: BTreeMap::new(),
+            handed_out: None,
+            allowance: request.allowance,
             ahead: None,
             discovery: None,
             share: request.share,
@@ -160,14 +169,15 @@ impl Feeds {
             Some(_) => None,
             None => Some(self.starting[volume.shard().index()].acquire().await),
         };
-        let (replica, known) = self.reads.replica(&volume).await?;
+        // Boxed, as a thousand volumes of each feed may wait for their places.
+        let (replica, known) = Box::pin(self.reads.replica(&volume)).await?;
         let Some(cursor) = cursor else {
-            let head = self.reads.head_reaching(&volume, Lsn::EMPTY).await?;
+            let head = Box::pin(self.reads.head_reaching(&volume, Lsn::EMPTY)).await?;
             return Ok((replica, head.into(), head.deleted));
         };
         let head = match known {
             known if covers(&known) => known,
-            _ => self.reads.head_reaching(&volume, cursor.lsn).await?,
+            _ => Box::pin(self.reads.head_reaching(&volume, cursor.lsn)).await?,
         };
         match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
             Some(state) => {
@@ -192,15 +202,18 @@ impl Cursors {
     fn starts(
         &mut self,
         mut cursors: Vec<(VolumeName, Option<Cursor>)>,
-    ) -> Result<Vec<impl Future<Output = Result<Start>> + use<>>> {
+    ) -> Result<impl ExactSizeIterator<Item: Future<Output = Result<Start>> + Send> + use<>> {
         cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
         let own = self.names.len();
         cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
-        if let Err(refusal) = self.feeds.held.add(cursors.iter().map(|(volume, _)| volume), own) {
+        let covered = self.allowance.as_ref().map_or(Ok(()), |it| it.cover(self.names.len()));
+        let hold = |()| self.feeds.held.add(cursors.iter().map(|(volume, _)| volume), own);
+        if let Err(refusal) = covered.and_then(hold) {
             cursors.iter().for_each(|(volume, _)| _ = self.names.remove(volume));
             return Err(refusal);
         }
-        Ok(cursors.into_iter().map(|(v, c)| self.feeds.clone().start_cursor(v, c)).collect())
+        let feeds = self.feeds.clone();
+        Ok(cursors.into_iter().map(move |(volume, at)| feeds.clone().start_cursor(volume, at)))
     }
 
     fn watch(&mut self, (replica, cursor, is_deleted): Start) {
@@ -240,6 +253,7 @@ impl Cursors {
     }
 
     async fn next(&mut self) -> Result<Option<FeedItem>> {
+        self.handed_out = None;
         while !self.has_ended().await? {
             if self.feeds.env.is_stopping() {
                 return Err(Error::Unavailable(
@@ -256,7 +270,11 @@ impl Cursors {
                     match fetched {
                         // It has waited its time, and gives way once more.
                         None | Some(Err(Error::Overloaded(_))) => self.look(number)?,
-                        Some(commits) => Some(self.deliver_fetched(number, commits)?),
+                        Some(Ok(lot)) => self.deliver_fetched(number, lot)?,
+                        Some(Err(expired @ Error::Expired { .. })) => {
+                            Some(self.item(number, Err(expired), 0)?)
+                        }
+                        Some(Err(error)) => return Err(error),
                     }
                 }
                 number = alerts.next() => self.look(number)?,
@@ -293,7 +311,7 @@ impl Cursors {
             let (feeds, volume, lsn) = (self.feeds.clone(), replica.volume.clone(), cursor.lsn);
             async move { feeds.reads.head_reaching(&volume, lsn).await }
         };
-        ask_all(self.feeds.clone(), volumes.into_iter().map(ask).collect())
+        ask_all(self.feeds.clone(), Vec::from_iter(volumes.into_iter().map(ask)).into_iter())
     }
 
     /// Such a feed's decoder stands idle between two portions. Several volumes fill each other's gaps.
@@ -303,6 +321,7 @@ impl Cursors {
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let bytes_max = if self.has_portions_of_one() { FETCH_BYTES } else { ITEM_BYTES_MAX };
+        let bytes_max = bytes_max.min(self.feeds.shelf.item_bytes_max());
         let volume = &mut self.volumes[number];
         if volume.progress == Progress::InTable
             && let Some(cursor) = self.table.as_ref().and_then(|table| table.take_back(number))
@@ -312,6 +331,9 @@ impl Cursors {
         }
         if volume.progress != Progress::Watching || volume.brake.strong_count() > 0 {
             return Ok(None);
+        }
+        if let Some(lot) = self.lots.remove(&number) {
+            return self.deliver_fetched(number, lot);
         }
         let ahead = self.ahead.take_if(|_| number == 0);
         match volume.replica.after_for_feed(
@@ -345,24 +367,22 @@ impl Cursors {
         }
     }
 
-    fn deliver_fetched(
-        &mut self,
-        number: usize,
-        commits: Result<Vec<Arc<Commit>>>,
-    ) -> Result<FeedItem> {
-        match &commits {
-            Ok(commits) => self.advance(number, commits, false)?,
-            Err(Error::Expired { .. }) => {}
-            Err(error) => return Err(error.clone()),
+    fn deliver_fetched(&mut self, number: usize, lot: Lot) -> Result<Option<FeedItem>> {
+        let commits = lot.take(self.feeds.shelf.item_bytes_max());
+        if commits.is_empty() {
+            return self.look(number);
         }
-        if commits.is_ok() && self.has_portions_of_one() {
+        self.advance(number, &commits, false)?;
+        if !lot.is_empty() {
+            self.lots.insert(number, lot);
+        } else if self.has_portions_of_one() && !self.feeds.shelf.is_crowded() {
             let mut fetch = self.fetch(number);
             // The first poll starts its task.
             self.ahead =
                 Some((&mut fetch).now_or_never().map_or(fetch, |done| ready(done).boxed()));
         }
-        let bytes = commits.iter().flatten().map(|commit| commit.weight_bytes()).sum();
-        self.item(number, commits, bytes)
+        let bytes = commits.iter().map(|commit| commit.weight_bytes()).sum();
+        self.item(number, Ok(commits), bytes).map(Some)
     }
 
     fn item(
@@ -373,7 +393,9 @@ impl Cursors {
     ) -> Result<FeedItem> {
         let volume = self.volumes[number].replica.volume.clone();
         let is_one = self.volumes.len() == 1 && self.discovery.is_none() && self.share.is_none();
+        let handed_out = commits.as_ref().ok().and_then(|it| self.feeds.shelf.hand_out(it));
         let Some(lent) = &self.lent else {
+            self.handed_out = handed_out;
             return match commits {
                 Err(Error::Expired { oldest }) if !is_one => {
                     Err(Error::ExpiredIn { volume, oldest })
@@ -382,7 +404,7 @@ impl Cursors {
             };
         };
         let charge = (fetched_bytes > 0).then(|| lent.charge(fetched_bytes));
-        let brake = Brake::new(&self.alerts, number, charge);
+        let brake = Brake::new(&self.alerts, number, charge, handed_out);
         self.volumes[number].brake = Arc::downgrade(&brake);
         Ok(FeedItem::Portion(Portion { volume, commits, brake }))
     }
@@ -406,8 +428,17 @@ impl Cursors {
         Ok(())
     }
 
+    fn may_fetch(&self) -> bool {
+        let (is_crowded, fetches) = (self.feeds.shelf.is_crowded(), self.fetches.len());
+        match &self.lent {
+            Some(lent) => lent.has_room() && (fetches == 0 || !is_crowded),
+            None => fetches + self.lots.len() < if is_crowded { 1 } else { FETCHES_MAX },
+        }
+    }
+
     fn start_fetches(&mut self) {
-        while self.lent.as_ref().map_or(self.fetches.len() < FETCHES_MAX, Lent::has_room)
+        while !self.behind.is_empty()
+            && self.may_fetch()
             && let Some(number) = self.behind.pop_front()
         {
             self.fetches.push(self.fetch(number));
@@ -422,8 +453,15 @@ impl Cursors {
         let fetch = async move {
             let _charge = charge;
             let host = feeds.env.host.clone();
-            let read =
-                async move { feeds.reads.missed_commits(&replica, after, doubts_before).await };
+            let read = async move {
+                let Feeds { reads, shelf, .. } = &*feeds;
+                let read =
+                    reads.missed_commits(&replica, after, doubts_before, shelf.room()).await?;
+                // An empty lot would pass for one that has expired.
+                let whole =
+                    read.and_then(|it| check_no_gap(&replica.volume, after, &it).map(|_| it));
+                Some(whole.map(|commits| shelf.put(commits)))
+            };
             // On a task of its own, or a subscriber's pause would use up its time.
             let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
             (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
@@ -437,7 +475,7 @@ impl Cursors {
             let made = discovery.new_volumes(&self.feeds).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
             let starts = self.starts(cursors.collect())?;
-            if !starts.is_empty() {
+            if starts.len() > 0 {
                 ask_all(self.feeds.clone(), starts)
                     .await?
                     .into_iter()
@@ -498,23 +536,26 @@ impl Drop for Cursors {
 /// Checks that these commits are the ones after a cursor, and gives the state after them.
 pub fn check_follow_on(replica: &Replica, cursor: Cursor, commits: &[Arc<Commit>]) -> Result<Head> {
     let name = &replica.volume;
-    let follows_on =
-        commits.iter().zip(cursor.lsn.next().0..).all(|(commit, lsn)| commit.lsn().0 == lsn);
-    let Some(last) = commits.last().filter(|_| follows_on) else {
-        let reason = format!("its segments lack LSN {} of {name}", cursor.lsn.next());
-        return Err(Error::damaged(format!("shards/{}/", name.shard()), reason));
-    };
+    let last = check_no_gap(name, cursor.lsn, commits)?;
     match replica.state_at(cursor.lsn) {
         Some(state) => cursor.check(name, &state)?,
         None => cursor.check_next(name, &commits[0])?,
     }
-    Ok(last.head)
+    Ok(last)
+}
+
+fn check_no_gap(name: &VolumeName, after: Lsn, commits: &[Arc<Commit>]) -> Result<Head> {
+    let follows_on = commits.iter().zip(after.next().0..).all(|(it, lsn)| it.lsn().0 == lsn);
+    commits.last().filter(|_| follows_on).map(|last| last.head).ok_or_else(|| {
+        let reason = format!("its segments lack LSN {} of {name}", after.next());
+        Error::damaged(format!("shards/{}/", name.shard()), reason)
+    })
 }
 
 /// Awaits the answers on a task of its own, as a feed's pause would otherwise use up their time.
 async fn ask_all<T: Send + 'static>(
     feeds: Arc<Feeds>,
-    questions: Vec<impl Future<Output = Result<T>> + Send + 'static>,
+    questions: impl Iterator<Item: Future<Output = Result<T>> + Send> + Send + 'static,
 ) -> Result<Vec<T>> {
     let answers = stream::iter(questions).buffered(STARTS_AT_ONCE).try_collect();
     feeds.env.host.run(in_time(answers.boxed())).await

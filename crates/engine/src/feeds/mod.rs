@@ -2,13 +2,14 @@
 //!
 //! [`cursors`] is one feed. [`catalog`] finds the new volumes of a prefix, [`portions`] lets each
 //! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
-//! for those of its feeds that are current.
+//! for those of its feeds that are current. [`shelf`] bounds the commits that all of them hold.
 
 mod catalog;
 mod cursors;
 mod held;
 mod partial;
 mod portions;
+mod shelf;
 mod table;
 
 use std::sync::{Arc, atomic::AtomicUsize};
@@ -23,6 +24,9 @@ pub use table::Table;
 const STARTS_AT_ONCE: usize = 1024;
 /// The same for all of a node's feeds together, in each shard. Their questions go ahead of commits.
 const SHARD_STARTS_MAX: usize = STARTS_AT_ONCE / Shard::COUNT;
+/// The shelf holds one part in this many of the cache's size, and at least so many bytes.
+const SHELF_SHARE: usize = 8;
+const SHELF_BYTES_MIN: usize = 16 << 20;
 
 pub struct Feeds {
     env: Arc<Env>,
@@ -35,6 +39,7 @@ pub struct Feeds {
     starting: [Semaphore; Shard::COUNT],
     /// What all feeds of portions hold of the archive.
     lent_bytes: Arc<AtomicUsize>,
+    shelf: shelf::Shelf,
 }
 
 impl Feeds {
@@ -47,6 +52,9 @@ impl Feeds {
         let starting = std::array::from_fn(|_| Semaphore::new(SHARD_STARTS_MAX));
         let (catalogs, lent_bytes) = Default::default();
         let held = held::Held::new(replicas.budget.clone());
-        Arc::new(Self { env, routes, replicas, reads, catalogs, held, starting, lent_bytes })
+        let shelf_bytes = SHELF_BYTES_MIN.max(env.config.cache_bytes / SHELF_SHARE);
+        let shelf_bytes = shelf_bytes.min(env.config.tuning.fetch_bytes_max / 2);
+        let shelf = shelf::Shelf::new(shelf_bytes);
+        Arc::new(Self { env, routes, replicas, reads, catalogs, held, starting, lent_bytes, shelf })
     }
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use super::shelf::Counted;
 use crate::replicas::Alerts;
 
 /// The fetches and fetched portions that a feed may always have, and the most that it may.
@@ -39,6 +40,7 @@ pub struct Brake {
     alerts: Arc<Alerts>,
     number: usize,
     charge: Mutex<Option<Charge>>,
+    _handed_out: Option<Counted>,
 }
 
 impl Lent {
@@ -66,8 +68,13 @@ impl Drop for Charge {
 }
 
 impl Brake {
-    pub fn new(alerts: &Arc<Alerts>, number: usize, charge: Option<Charge>) -> Arc<Self> {
-        Arc::new(Self { alerts: alerts.clone(), number, charge: charge.into() })
+    pub fn new(
+        alerts: &Arc<Alerts>,
+        number: usize,
+        charge: Option<Charge>,
+        _handed_out: Option<Counted>,
+    ) -> Arc<Self> {
+        Arc::new(Self { alerts: alerts.clone(), number, charge: charge.into(), _handed_out })
     }
 }
 

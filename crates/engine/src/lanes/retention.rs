@@ -16,6 +16,9 @@ use crate::env::Env;
 /// A segment is stored after its commits, and the bucket's clock has whole seconds. So a merge that
 /// is due by the node's clock waits up to this long for the bucket's, and not for the next round.
 const CLOCK_WAIT: Duration = Duration::from_secs(3);
+/// The memory for consumers' cursors: one part in this many of the cache's size, and at least so much.
+const CONSUMERS_SHARE: usize = 8;
+const CONSUMERS_BYTES_MIN: usize = 64 << 20;
 
 /// The horizon by this node's clock, and the time by the bucket's.
 type Look = (Arc<Horizon>, Timestamp);
@@ -29,7 +32,9 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(env: Arc<Env>) -> Self {
-        let (consumers, pins) = (Consumers::new(env.store.clone()), Pins::new(env.clone()));
+        let bytes = CONSUMERS_BYTES_MIN.max(env.config.cache_bytes / CONSUMERS_SHARE);
+        let (consumers, pins) =
+            (Consumers::within(env.store.clone(), bytes), Pins::new(env.clone()));
         Self { consumers, pins, env, known: Mutex::default() }
     }
 

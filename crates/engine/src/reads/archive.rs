@@ -36,12 +36,13 @@ impl Reads {
     /// `None` if there is no gap by then, because the replica has started afresh.
     ///
     /// Feeds that wait at about the same place of a volume go together. Each block is then read and
-    /// unpacked once for all of them, however small the cache is.
+    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for `room`.
     pub async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
         after: Lsn,
         doubts_before: Timestamp,
+        room: impl Future<Output = ()>,
     ) -> Option<Result<Vec<Arc<Commit>>>> {
         let upto = || match replica.after_for_feed(after, doubts_before, 0, 0) {
             After::Gap(inside) => Some(inside.min(Lsn(after.0 + MISSED_COMMITS_MAX))),
@@ -51,6 +52,7 @@ impl Reads {
         let bytes =
             upto()?.since(after).clamp(READ_COMMITS_MIN, READ_COMMITS) as usize * COMMIT_BYTES;
         let turn = self.env.history.queue().turn(Need::CatchUp, place, bytes).await;
+        room.await;
         // The window has moved on meanwhile.
         let mut read = pin!(self.archived_log(&replica.volume, after, upto()?));
         let in_turn = timeout(TURN_MAX, &mut read).await;

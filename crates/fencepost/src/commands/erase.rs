@@ -112,7 +112,8 @@ async fn describe(store: &Store, states: &Erased, holder: &Holder) -> String {
         ),
         Holder::History(volume, oldest) => {
             let roll = Consumers::new(store.clone()).list().await.unwrap_or_default();
-            let behind = roll.iter().find(|(_, standing)| match standing.cursors.get(volume) {
+            let mut roll = roll.iter().map(|(name, packed)| (name, packed.unpack()));
+            let behind = roll.find(|(_, standing)| match standing.cursors.get(volume) {
                 Some(cursor) => *cursor < states[volume].lsn,
                 None => standing.has_prefix_of(volume),
             });

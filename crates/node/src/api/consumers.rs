@@ -10,7 +10,7 @@ use fencepost_consumers::{
 use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
 use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, Node, feed::check_cursors, new_id, since};
@@ -57,7 +57,7 @@ impl Iterator for Survey {
     type Item = Consumer;
 
     fn next(&mut self) -> Option<Consumer> {
-        let (name, standing) = self.found.next()?;
+        let (name, standing) = self.found.next().map(|(name, packed)| (name, packed.unpack()))?;
         let position = |(volume, after): (&VolumeName, Lsn)| Position {
             head: self.backlog.head(volume),
             lag_seconds: self.backlog.seconds(volume, after),
@@ -131,8 +131,8 @@ impl Caller {
             let gap = Gap { volume, first, last, time: consumers.now(), reason };
             gap.check(head.lsn)?;
             // A skip must not carry a cursor of a lost history over into this one.
-            let saved = consumers.resume(name, None).await?.unwrap_or_default();
-            if let Some(&saved) = saved.get(&gap.volume)
+            let saved = consumers.resume(name, None).await?.unwrap_or_default().remove(&gap.volume);
+            if let Some(saved) = saved
                 && let Err(diverged @ Error::Diverged { .. }) =
                     self.compare(&gap.volume, saved).await
             {
@@ -161,8 +161,12 @@ impl Caller {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
         let heads = self.heads_or_damage(&cursors);
-        let (heads, saved) = try_join(heads, self.node().consumers.resume(name, None)).await?;
-        let saved = saved.unwrap_or_default();
+        // Only the cursors that were sent are counted, so the others must not stay.
+        let saved = self.node().consumers.resume(name, None).map_ok(|all| {
+            let sent = all.into_iter().flatten().filter(|(it, _)| cursors.contains_key(it));
+            CheckedCursors::from_iter(sent)
+        });
+        let (heads, saved) = try_join(heads, saved).await?;
         let mut checks = Vec::new();
         for (volume, cursor) in &mut cursors {
             let moves = cursor.lsn > saved.get(volume).map_or(Lsn::EMPTY, |at| at.lsn);
@@ -232,9 +236,14 @@ impl Caller {
     /// The consumer with this name, if there is one. Without a name, all of them.
     pub async fn consumers(&self, name: Option<&str>) -> Result<Survey> {
         let find = async {
+            let mut _ticket = None;
             let found = match name {
                 Some(name) => {
-                    Vec::from_iter(self.standing(name).await?.map(|it| (name.into(), Arc::new(it))))
+                    let standing = self.standing(name).await?;
+                    let bytes = standing.as_ref().map_or(0, |it| it.cursors.len() * CURSOR_BYTES);
+                    let more = bytes.checked_sub(LOOKUP_BYTES);
+                    _ticket = more.map(|bytes| self.admit_read(bytes)).transpose()?;
+                    Vec::from_iter(standing.map(|it| (name.into(), Arc::new(it.into()))))
                 }
                 None => {
                     self.grant().may_observe()?;
@@ -256,8 +265,11 @@ impl Caller {
 
     /// Counts a survey that is to be spelled out all at once.
     pub fn admit_whole(&self, survey: &Survey) -> Result<Ticket> {
-        let positions =
-            survey.found.as_slice().iter().map(|(_, it)| survey.backlog.cursors(it).count());
+        let positions = survey
+            .found
+            .as_slice()
+            .iter()
+            .map(|(_, it)| survey.backlog.cursors(&it.unpack()).count());
         self.client().check_room()?;
         self.node().large_reads.admit(positions.sum::<usize>() * CURSOR_BYTES)
     }

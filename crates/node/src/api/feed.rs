@@ -7,11 +7,13 @@ use fencepost_core::{
     Changes, Commit, Cursor, Error, PageNo, PageSet, Patch, Result, VolumeName, Write, WriteRef,
     check_prefix,
 };
-use fencepost_service::{CursorTable, FeedItem, Follow};
+use fencepost_service::{Allowance, CursorTable, FeedItem, Follow};
 use futures::{StreamExt, future::Either, stream::BoxStream};
+use parking_lot::Mutex;
 
 use super::rows::{Merge, RowOptions, take_snapshots};
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, RowPart, delivery::Delivery};
+use crate::bounds::Ticket;
 
 /// What a feed counts as beside its cursors: its buffers, while its client keeps up.
 const FEED_BYTES: usize = 24 << 10;
@@ -110,6 +112,24 @@ impl Part {
     }
 }
 
+/// Counts a feed's volumes, beyond the `named` ones of its request.
+struct VolumesTicket {
+    named: usize,
+    ticket: Mutex<Ticket>,
+}
+
+impl Allowance for VolumesTicket {
+    fn cover(&self, volumes: usize) -> Result<()> {
+        self.ticket.lock().resize(volumes.saturating_sub(self.named) * CURSOR_BYTES)
+    }
+}
+
+impl std::fmt::Debug for VolumesTicket {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("VolumesTicket").finish_non_exhaustive()
+    }
+}
+
 impl Caller {
     /// Batches of steps. The feed does work only while it is polled.
     pub async fn follow(
@@ -142,9 +162,11 @@ impl Caller {
         request.cursors.iter().try_for_each(|(volume, _)| self.grant().may_read(volume))?;
         let looks_up =
             request.prefix.is_some() || (consumer.is_some() && request.cursors.is_empty());
-        let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
         let tables_bytes = rows.as_ref().map_or(0, |rows| rows.tables.weight_bytes());
+        let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
         ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
+        request.allowance =
+            Some(Arc::new(VolumesTicket { named, ticket: ticket.empty_twin().into() }));
         let mut fixed_snapshots = Cursors::new();
         let start = async {
             // A consumer that is to start at the heads must not be made before that.
@@ -192,9 +214,6 @@ impl Caller {
         let address = self.client().address;
         let name = consumer.map_or(address.to_string(), |name| format!("{name} at {address}"));
         let (first, feed) = self.answer(if looks_up { LOOKUP_BYTES } else { 0 }, start).await?;
-        if let Some(FeedItem::Started(cursors)) = &first {
-            ticket.grow(cursors.len().saturating_sub(named) * CURSOR_BYTES)?;
-        }
         let watch = self.observer().watch(name);
         Ok(Delivery::new(self.clone(), detail, first, fixed_snapshots, feed, watch, ticket))
     }

@@ -359,9 +359,13 @@ impl Caller {
 
     /// Admits and times a call that commits nothing.
     async fn answer<T>(&self, bytes: usize, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let large = || self.client().check_room().and(self.node().large_reads.admit(bytes));
-        let _tickets = ((bytes > SMALL_BYTES_MAX).then(large).transpose()?, self.admit(bytes)?);
+        let _tickets = self.admit_read(bytes)?;
         in_time(call).await
+    }
+
+    fn admit_read(&self, bytes: usize) -> Result<(Option<Ticket>, Ticket)> {
+        let large = || self.client().check_room().and(self.node().large_reads.admit(bytes));
+        Ok(((bytes > SMALL_BYTES_MAX).then(large).transpose()?, self.admit(bytes)?))
     }
 }
 

@@ -79,7 +79,11 @@ impl Budget {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.free_bytes.load(Relaxed) == self.0.limit_bytes
+        self.used_bytes() == 0
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.0.limit_bytes - self.0.free_bytes.load(Relaxed)
     }
 
     pub fn admit(&self, bytes: usize) -> Result<Ticket> {
@@ -173,6 +177,22 @@ impl Ledger {
 }
 
 impl Ticket {
+    /// Another share for the same holder.
+    pub fn empty_twin(&self) -> Self {
+        Self { ledger: self.ledger.clone(), holder: self.holder.clone(), bytes: 0 }
+    }
+
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        check_fits(bytes, self.ledger.limit_bytes)?;
+        if bytes > self.bytes {
+            return self.grow(bytes - self.bytes);
+        }
+        if bytes < self.bytes {
+            self.shrink(self.bytes - bytes);
+        }
+        Ok(())
+    }
+
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         check_fits(bytes, self.ledger.limit_bytes)?;
         let taken = match &self.holder {

@@ -10,12 +10,14 @@
 //! The node decides how long step 2 lasts, so a full budget simply refuses. The client decides how
 //! long steps 1 and 3 last, so a full pool first takes memory back from the slowest clients.
 //! Feeds and sessions stay open for as long as their clients like, so they have a budget
-//! in which the largest client gives way. All of these are [sized](sizes) by the node's memory.
+//! in which the largest client gives way. So have the [connections] themselves. All of these are
+//! [sized](sizes) by the node's memory.
 //!
 //! The node's time is shared by one queue, in which requests wait before they [start](starts).
 
 mod admission;
 mod budget;
+mod connections;
 mod fields;
 mod incoming;
 mod outgoing;
@@ -27,11 +29,12 @@ use std::{future::poll_fn, net::SocketAddr, pin::pin, sync::Arc, task::ready, ti
 
 use fencepost_core::Result;
 use tokio::task::yield_now;
-use tokio_util::sync::CancellationToken;
 
 pub use admission::Priority;
 use budget::ConnectionId;
 pub use budget::{Budget, Ticket};
+use connections::Connections;
+pub use connections::{Busy, Seat};
 pub use fields::{Schema, check_json, check_name_part, check_reads, method_at};
 use incoming::ReadBuffer;
 pub use incoming::{Intake, SMALL_BYTES_MAX};
@@ -50,6 +53,7 @@ pub struct Pools {
     buffers: Arc<Pool>,
     transfers: Arc<Pool>,
     streams: Budget,
+    pub connections: Connections,
     pub budgets: Budgets,
 }
 
@@ -60,8 +64,14 @@ impl Pools {
             buffers: Pool::new(budgets.buffers / 2, BUFFERS_PATIENCE),
             transfers: Pool::new(budgets.transfers, TRANSFERS_PATIENCE),
             streams: Budget::new(budgets.streams),
+            connections: Connections::new(budgets.all_connections()),
             budgets,
         }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        let pools = self.buffers.used_bytes() + self.transfers.used_bytes();
+        pools + self.streams.used_bytes() + self.connections.used_bytes()
     }
 }
 
@@ -72,16 +82,15 @@ pub struct Client {
     pools: Pools,
     id: ConnectionId,
     pub read_buffer: ReadBuffer,
-    /// Cancelled in order to close the connection, which frees all that is buffered for it.
-    evicted: CancellationToken,
+    pub seat: Arc<Seat>,
 }
 
 impl Client {
-    pub fn new(address: SocketAddr, encrypted: bool, pools: Pools) -> Arc<Self> {
-        let evicted = CancellationToken::new();
-        let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &evicted));
+    pub fn new(seat: Arc<Seat>, encrypted: bool, pools: Pools) -> Arc<Self> {
+        let address = seat.address;
+        let read_buffer = ReadBuffer::new(pools.buffers.hold(address, &seat.evicted));
         let id = ConnectionId::new(address);
-        Arc::new(Self { address, encrypted, pools, id, read_buffer, evicted })
+        Arc::new(Self { address, encrypted, pools, id, read_buffer, seat })
     }
 
     pub fn budgets(&self) -> &Budgets {
@@ -90,7 +99,7 @@ impl Client {
 
     /// Admits a feed or a session.
     pub fn stream(&self, bytes: usize) -> Result<Ticket> {
-        self.pools.streams.admit_from(self.id, &self.evicted, bytes)
+        self.pools.streams.admit_from(self.id, &self.seat.evicted, bytes)
     }
 
     /// Runs this client's connection until it ends or is evicted. It lets evicted ones go first.
@@ -103,12 +112,12 @@ impl Client {
             }
             connection.as_mut().poll(cx)
         });
-        self.evicted.run_until_cancelled(yielding).await;
+        self.seat.evicted.run_until_cancelled(yielding).await;
     }
 
     /// Counts memory that is taken already, and stays so until this client sends or reads more.
     pub fn buffer(&self, bytes: usize) -> Hold {
-        let hold = self.pools.buffers.hold(self.address, &self.evicted);
+        let hold = self.pools.buffers.hold(self.address, &self.seat.evicted);
         hold.set(bytes);
         hold.wait();
         hold
@@ -121,7 +130,7 @@ impl Client {
 
     /// Admits a transfer. It cannot be evicted until it begins to [wait](Hold::wait).
     pub fn transfer(&self, bytes: usize) -> Result<Hold> {
-        let hold = self.pools.transfers.hold(self.address, &self.evicted);
+        let hold = self.pools.transfers.hold(self.address, &self.seat.evicted);
         hold.try_set(budget::REQUEST_BYTES + bytes).map(|()| hold)
     }
 }

@@ -6,7 +6,7 @@ use std::{mem, pin::Pin, sync::Arc};
 use axum::body::{Body, Bytes, HttpBody};
 use hyper::body::{Frame, SizeHint};
 
-use super::{Client, Hold, budget::REQUEST_BYTES};
+use super::{Busy, Client, Hold, budget::REQUEST_BYTES};
 
 /// Frames leave in order, so one frame can stand for those before it. One in this many bytes does,
 /// which spares a feed's small frames the cost of counting.
@@ -21,6 +21,7 @@ pub struct Outgoing {
     /// In frames since the last one that was counted. The request itself goes with the first.
     uncounted_bytes: usize,
     is_first: bool,
+    _busy: Busy,
 }
 
 /// A frame's data. The connection drops it once it is written.
@@ -31,9 +32,9 @@ struct Queued {
 }
 
 impl Outgoing {
-    pub fn new(body: Body, client: &Client) -> Self {
+    pub fn new(body: Body, client: &Client, _busy: Busy) -> Self {
         let hold = Arc::new(client.buffer(0));
-        Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true }
+        Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true, _busy }
     }
 
     fn count(&mut self, data: Bytes) -> Bytes {

@@ -89,6 +89,10 @@ impl Pool {
         Hold { pool: self.clone(), key, share }
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
     /// Sees to it that `bytes` more fit under the limit, or refuses them.
     pub fn make_room(&self, bytes: usize) -> Result<()> {
         let fits = || self.used_bytes.load(Relaxed) + bytes <= self.limit_bytes;

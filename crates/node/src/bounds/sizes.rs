@@ -15,6 +15,10 @@ pub struct Budgets {
     pub(crate) buffers: usize,
     /// Feeds and sessions, for as long as they are open.
     pub(crate) streams: usize,
+    /// Connections, beyond those for which any node has room.
+    connections: usize,
+    /// Named consumers' stored cursors, in the same way.
+    consumers: usize,
     /// Decoders of rows.
     pub(crate) decoders: usize,
     /// Decoded requests of SQL over HTTP.
@@ -24,6 +28,9 @@ pub struct Budgets {
 }
 
 const MIB: usize = 1 << 20;
+/// So much of each fits in what a node takes anyway.
+const FREE_CONNECTIONS_BYTES: usize = 128 * MIB;
+const FREE_CONSUMERS_BYTES: usize = 64 * MIB;
 
 impl Budgets {
     /// Enough for one export, diff or restore, and for the largest commit that a client sends whole.
@@ -32,17 +39,21 @@ impl Budgets {
         transfers: 96 * MIB,
         buffers: 32 * MIB,
         streams: 64 * MIB,
+        connections: 0,
+        consumers: 0,
         decoders: 16 * MIB,
         sql_requests: 16 * MIB,
         sql: 96 * MIB,
     };
 
-    /// On a larger machine only those grow that hold something for each shop.
+    /// On a larger machine only those grow that hold something for each shop or client.
     pub const MOST: Self = Self {
         in_flight: 512 * MIB,
         transfers: 512 * MIB,
         buffers: 512 * MIB,
         streams: 2048 * MIB,
+        connections: 512 * MIB,
+        consumers: 256 * MIB,
         decoders: 256 * MIB,
         sql_requests: 512 * MIB,
         sql: 1536 * MIB,
@@ -61,7 +72,9 @@ impl Budgets {
             in_flight: size(|all| all.in_flight),
             transfers: size(|all| all.transfers),
             buffers: size(|all| all.buffers),
-            streams: size(|all| all.streams),
+            streams: size(|all| all.streams) + beyond / 8 * 3,
+            connections: size(|all| all.connections) + beyond / 8,
+            consumers: size(|all| all.consumers) + beyond / 8,
             decoders: size(|all| all.decoders) + beyond / 8,
             sql_requests: size(|all| all.sql_requests),
             sql: size(|all| all.sql) + beyond / 8,
@@ -70,8 +83,34 @@ impl Budgets {
 
     /// Their sum.
     pub fn total(&self) -> usize {
-        let Self { in_flight, transfers, buffers, streams, decoders, sql_requests, sql } = self;
-        in_flight + transfers + buffers + streams + decoders + sql_requests + sql
+        let Self {
+            in_flight,
+            transfers,
+            buffers,
+            streams,
+            connections,
+            consumers,
+            decoders,
+            sql_requests,
+            sql,
+        } = self;
+        in_flight
+            + transfers
+            + buffers
+            + streams
+            + connections
+            + consumers
+            + decoders
+            + sql_requests
+            + sql
+    }
+
+    pub(crate) fn all_connections(&self) -> usize {
+        FREE_CONNECTIONS_BYTES + self.connections
+    }
+
+    pub(crate) fn all_consumers(&self) -> usize {
+        FREE_CONSUMERS_BYTES + self.consumers
     }
 
     /// The part of `in_flight` that large reads and listings may take, so that commits find room.
@@ -95,13 +134,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_large_node_has_room_for_600_feeds_of_14000_volumes() {
+        let beside_default_caches = (16 << 30) - (4096 + 256 + 512) * MIB;
+        assert!(Budgets::within(beside_default_caches).streams > 600 * (14_000 * 400 + (32 << 10)));
+    }
+
+    #[test]
     fn the_budgets_fill_the_memory_that_they_are_given_and_no_more() {
         for bytes in (Budgets::LEAST.total()..Budgets::MOST.total()).step_by(37 * MIB + 1) {
             let total = Budgets::within(bytes).total();
-            assert!((bytes - 7 * MIB..=bytes).contains(&total), "{total} of {bytes}");
+            assert!((bytes - 9 * MIB..=bytes).contains(&total), "{total} of {bytes}");
         }
         assert_eq!(Budgets::within(0), Budgets::LEAST);
         let large = Budgets::within(Budgets::MOST.total() + (64 << 30));
-        assert_eq!(large.total(), Budgets::MOST.total() + (16 << 30));
+        assert_eq!(large.total(), Budgets::MOST.total() + (56 << 30));
     }
 }

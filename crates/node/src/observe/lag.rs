@@ -5,6 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 use fencepost_consumers::{Backlog, Consumers, Standing};
 use fencepost_core::{Result, Timestamp};
 use fencepost_service::Service;
+use futures::TryStreamExt;
 
 use super::{Behind, Lag, subscribers::Subscribers};
 
@@ -24,7 +25,8 @@ pub async fn of_subscribers(
     let all = all.iter().map(|it| (it.name.clone(), Arc::new(it.cursors.lock().clone().into())));
     let all = Vec::from_iter(all);
     backlog.date(&*service, &all).await;
-    let mut measured = Vec::from_iter(all.iter().map(|(name, it)| behind(name, it, &backlog)));
+    let mut measured =
+        Vec::from_iter(all.iter().map(|(name, it)| behind(name, &it.unpack(), &backlog)));
     // For that reason, a cursor past a head means nothing here.
     measured.iter_mut().for_each(|each| each.diverged = false);
     measured.sort_by_key(|each| Reverse(each.commits));
@@ -34,13 +36,17 @@ pub async fn of_subscribers(
 pub async fn of_consumers(service: Arc<dyn Service>, consumers: Consumers) -> Result<Lag> {
     // Taken first, as the cursors may move while they are listed.
     let now = consumers.now();
-    let all = consumers.list().await?;
-    let (copy, backlog) =
-        (consumers.unconfirmed().await?, Backlog::of(&*service, &all, now).await?);
-    let mut measured = Vec::from_iter(all.iter().map(|(name, standing)| {
-        let behind = behind(name, standing, &backlog);
-        Behind { diverged: behind.diverged || standing.is_unconfirmed(copy), ..behind }
-    }));
+    let (mut rolls, mut measured) = (consumers.rolls(), Vec::new());
+    while let Some(roll) = rolls.try_next().await? {
+        let (copy, backlog) =
+            (consumers.unconfirmed().await?, Backlog::of(&*service, &roll, now).await?);
+        for (name, packed) in roll {
+            let standing = packed.unpack_in_turn().await;
+            let behind = behind(&name, &standing, &backlog);
+            let diverged = behind.diverged || standing.is_unconfirmed(copy);
+            measured.push(Behind { diverged, ..behind });
+        }
+    }
     // One that has stopped in a quiet volume is few commits behind.
     measured.sort_by_key(|each| Reverse((each.diverged, each.seconds, each.commits)));
     Ok(shorten(measured, CONSUMERS_SHOWN_MAX))

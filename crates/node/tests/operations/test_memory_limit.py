@@ -2,12 +2,9 @@
 
 from urllib.request import urlopen
 
-import pytest
-
 import fencepost
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_measuring_lag_keeps_no_copy_of_every_cursor(start_cluster):
     cluster = start_cluster(nodes=2, latency="0")
     cursors = dict.fromkeys((f"marrowfield-grocers-store-{n:05}" for n in range(14_000)), 0)

@@ -1,0 +1,95 @@
+//! A consumer's standing in a few bytes for each cursor, where a map takes a hundred.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use fencepost_core::Lsn;
+
+use crate::{Cursors, Standing};
+
+/// With its entry in a census.
+const BASE_BYTES: usize = 512;
+const PREFIX_BYTES: usize = 64;
+
+/// A [`Standing`] at rest.
+#[derive(Debug, PartialEq)]
+pub struct Packed {
+    /// For each volume, how many bytes of the name before it are its own too, and the rest of its name.
+    names: Arc<[u8]>,
+    lsns: Box<[u8]>,
+    /// It has no cursors.
+    rest: Standing,
+}
+
+/// The lists of names that are in use. Consumers of the same volumes share one.
+pub type NameLists = BTreeSet<Arc<[u8]>>;
+
+impl Packed {
+    /// The standing that was packed.
+    pub fn unpack(&self) -> Standing {
+        let names: Vec<(usize, &str)> = postcard::from_bytes(&self.names).expect("we packed it");
+        let lsns: Vec<Lsn> = postcard::from_bytes(&self.lsns).expect("we packed it");
+        let mut name = String::new();
+        let volumes = names.into_iter().map(|(shared, rest)| {
+            name.replace_range(shared.., rest);
+            name.parse().expect("it was a volume's name")
+        });
+        Standing { cursors: volumes.zip(lsns).collect(), ..self.rest.clone() }
+    }
+
+    /// The same within a long list, in which other tasks must get their turn.
+    pub async fn unpack_in_turn(&self) -> Standing {
+        if self.lsns.len() > BASE_BYTES {
+            tokio::task::yield_now().await;
+        }
+        self.unpack()
+    }
+
+    /// Takes its names from `lists`, or adds them there and gives their bytes.
+    pub(crate) fn share_names(&mut self, lists: &mut NameLists) -> usize {
+        if let Some(known) = lists.get(&self.names) {
+            self.names = known.clone();
+        }
+        if lists.insert(self.names.clone()) { self.names.len() } else { 0 }
+    }
+
+    /// Without its names.
+    pub(crate) fn own_bytes(&self) -> usize {
+        let prefixes = self.rest.prefixes.iter().map(|prefix| PREFIX_BYTES + prefix.len());
+        BASE_BYTES + self.lsns.len() + prefixes.sum::<usize>()
+    }
+}
+
+impl From<Standing> for Packed {
+    fn from(mut rest: Standing) -> Self {
+        let (cursors, mut last) = (std::mem::take(&mut rest.cursors), "");
+        let names = Vec::from_iter(cursors.keys().map(|volume| {
+            let before = std::mem::replace(&mut last, volume.as_str());
+            let shared = before.bytes().zip(last.bytes()).take_while(|(a, b)| a == b).count();
+            (shared, &last[shared..])
+        }));
+        let names = postcard::to_stdvec(&names).expect("names are plain data");
+        let lsns = postcard::to_stdvec(&Vec::from_iter(cursors.values())).expect("so are LSNs");
+        Self { names: names.into(), lsns: lsns.into(), rest }
+    }
+}
+
+impl From<Cursors> for Packed {
+    fn from(cursors: Cursors) -> Self {
+        Standing::from(cursors).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_share_their_starts_come_back_whole() {
+        let long = "s".repeat(128);
+        let names = ["a", "shop", "shop-1", "shop-10", "shop-2", &long, "t"];
+        let lsns = [0, 1, 127, 128, 1 << 40, u64::MAX, 3].map(Lsn);
+        let cursors = Cursors::from_iter(names.map(|it| it.parse().unwrap()).into_iter().zip(lsns));
+        let standing = Standing { prefixes: ["shop-".into()].into(), ..cursors.into() };
+        assert_eq!(Packed::from(standing.clone()).unpack(), standing);
+    }
+}

@@ -1,0 +1,191 @@
+//! Bounds the commits that feeds hold for their readers, who may stop reading at any moment.
+//!
+//! What a feed has fetched waits on the node's *shelf*, as a [`Lot`]. It can be fetched again, so a
+//! crowded shelf drops what has lain there for a second. Further fetches wait until then.
+//!
+//! An item that a feed has handed to its reader cannot be taken back. So once readers hold much
+//! together, items get small. A reader that has stopped thus costs the others no fetch.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fencepost_core::Commit;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+/// A feed's own budget covers an item of this size. An item has at least one commit.
+const SMALL_ITEM_BYTES: usize = 16 << 10;
+const SHELF_LIFE: Duration = Duration::from_secs(1);
+
+pub struct Shelf {
+    /// With when each may be dropped, the oldest first.
+    lots: Mutex<VecDeque<(Instant, Weak<Place>)>>,
+    /// For each of the two tallies.
+    bytes_max: usize,
+    fetched: Arc<Tally>,
+    handed_out: Arc<Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    bytes: AtomicUsize,
+    has_fallen: Notify,
+}
+
+/// Bytes that count until this is dropped.
+pub struct Counted(Arc<Tally>, usize);
+
+/// The commits of one fetch that are yet to be handed out.
+pub struct Lot(Arc<Place>);
+
+/// `None` once its lot has expired.
+type Place = Mutex<Option<Left>>;
+
+struct Left {
+    commits: VecDeque<Arc<Commit>>,
+    /// All count until the last has gone, as they may share their buffers.
+    _counted: Counted,
+}
+
+impl Shelf {
+    pub fn new(bytes_max: usize) -> Self {
+        let (lots, fetched, handed_out) = Default::default();
+        Self { lots, bytes_max, fetched, handed_out }
+    }
+
+    /// The other half is for the fetches that are under way.
+    pub fn is_crowded(&self) -> bool {
+        self.fetched.bytes.load(SeqCst) > self.bytes_max / 2
+    }
+
+    /// Waits until a fetch may start.
+    pub async fn room(&self) {
+        loop {
+            let fallen = self.fetched.has_fallen.notified();
+            let Some(next_at) = self.expire() else { return };
+            _ = timeout_at(next_at, fallen).await;
+        }
+    }
+
+    /// Drops old lots while it is crowded. If it still is, gives when the next will be old.
+    fn expire(&self) -> Option<Instant> {
+        let mut lots = self.lots.lock();
+        while self.is_crowded() {
+            let (old_at, place) = lots.front()?;
+            if *old_at > Instant::now() {
+                return Some(*old_at);
+            }
+            place.upgrade().inspect(|place| *place.lock() = None);
+            lots.pop_front();
+        }
+        None
+    }
+
+    /// Keeps as many of the first commits as there is room for.
+    pub fn put(&self, mut commits: Vec<Arc<Commit>>) -> Lot {
+        let (count, bytes) = fitting(&commits, self.room_in(&self.fetched));
+        commits.truncate(count);
+        let left = Left { commits: commits.into(), _counted: self.fetched.count(bytes) };
+        let (place, mut lots) = (Arc::new(Mutex::new(Some(left))), self.lots.lock());
+        if lots.len() == lots.capacity() {
+            lots.retain(|(_, place)| place.strong_count() > 0);
+            let kept = lots.len();
+            lots.reserve(kept);
+        }
+        lots.push_back((Instant::now() + SHELF_LIFE, Arc::downgrade(&place)));
+        Lot(place)
+    }
+
+    /// The most that the next item may have.
+    pub fn item_bytes_max(&self) -> usize {
+        self.room_in(&self.handed_out)
+    }
+
+    /// Counts an item, unless it is small.
+    pub fn hand_out(&self, commits: &[Arc<Commit>]) -> Option<Counted> {
+        let (_, bytes) = fitting(commits, usize::MAX);
+        (bytes > SMALL_ITEM_BYTES).then(|| self.handed_out.count(bytes))
+    }
+
+    fn room_in(&self, tally: &Tally) -> usize {
+        self.bytes_max.saturating_sub(tally.bytes.load(SeqCst)).max(SMALL_ITEM_BYTES)
+    }
+}
+
+impl Lot {
+    /// Its next commits. There are none once it has expired.
+    pub fn take(&self, bytes_max: usize) -> Vec<Arc<Commit>> {
+        let Some(Left { commits, .. }) = &mut *self.0.lock() else { return Vec::new() };
+        let (count, _) = fitting(commits.make_contiguous(), bytes_max);
+        commits.drain(..count).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().as_ref().is_none_or(|left| left.commits.is_empty())
+    }
+}
+
+impl Tally {
+    fn count(self: &Arc<Self>, bytes: usize) -> Counted {
+        self.bytes.fetch_add(bytes, SeqCst);
+        Counted(self.clone(), bytes)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.bytes.fetch_sub(self.1, SeqCst);
+        self.0.has_fallen.notify_waiters();
+    }
+}
+
+/// How many of the first commits fit, and their bytes. The very first always does.
+fn fitting(commits: &[Arc<Commit>], bytes_max: usize) -> (usize, usize) {
+    let mut bytes = 0;
+    for (count, commit) in commits.iter().enumerate() {
+        match bytes + commit.weight_bytes() {
+            more if more > bytes_max && count > 0 => return (count, bytes),
+            more => bytes = more,
+        }
+    }
+    (commits.len(), bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use fencepost_core::{
+        Changes, CommitId, Head, Lsn, Proposal, Resize, Timestamp, Write, Writes, zero_page,
+    };
+
+    use super::*;
+
+    fn commits(count: usize) -> Vec<Arc<Commit>> {
+        let writes = Writes::pack([Write::whole(0, zero_page()).borrowed()].into_iter());
+        let proposal = Proposal {
+            volume: "shop".parse().unwrap(),
+            id: CommitId::from_random(0),
+            base: Lsn::EMPTY.into(),
+            reads: None,
+            changes: Changes::Inline(writes.unwrap()),
+            resize: Resize::Fit,
+            attributes: Default::default(),
+        };
+        let commit = Arc::new(proposal.into_commit(&Head::default(), Timestamp(1)));
+        vec![commit; count]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn readers_that_have_stopped_hold_a_fetch_up_for_a_second_and_make_items_small() {
+        let (shelf, began) = (Shelf::new(100 * commits(1)[0].weight_bytes()), Instant::now());
+        let [first, second, third] = [40, 40, 40].map(|count| shelf.put(commits(count)));
+        shelf.room().await;
+        assert_eq!(began.elapsed(), SHELF_LIFE);
+        assert!(first.is_empty() && second.is_empty());
+        let _stopped = shelf.hand_out(&commits(100));
+        assert_eq!(third.take(shelf.item_bytes_max()).len(), 3);
+        assert_eq!(third.take(usize::MAX).len(), 17, "only 20 had found room");
+    }
+}

@@ -1,0 +1,8 @@
+# Idle connections took a node past its memory
+
+- **Found by:** the manual, which exempted them. An independent test of old leads, by a model, then showed it.
+- **How it showed:** Up to 19,000 tills each sent one commit over HTTP/2, and kept their connections. A node of 1 GiB passed that.
+- **Cause:** Nothing counted a connection's own buffers. They take 25 KiB in HTTP/1.1, and took 50 in HTTP/2 after such a commit.
+- **Fix:** Connections have a budget, in `node/src/bounds/connections.rs`. When it is full, the longest idle are closed. Clients' busy connections may take three quarters of it, and further ones get `overloaded`, so other nodes and health checks always get in. The same load leaves 1,619 connections and 578 MiB.
+- **Tests:** `idle_connections` in `fencepost`'s `heap` tests, and `the_longest_idle_makes_room_and_busy_ones_always_leave_some` in `node`.
+- **Cost:** A node of 1 GiB serves about 1,200 busy connections in HTTP/2, or 3,500 in HTTP/1.1. With the budget for consumers, it takes an eighth from what the others grow by between 1 and 10 GiB.
