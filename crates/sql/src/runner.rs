@@ -11,6 +11,7 @@
 
 mod attempt;
 pub mod cores;
+mod pool;
 mod seats;
 mod settling;
 pub mod threads;

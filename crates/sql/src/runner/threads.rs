@@ -14,18 +14,20 @@ use std::time::Duration;
 
 use fencepost_core::Error;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::pool::Pool;
 use crate::limits::node_bytes_max;
-use crate::sqlite::memory;
 
 /// The places for each kind of reader. A writer may wait for pages, so those kinds have more.
 const READERS_MAX: usize = 64;
 const WRITERS_MAX: usize = 512;
 /// What the allocator keeps for a thread that has run SQL.
 const THREAD_BYTES: usize = 2 << 20;
+/// A thread that has had no work for this long ends, and gives that back.
+const IDLE_MAX: Duration = Duration::from_secs(10);
 /// A volume takes at most one in this many of a kind's places.
 const VOLUME_SHARE: usize = 8;
 /// A run without a turn gives way to the node's own threads, and to runs for which writers wait.
@@ -64,9 +66,6 @@ pub struct Share {
     probation: [AtomicU8; KINDS.len()],
 }
 
-/// A runtime of which only the blocking threads are used.
-struct Pool(Option<Runtime>);
-
 impl Kind {
     fn places(self) -> usize {
         match self {
@@ -78,9 +77,10 @@ impl Kind {
 
 impl Threads {
     pub fn start() -> Self {
+        let threads_max = KINDS.map(Kind::places).iter().sum::<usize>() + WRITERS_MAX;
         Self {
-            usual: Pool::new("sql-writer", || {}),
-            lowered: Pool::new("sql-reader", lower_priority),
+            usual: Pool::new("sql-writer", threads_max, IDLE_MAX, || {}),
+            lowered: Pool::new("sql-reader", threads_max, IDLE_MAX, lower_priority),
             places: KINDS.map(|kind| Semaphore::new(kind.places())),
             apart_until: KINDS.map(|_| Instant::now().into()),
         }
@@ -111,11 +111,11 @@ impl Threads {
         let _of_node = self.places[kind as usize].acquire().await;
         let (work, caller) = (prepare.await?, Handle::current());
         let pool = if kind == Kind::Writing { &self.usual } else { &self.lowered };
-        let run = pool.0.as_ref().expect("it is not dropped").spawn_blocking(move || {
+        let run = pool.run(move || {
             let _held = (caller.enter(), of_volume);
             work()
         });
-        run.await.map_err(|why| Error::Unavailable(why.to_string()))
+        run.await.map_err(|_| Error::Unavailable("the thread of this SQL has failed".into()))
     }
 }
 
@@ -133,25 +133,6 @@ impl Share {
             if was_long { PROBATION_RUNS } else { runs.load(Relaxed).saturating_sub(1) },
             Relaxed,
         );
-    }
-}
-
-impl Pool {
-    fn new(name: &str, on_start: fn()) -> Self {
-        let mut builder = Builder::new_current_thread();
-        builder
-            .max_blocking_threads(KINDS.map(Kind::places).iter().sum::<usize>() + WRITERS_MAX)
-            .thread_name(name)
-            .thread_stack_size(memory::STACK_BYTES)
-            .on_thread_start(on_start);
-        let threads = fencepost_bucket::with_lasting_threads(&mut builder);
-        Self(Some(threads.expect("a runtime without drivers needs nothing of the system")))
-    }
-}
-
-impl Drop for Pool {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
