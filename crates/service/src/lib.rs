@@ -217,6 +217,11 @@ pub trait Transaction: Send + Sync {
     /// The volume's size as this attempt sees it.
     fn page_count(&self) -> u32;
 
+    /// The memory of the commits that it keeps on top of its durable state. A read can add to that.
+    fn held_bytes(&self) -> usize {
+        0
+    }
+
     /// The commits that lead to the state that this attempt sees: from the one that a client has,
     /// if that is a recent durable state, and otherwise from the last durable one.
     async fn commits_since(&self, have: Have) -> Result<CommitsSince>;

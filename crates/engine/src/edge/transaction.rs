@@ -222,6 +222,11 @@ impl Transaction for Attempt {
         self.view.base
     }
 
+    fn held_bytes(&self) -> usize {
+        let lists = [&self.view.provisional].into_iter().chain(self.whole.get());
+        lists.flat_map(|commits| commits.iter()).map(|commit| commit.weight_bytes()).sum()
+    }
+
     fn page_count(&self) -> u32 {
         self.view.page_count
     }

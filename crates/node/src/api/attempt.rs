@@ -8,6 +8,7 @@ use fencepost_core::{
 };
 use fencepost_service::{At, CommitsSince, Outcome, Transaction};
 use futures::future::{BoxFuture, FutureExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -19,6 +20,8 @@ use crate::observe::Operation;
 const READER_TURN_MAX: Duration = Duration::from_millis(100);
 /// How often to ask whether the commits that an attempt sees have been saved.
 const SAVED_POLL: Duration = Duration::from_millis(5);
+/// An attempt that keeps no more of commits than this needs no ticket for them.
+const UNCOUNTED_BYTES_MAX: usize = 4 << 10;
 
 /// One attempt at a transaction.
 pub struct Attempt {
@@ -26,6 +29,8 @@ pub struct Attempt {
     transaction: Box<dyn Transaction>,
     /// Set if its client asked for a turn, and so may be unable to run it again.
     _turn: Option<TaskTrackerToken>,
+    /// Counts the commits that it keeps, which its client may do for minutes.
+    held: Mutex<Option<Ticket>>,
 }
 
 /// How an attempt ended.
@@ -54,7 +59,7 @@ impl Future for Committing {
             Outcome::Again(_) => Operation::Retry,
         };
         self.caller.observer().succeeded(operation, self.began);
-        Poll::Ready(Ok(ending(self.volume.clone(), outcome)))
+        Poll::Ready(self.caller.ending(self.volume.clone(), outcome))
     }
 }
 
@@ -83,9 +88,9 @@ impl Caller {
         read_bytes(first_pages)?;
         // A reader gets no short turn on them.
         let first_pages = if self.grant().may_write(&volume).is_ok() { first_pages } else { &[] };
-        let _turn = turn.map(|_| self.admit_turn(&volume)).transpose()?;
+        let token = turn.map(|_| self.admit_turn(&volume)).transpose()?;
         let transaction = self.answer(0, self.service().begin(&volume, turn, first_pages)).await?;
-        Ok(Attempt { volume, transaction, _turn })
+        self.open(volume, transaction, token)
     }
 
     /// [`Caller::begin`] with a turn, for a client that asks again for as long as it has to wait.
@@ -96,13 +101,42 @@ impl Caller {
         waiter: NonZeroU64,
         first_pages: &[PageNo],
     ) -> Result<Attempt> {
-        let _turn = self.admit_turn(&volume).map(Some)?;
+        let token = self.admit_turn(&volume).map(Some)?;
         read_bytes(first_pages)?;
         let wait = async {
             self.service().begin(&volume, None, &[]).await?.wait_for_turn(hold, waiter).await
         };
         let transaction = self.answer(0, wait).await?;
-        Ok(Attempt { volume, transaction, _turn })
+        self.open(volume, transaction, token)
+    }
+
+    fn open(
+        &self,
+        volume: VolumeName,
+        transaction: Box<dyn Transaction>,
+        _turn: Option<TaskTrackerToken>,
+    ) -> Result<Attempt> {
+        let attempt = Attempt { volume, transaction, _turn, held: Mutex::default() };
+        self.count_held(&attempt).map(|()| attempt)
+    }
+
+    fn ending(&self, volume: VolumeName, outcome: Outcome) -> Result<Ending> {
+        match outcome {
+            Outcome::Done(lsn) => Ok(Ending::Done(lsn)),
+            Outcome::Again(transaction) => self.open(volume, transaction, None).map(Ending::Again),
+        }
+    }
+
+    fn count_held(&self, attempt: &Attempt) -> Result<()> {
+        // They are other writers' commits, so this client must never hear that they are too large.
+        let bytes = attempt.transaction.held_bytes().min(self.client().budgets().streams / 2);
+        if bytes <= UNCOUNTED_BYTES_MAX {
+            return Ok(());
+        }
+        match &mut *attempt.held.lock() {
+            Some(ticket) => ticket.resize(bytes),
+            none => self.admit_stream(bytes).map(|ticket| *none = Some(ticket)),
+        }
     }
 
     fn admit_turn(&self, volume: &VolumeName) -> Result<TaskTrackerToken> {
@@ -118,10 +152,11 @@ impl Caller {
 
     pub async fn read_in(&self, attempt: &Attempt, pages: &[PageNo]) -> Result<Vec<Page>> {
         if pages.is_empty() {
-            return Ok(Vec::new());
+            return self.count_held(attempt).map(|()| Vec::new());
         }
         let read = self.observer().time(Operation::Read, attempt.transaction.read(pages));
-        self.answer(read_bytes(pages)?, read).await
+        let pages = self.answer(read_bytes(pages)?, read).await?;
+        self.count_held(attempt).map(|()| pages)
     }
 
     /// The same for a few pages, if they are in memory.
@@ -196,13 +231,6 @@ impl Caller {
             retry = retry.min(Some(READER_TURN_MAX));
         }
         let _ticket = self.admit_reads(Some(&reads))?;
-        Ok(ending(volume, self.answer(0, transaction.confirm(reads, retry)).await?))
-    }
-}
-
-fn ending(volume: VolumeName, outcome: Outcome) -> Ending {
-    match outcome {
-        Outcome::Done(lsn) => Ending::Done(lsn),
-        Outcome::Again(transaction) => Ending::Again(Attempt { volume, transaction, _turn: None }),
+        self.ending(volume, self.answer(0, transaction.confirm(reads, retry)).await?)
     }
 }

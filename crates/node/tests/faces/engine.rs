@@ -242,7 +242,8 @@ impl Service for Scripted {
     ) -> Result<Box<dyn Transaction>> {
         behave(volume).await?;
         let warmed = (volume.as_str() == "cold").then(|| self.release.clone());
-        Ok(Box::new(Attempt { _open: self.attempts.clone(), warmed }))
+        let held_bytes = if volume.as_str() == "queued" { 1 << 20 } else { 0 };
+        Ok(Box::new(Attempt { _open: self.attempts.clone(), warmed, held_bytes }))
     }
 
     async fn preview(
@@ -284,12 +285,17 @@ struct Attempt {
     _open: Arc<()>,
     /// What its reads wait for.
     warmed: Option<CancellationToken>,
+    held_bytes: usize,
 }
 
 #[async_trait]
 impl Transaction for Attempt {
     fn base(&self) -> Base {
         Base::default()
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.held_bytes
     }
 
     fn page_count(&self) -> u32 {

@@ -107,6 +107,17 @@ async fn leaked_attempts_give_way_to_another_client() {
 }
 
 #[tokio::test]
+async fn the_commits_that_open_attempts_keep_are_counted() {
+    let node = Node::within(Budgets::LEAST, None, "");
+    let mut session = Session::open(node.grpc().await).await.unwrap();
+    let begin = Kind::Begin(proto::Begin { volume: "queued".into(), ..Default::default() });
+    assert_eq!(session.failures(100, begin).await, ["overloaded"; 37]);
+    assert_eq!(open_attempts(&node), 63);
+    drop(session);
+    eventually("the room comes back", async || node.server.counted_bytes() < 1 << 20).await;
+}
+
+#[tokio::test]
 async fn leaked_feeds_give_way_to_another_client() {
     let (node, mut leaks) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
     let cursor = |n| proto::Cursor { volume: format!("v{n}"), ..Default::default() };

@@ -1,0 +1,9 @@
+# An open attempt kept commits that nothing counted
+
+- **Found by:** a reading of the code, by a model. It was not shown on real nodes.
+- **How it would show:** An attempt counted as 1 KiB. It kept the commits that were queued when it got its turn, for up to 10 minutes, and a session may have 32,768 attempts.
+- **Cause:** Those commits belong to the attempt's view, of which the node's budgets knew nothing.
+- **Fix:** Past 4 KiB they count among the client's feeds and sessions, when the attempt opens and after each read. Without room, the call gets `overloaded`.
+- **Test:** `the_commits_that_open_attempts_keep_are_counted` in `node`'s `faces` tests, with a scripted engine.
+- **Cost:** A sum over those commits for each attempt, and a lock for one that keeps more. Attempts that share commits each count them.
+- **What is left:** The turns of a node's own SQL are not counted so.
