@@ -77,6 +77,8 @@ The hot path did not measurably change. `cargo bench -p fencepost-node` on a qui
 - An open attempt is counted, but does not expire, and the commits that its turn pins are not counted.
 - Idle connections are bounded only by the limit on open files. The queues of links between nodes are bounded by time, not bytes.
 
+Since counted: [volumes that join a feed](bugs/volumes-of-prefix-feeds-pass-the-memory.md), [an attempt's commits](bugs/attempts-keep-uncounted-commits.md) and [connections](bugs/idle-connections-pass-the-memory.md).
+
 ## An honest writer lost its connection in a flood
 
 The flood of slow bodies closed a bystander's connection in about two runs of five. The first guess was its small request, which can be the oldest share when the

@@ -18,7 +18,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
 - With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
-- A node counts no memory for an idle connection. Only its limit on open files bounds their number.
 - A commit was lost with its lane, and the next writer then kept its turn open. The first writer's resend got no answer within its timeout, so the outcome stayed unknown. That is [fixed](bugs/resend-waits-behind-a-turn.md).
 - With 14 nodes under faults, on a machine with a load of 110 to 190, one answer in SQL took 10.01 s against the limit of 10, and several took 9.6 s. Runs on a quieter machine met the limit.
 

@@ -165,3 +165,14 @@ fn measuring_the_lag_of_many_consumers() {
         node.stays_within(CENSUS_READS_BYTES, list).await;
     });
 }
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic = "the heap has passed the count"]
+fn commits_that_wait_for_compaction() {
+    rig::with_flush_gap(std::time::Duration::from_secs(3600), async |node| {
+        let commit = async |n| node.commit(&format!("shop-{n}"), inline((0..64).map(page))).await;
+        let bytes = 4 * (REQUEST_BYTES + 64 * PAGE_BYTES);
+        node.stays_within(bytes, stream::iter(0..128).for_each_concurrent(4, commit)).await;
+    });
+}

@@ -1,5 +1,6 @@
 //! A whole node in this process, and clients that take next to nothing from its heap.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::{ops::Range, time::Duration};
 
@@ -32,6 +33,9 @@ const LATENCY: Duration = Duration::from_millis(10);
 #[derive(Default)]
 struct Remote(MemoryBucket);
 
+/// All that was put into buckets. It is on the heap, but is not the node's.
+static STORED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
 #[async_trait]
 impl Bucket for Remote {
     async fn get(&self, key: &str, at: Option<Range<u64>>) -> Result<Option<Object>, BucketError> {
@@ -49,6 +53,7 @@ impl Bucket for Remote {
         _: Pace,
     ) -> Result<Version, BucketError> {
         sleep(LATENCY).await;
+        STORED_BYTES.fetch_add(bytes.len(), Relaxed);
         self.0.put(key, Bytes::copy_from_slice(&bytes), condition).await
     }
 
@@ -67,18 +72,22 @@ pub struct Node {
     server: Server,
 }
 
-/// The allocator counts for the whole process, so one test runs at a time.
 pub fn with_node(test: impl AsyncFnOnce(&Node)) {
+    with_flush_gap(20 * LATENCY, test);
+}
+
+/// The allocator counts for the whole process, so one test runs at a time.
+pub fn with_flush_gap(flush_gap: Duration, test: impl AsyncFnOnce(&Node)) {
     static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock().unwrap_or_else(PoisonError::into_inner);
     fencepost_bucket::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let run = async { test(&Node::start().await).await };
+    let run = async { test(&Node::start(flush_gap).await).await };
     runtime.block_on(async { tokio::time::timeout(Duration::from_secs(300), run).await.unwrap() });
 }
 
 impl Node {
-    async fn start() -> Self {
+    async fn start(flush_gap: Duration) -> Self {
         let store = Store::new(Arc::new(Remote::default()), SystemHost::shared());
         let server = Server::bind(([127, 0, 0, 1], 0).into(), Budgets::LEAST).unwrap();
         let (address, membership) = (server.address().to_string(), Membership::new(store.clone()));
@@ -93,7 +102,7 @@ impl Node {
             cache_bytes: CACHE_BYTES,
             window_bytes: WINDOW_BYTES,
             tuning: Tuning {
-                flush_gap: 20 * LATENCY,
+                flush_gap,
                 flush_gap_per_shard: Duration::ZERO,
                 // The bucket is on this heap too, so it must neither grow nor shrink by itself.
                 collect_delay: Duration::from_secs(3600),
@@ -119,11 +128,12 @@ impl Node {
         }
         let (heap_bytes, counted_bytes) = (HEAP.current_usage(), self.server.counted_bytes());
         HEAP.reset_peak_usage();
+        STORED_BYTES.store(0, Relaxed);
         let open = load.await;
-        let grown = HEAP.peak_usage().saturating_sub(heap_bytes);
+        let grown = HEAP.peak_usage().saturating_sub(heap_bytes + STORED_BYTES.load(Relaxed));
         let counted = self.server.counted_bytes().saturating_sub(counted_bytes) + passing_bytes;
         println!("the heap grew by {} KiB, and {} KiB count", grown >> 10, counted >> 10);
-        assert!(grown <= counted + FIXED_BYTES);
+        assert!(grown <= counted + FIXED_BYTES, "the heap has passed the count");
         open
     }
 
