@@ -13,6 +13,8 @@ use super::survey::Survey;
 
 /// However often readiness is asked for, the bucket is read at most once in this time.
 const PROBE_AGE_MAX: Duration = Duration::from_secs(1);
+/// An older probe keeps no node ready. This includes the 2 s of waiting for a newer one.
+const READY_AGE_MAX: Duration = Duration::from_secs(4);
 /// While a lane changes hands, no node has a link to it. They must not all fail a probe for that.
 const LINK_WAIT_MAX: Duration = Duration::from_secs(2);
 const LINK_LOOK_GAP: Duration = Duration::from_millis(20);
@@ -47,7 +49,8 @@ impl Readiness {
         if self.service.status().lanes.iter().all(|lane| lane.damage.is_some()) {
             return Some("the bucket is damaged; `fencepost status` and the log say how\n");
         }
-        match tokio::join!(self.reads_bucket(), timeout(LINK_WAIT_MAX, self.linked())) {
+        match tokio::join!(self.reads_bucket(READY_AGE_MAX), timeout(LINK_WAIT_MAX, self.linked()))
+        {
             (false, _) => Some("this node cannot read its bucket\n"),
             (_, Err(_)) => Some("this node reaches no sequencer; its log may say why\n"),
             _ => None,
@@ -68,7 +71,7 @@ impl Readiness {
     pub async fn while_bucket_answers<T>(&self, job: impl Future<Output = T>) -> Option<T> {
         let fails = async || {
             sleep(BUCKET_LOOK_GAP).await;
-            !self.reads_bucket().await
+            !self.reads_bucket(Duration::MAX).await
         };
         tokio::select! {
             biased;
@@ -77,8 +80,10 @@ impl Readiness {
         }
     }
 
-    async fn reads_bucket(&self) -> bool {
-        self.store.is_throttled() || self.probe.get(PROBE_AGE_MAX).await.is_ok()
+    /// While a probe is late, the one before counts, up to `age_max`.
+    async fn reads_bucket(&self, age_max: Duration) -> bool {
+        self.store.is_throttled()
+            || self.probe.get(PROBE_AGE_MAX).await.is_ok_and(|((), age)| age <= age_max)
     }
 
     async fn linked(&self) {

@@ -118,6 +118,22 @@ def test_a_node_that_once_crashed_leaves_nothing_behind_when_it_stops(start_clus
     assert f":{node.port} " not in cluster.run("upgrade")
 
 
+def test_an_old_probe_keeps_no_node_ready_whose_bucket_hangs(start_cluster, eventually):
+    cluster = start_cluster(nodes=1)
+
+    def objection():
+        try:
+            return Access().http.open(f"{cluster.urls[0]}/readyz").close()
+        except HTTPError as refusal:
+            return refusal.read()
+
+    eventually(lambda: objection() is None)
+    cluster.set_store_faults({"kind": "hang", "path": "identity"})
+    # A balancer's gap between two probes. Any longer one must do as well.
+    time.sleep(2.5)
+    assert objection() == b"this node cannot read its bucket\n"
+
+
 def test_a_node_that_reads_its_bucket_but_has_no_sequencer_is_not_ready(start_cluster):
     cluster = start_cluster(nodes=0)
     cluster.set_store_faults({"kind": "outage", "path": "lanes/00/0"})
