@@ -14,3 +14,5 @@ That such a pause happened in CI is an inference. In one run of the whole suite,
 A stall of a node, and any other error, fails the test as before. With twelve pauses of 0.6 to 2.8 s, 4 runs of 4 pass.
 
 **Cost.** None.
+
+A second reader, a model, [closed two gaps](../loosened-tests.md#tills-that-sell-again) in that watch.

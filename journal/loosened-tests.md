@@ -1,0 +1,44 @@
+# A second reading of the tests that were loosened
+
+A model that wrote none of these changes judged each one. A test came back, unless its replacement was as strict or no promise was broken.
+
+## Changed before 0.5
+
+| commit | change | verdict |
+|---|---|---|
+| 2f9673a0 | The planner's tests of thin hubs tell it their bandwidth, and one test went. | **It hid two failures.** Without that setting, the relief is taken back after each shrink delay, and links that are full only at times get none. `weak_hubs_keep_their_relief_although_the_bandwidth_is_not_set` and `links_that_are_full_only_at_times_get_relief_too` are expected to fail. No fix was tried. The tests of the learned figure itself stay out, as it no longer exists. |
+| e96b2245 | A slow commit's put hangs, where it was refused. | Right. A node may give a refused put up, and the test is about a commit that is saved in the end. Its assertions and times are the same. |
+| 7f58dbb3 | A readiness test's outage spares the manifest. | Right. With all of `lanes/` out, the node waits for its store and never serves, so the test cannot ask it. That was tried again. |
+| fde8c49a | The random SQL writes no empty blobs. | **Narrower than it had to be.** Only an index on `substr` refuses them, as the manual says and `test_rare_values.py` checks. Each seed now also runs with empty blobs and a plain index. |
+| ab0685f7 | A bound on copied bytes went. | The bound could not fail, as it left out the answers to calls. **It is back** on a count of those: 401 pages for 400, on each seed. A lower bound keeps it from going blind again. |
+
+Sixteen expected failures had gone too, in e8012b9c, 904e0387, 9afebe5c, 0d957a57 and dccce724. Fifteen are back: the stopped clock and the connection that loaded the extension pass, and the others are strictly expected to fail.
+The last was `wal_checkpoint` after a note. It breaks no promise, since a note is a write, and a test shows that a file refuses the pragma after any write.
+
+## Changed since 0.5
+
+| test | verdict |
+|---|---|
+| A damaged backup | **It was weaker:** it emptied `shards/` before it looked. Now a dry run, a missing object and a damaged generation must leave nothing. Other damage may leave only the marker and sound copies, on which no node starts and the next recovery succeeds. |
+| A late generation in the sweep | **It was narrower.** It now has real objects, and generations of both releases. One that came back whole may stay, as a slow move looks the same. A new test shows that it can be recovered, and expires on time. |
+| A revoked token's feed | **It was weaker:** its 10 s began only after a wait of 10 s. They begin at the revocation again. |
+| The age of a result that stands in for a late one | **It hid [a regression of `/readyz`](bugs/old-probe-keeps-a-node-ready.md).** Lag comes with its age, so there it is right. |
+| The check of saved cursors | Stricter, but nothing showed that. A doctored record now stores a refused save. |
+| `--timeout 1` for a dead node | As strict: 0.5 bounded no time, and the cause and exit code are the same. The default gave them after 29 s, within the 30 that both manuals state. |
+| Exit code 2 for a token with no scope | As strict. That is wrong usage, and still no token is printed. |
+| A request that is still arriving; the rotation; frames over TLS | The first two keep their assertions and times. The third now checks the errors' codes. |
+| SQL's faults on `/lanes/` | As strict. Only the setting up spares the manifest, which a lone node now reads for a fresh head. |
+| Writes that do not wait for an unsaved commit; the reads of `ADD COLUMN` | Looser, each as the price of a fix for a wrong answer. The first keeps the writes to other pages. The second has a bound for that table alone, and a test that no reader can do with less. |
+| A block whose write is refused | The old first statement is now refused itself. The assertions are the same. |
+| A fork with a wrong `base`; `-- down` in a migration; `--take-over` after a recovery | Each follows a fix, and refuses with nothing changed. |
+| The relays' deposed sequencer; a source that was put back; exclusive locking; workers' shares; imports that wait for room | Each keeps its assertions. The first four have more cases, and the last only makes its bytes earlier. |
+
+**A recovery that meets damage cannot safely delete what it wrote,** as 0.5 promised. A delete can [land after the next recovery](bugs/late-delete-empties-a-recovered-cluster.md), which uses the same keys and bytes, so no condition would stop it.
+Reading the whole backup first would keep the prefix empty, but every recovery would then read it twice. `--dry-run` does that for those who want it.
+
+## Tills that sell again
+
+Since db213850, a test's till repeats a sale that got `SQLITE_BUSY` while its own process stood still. That is as strict only if no node can cause such a pause, as it could if a client library held Python's lock while it waited.
+In a trial, six freezes of 1.2 s of all nodes, and six of the store, showed no pause, and each run failed as it should. Eight pauses of the tills passed, with three repeats. A refused sale that was saved still fails the final comparison.
+
+It had two gaps. The watch stopped before the tills did, so any stall of their last sales passed for a pause, and so did the setting up before their first. It now runs exactly as long as they do, and each repeat is printed.
