@@ -6,4 +6,5 @@
 - **Cause:** Only eight slots can hold a batch. A successor cannot go round them, since any may hold a batch that was acknowledged. Only the manifest says where the log begins,
   and only its replacement takes the old sequencer's right to delete slots. So in this format, no takeover is safe without those keys.
 - **Tests:** `a_lane_sells_past_eight_frozen_slots_in_a_row` and `a_lane_is_taken_while_its_manifest_is_frozen` are expected to fail. They fail outright if the stall outlasts the freeze by 3 s.
-- **No fix has been tried in code.** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.
+- **Attempt:** Sixteen slots may hold a batch. The first stall then took under 1 s on seven seeds, and still 20.5 s on one, which was not traced. The second did not change. It was not kept, as it changes the stored format and only moves the limit.
+- **Not built:** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.
