@@ -11,7 +11,8 @@ Any comment line between two statements that only names a way back is a mark, wh
 
 **An independent check of that,** by a model, still dropped tables with `rollback_001.sql`, a folder `rollback/`, `-- Down: drop it`, and a mark before the semicolon, which 0.5 had refused.
 It also found a harmless header refused, which has the way back as a comment. All five are mended. No list of other tools' habits can be whole.
-A later check ran `002_undo.sql` and `002_loyaltyDown.sql` beside `002_loyalty.sql`. A twin is now also a file with the same numbers, if the name's first or last word is one for the way back.
+A later check ran `002_undo.sql` and `002_loyaltyDown.sql` beside `002_loyalty.sql`. The first mend took any file with the same number for a twin, and so refused `20270109_reverse_charge_vat.sql` beside another of that day, as the next check found.
+Now the name must have only that number, or all of its twin's words.
 
 **Tests.** `test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too` and `test_statements_below_a_comment_that_only_says_back_are_refused`.
 `test_a_sound_script_runs_once` had a case that began with a bare `-- down`. That is now refused, so two other cases of harmless comments took its place.

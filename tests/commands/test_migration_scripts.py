@@ -105,7 +105,7 @@ def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
         ("1_make", "rollback/1_drop"),
         ("1_make", "1_undo"),
         ("1_make", "rollback_1"),
-        ("1_make", "1_drop_it_down"),
+        ("1_cards", "1_drop_cards_down"),
         ("1_make", "1_makeDown"),
     ],
 )
@@ -118,6 +118,12 @@ def test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too(shop, up, 
         code, printed = shop.run("migrate", *files, "--volume", shop.volume)
         assert (code, shop.values(CENTS)) == (1, [100]), printed
         assert f"{down.name}: by its name" in printed
+
+
+@pytest.mark.parametrize("name", ["reverse_charge_vat", "mark_prices_down"])
+def test_a_migration_of_the_same_day_is_no_way_back(shop, name):
+    code, printed = shop.migrate({"20270109_add_prices.sql": "SELECT 1", f"20270109_{name}.sql": RAISE})
+    assert code == 0 and shop.values(CENTS) != [100], printed
 
 
 @pytest.mark.parametrize(

@@ -50,23 +50,22 @@ pub fn check_name(file: &Path, names_beside: &HashSet<String>) -> Result<()> {
     Ok(())
 }
 
-/// Whether `name` has a word for the way back, and else the same words or numbers as `other`.
+/// Whether `name` is `other`'s, or only its number, with a word for the way back. It may have more
+/// words if that one is last. A number alone proves little, as it may be a date.
 fn undoes(name: &str, other: &str) -> bool {
-    let parts = |name: &str, left_out: &[&str]| {
-        let all = name.split(['-', '_', ' ', '.']);
-        Vec::from_iter(all.filter(|part| !left_out.contains(part)).map(String::from))
-    };
-    let numbers_and_words = |name| -> (Vec<_>, Vec<_>) {
-        parts(name, &[""]).into_iter().partition(|part| part.bytes().all(|it| it.is_ascii_digit()))
-    };
-    let (stem, (numbers, words)) = (parts(name, &BACK), numbers_and_words(name));
-    let has_its_words =
-        stem != parts(name, &[]) && [&FORTH[..], &[]].map(|it| parts(other, it)).contains(&stem);
-    let has_its_numbers = !numbers.is_empty() && numbers == numbers_and_words(other).0;
-    let is_back = |word: Option<&String>| word.is_some_and(|it| BACK.contains(&it.as_str()));
-    has_its_words
-        || (has_its_numbers && (is_back(words.first()) || is_back(words.last())))
+    let (all, stem, twin) = (parts(name, &[]), parts(name, &BACK), parts(other, &FORTH));
+    let is_number = |part: &&str| part.bytes().all(|it| it.is_ascii_digit());
+    let has_its_name = stem == twin || stem == parts(other, &[]);
+    let has_its_number = !stem.is_empty() && stem.iter().all(is_number) && twin.starts_with(&stem);
+    let has_more_words = all.last() != stem.last()
+        && twin.iter().any(is_number)
+        && twin.iter().all(|part| stem.contains(part));
+    (stem != all && (has_its_name || has_its_number || has_more_words))
         || name.strip_prefix(other).is_some_and(|rest| BACK.contains(&rest))
+}
+
+fn parts<'a>(name: &'a str, left_out: &[&str]) -> Vec<&'a str> {
+    name.split(['-', '_', ' ', '.']).filter(|part| !left_out.contains(part)).collect()
 }
 
 /// Many tools keep the way back in the migration's own file, below a comment.
