@@ -14,7 +14,7 @@ use futures::FutureExt;
 
 use crate::runner::Seat;
 use crate::source::{Remote, Source, Turn};
-use crate::words::{cannot_commit, only_roll_back, only_select, run_statements};
+use crate::words::{cannot_commit, leave_open, only_roll_back, only_select, run_statements};
 use crate::{Baton, Failure, Request};
 
 /// The turns in which a request may commit.
@@ -56,6 +56,11 @@ impl Request {
             Some(id) => Failure::unknown(id),
             None => why.into(),
         }
+    }
+
+    /// Whether it seems to leave a new transaction open.
+    pub fn opens_transaction(&self) -> bool {
+        !matches!(self.baton, Baton::Held { is_open: true, .. }) && leave_open(&self.requests)
     }
 
     /// Whether all that it does is to give its transaction up.

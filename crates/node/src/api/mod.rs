@@ -369,7 +369,7 @@ impl Caller {
     }
 }
 
-fn stopping() -> Error {
+pub fn stopping() -> Error {
     Error::Unavailable("this node is stopping; use another".into())
 }
 

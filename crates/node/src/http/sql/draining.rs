@@ -1,6 +1,7 @@
 //! Empties a node of SQL before it stops, as an open transaction cannot move to another.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use fencepost_sql::meters::open_transactions;
 use tokio::time::sleep;
@@ -19,8 +20,14 @@ impl Sql {
         !self.is_draining.load(Relaxed)
     }
 
-    /// Waits for a moment with no request and no open transaction.
+    /// Whether a transaction that began now would be cut off.
+    pub(super) fn is_closing(&self) -> bool {
+        self.is_closing.load(SeqCst)
+    }
+
+    /// Lets no more transactions open, and waits for a moment with none, and with no request.
     pub async fn await_idle(&self) {
+        self.is_closing.store(true, SeqCst);
         while !self.requests.is_empty() || open_transactions() > 0 {
             sleep(LOOK_GAP).await;
         }

@@ -35,7 +35,7 @@ use tokio::time::{Duration, Instant, timeout};
 use super::LSN_HEADER;
 use super::request::{self, Params};
 use crate::access::Keys;
-use crate::api::Caller;
+use crate::api::{Caller, stopping};
 use crate::bounds::{Budget, Budgets, Hold, Priority, SMALL_BYTES_MAX, Starts, Ticket};
 use crate::{Parts, PeerNetwork};
 pub use refusal::refuse_at;
@@ -60,6 +60,7 @@ pub struct Sql {
     keys: Keys,
     network: PeerNetwork,
     is_draining: AtomicBool,
+    is_closing: AtomicBool,
     missing: Missing,
 }
 
@@ -154,6 +155,7 @@ impl Sql {
             address: address.clone(),
             keys: keys.clone(),
             is_draining: false.into(),
+            is_closing: false.into(),
             missing: Missing::default(),
             network: PeerNetwork::new(
                 address.clone(),
@@ -220,13 +222,16 @@ impl Sql {
             };
             let first_sql = || first_field(&call.body, SQL_KEY).flatten();
             let is_small = call.body.len() <= SMALL_BYTES_MAX;
-            let is_new_writer = baton.is_none() && lapse.is_none() && call.may_write.is_ok();
+            let is_closing = self.is_closing();
+            let is_new_writer =
+                baton.is_none() && lapse.is_none() && !is_closing && call.may_write.is_ok();
             if is_new_writer && is_small && first_sql().is_some_and(|sql| plainly_writes(&sql)) {
                 return Ok((Admitted::Undecoded(ticket), hold, arrived_at));
             }
             let decoded = self.decode(&call, Admitted::Undecoded(ticket)).await?;
             let gap = || Error::Unavailable("an earlier request with this baton broke off".into());
-            match lapse.or(has_gap.then(gap)) {
+            let is_too_late = is_closing && decoded.request.opens_transaction();
+            match lapse.or(has_gap.then(gap)).or(is_too_late.then(stopping)) {
                 Some(lapse) => Err(decoded.request.put_off(lapse)),
                 None => Ok::<_, Failure>((Admitted::Decoded(decoded.into()), hold, arrived_at)),
             }
