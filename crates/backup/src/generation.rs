@@ -72,13 +72,6 @@ impl Stored for Generation {
 }
 
 impl Generation {
-    /// Whether a recovery of either would store the same objects.
-    pub fn has_content_of(&self, other: &Self) -> bool {
-        let content = |(shard, it): (&Shard, &Entry)| (*shard, it.moves, it.history.clone());
-        self.settings == other.settings
-            && self.shards.iter().map(content).eq(other.shards.iter().map(content))
-    }
-
     pub fn key(number: u64) -> String {
         format!("{FOLDER}{number:020}")
     }

@@ -99,7 +99,7 @@ impl Source {
     }
 
     /// Recovers to `store`, which must be empty, or hold what the same recovery has left.
-    pub async fn recover(self, store: &Store) -> Result<Recovery> {
+    pub async fn recover(mut self, store: &Store) -> Result<Recovery> {
         let (mut marker, version) = match store.load::<Marker>(MARKER).await? {
             Some(found) => self.resume(store, found).await?,
             None => self.begin(store).await?,
@@ -141,7 +141,7 @@ impl Source {
     /// Takes up a recovery that was cut short. If the backup has gone on since, so does the recovery,
     /// since a key stands for the same object in every generation.
     async fn resume(
-        &self,
+        &mut self,
         store: &Store,
         (marker, version): (Marker, Version),
     ) -> Result<(Marker, Version)> {
@@ -163,7 +163,10 @@ impl Source {
             "a recovery from another backup or to another time has begun in the store; run that \
              one again, or recover to a new prefix"
         } else if marker.stage == Stage::Finishing {
-            if namesake.is_some_and(|it| names(&it) && it.has_content_of(&self.chosen)) {
+            if let Some(begun) = namesake.filter(names)
+                && self.is_as_good(&begun).await?
+            {
+                self.chosen = begun;
                 return Ok((marker, version));
             }
             "the store has most of a recovery of another generation, and this backup may have \
@@ -172,6 +175,15 @@ impl Source {
             return self.mark(store, Condition::Is(version)).await;
         };
         Err(Error::Invalid(refusal.into()))
+    }
+
+    /// Whether it has the chosen generation's heads and settings.
+    async fn is_as_good(&self, other: &Generation) -> Result<bool> {
+        let history = History::new(self.backup.clone(), CACHE_BYTES, None);
+        let [own, others] = [&self.chosen, other].map(|generation| {
+            try_join_all(Vec::from_iter(generation.shards.values().map(|it| history.catalog(&it.history))))
+        });
+        Ok(other.settings == self.chosen.settings && own.await? == others.await?)
     }
 
     /// Stores a marker that names the chosen generation, if that has its objects.
