@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from itertools import islice
 
 import pytest
 
@@ -71,6 +72,32 @@ def test_a_shop_that_is_emptied_after_half_a_snapshot_leaves_no_row(
     assert copy_of(hook.messages) == []
     last = hook.messages[-1]["value"]
     assert (last["op"], last["transaction"]["last"]) == ("t" if starts_over else "d", True)
+
+
+@pytest.mark.parametrize("tables", [[], ["--table", "t"]], ids=["same tables", "other tables"])
+def test_a_snapshot_that_was_begun_is_finished_without_the_option(
+    cluster, hook, post, volume, tables
+):
+    cluster.run("sql", volume, f"CREATE TABLE t AS {numbers(ROWS)}")
+    cluster.run("sql", volume, "DELETE FROM t WHERE n = 1")
+    hook.answer = lambda _: 400 if hook.messages else 204
+    ends(post("--snapshot", "--once"), 1)
+    cluster.run("sql", volume, f"INSERT INTO t VALUES ({ROWS + 1})")
+    hook.answer = lambda _: 204
+    ends(post("--once", *tables))
+    assert copy_of(hook.messages) == list(range(2, ROWS + 2))
+
+
+def test_a_worker_without_the_option_gets_the_snapshots_that_are_due_and_no_other(cluster, volume):
+    due, other = f"{volume}-a", f"{volume}-b"
+    for shop in due, other:
+        cluster.run("sql", shop, "CREATE TABLE t(n)")
+        cluster.run("sql", shop, "INSERT INTO t VALUES (1)")
+    with fencepost.Client(cluster.urls) as client:
+        client.follow(prefix=due, consumer=volume, worker=True, snapshot=True).close()
+        with client.follow(prefix=volume, consumer=volume, worker=True, rows=True) as feed:
+            events = sorted((it.volume, it.lsn, it.origin == "snapshot") for it in islice(feed, 3))
+    assert events == [(due, 2, True), (other, 1, False), (other, 2, False)]
 
 
 def test_a_second_worker_gets_shops_while_the_first_is_inside_their_snapshots(

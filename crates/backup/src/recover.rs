@@ -181,7 +181,9 @@ impl Source {
     async fn is_as_good(&self, other: &Generation) -> Result<bool> {
         let history = History::new(self.backup.clone(), CACHE_BYTES, None);
         let [own, others] = [&self.chosen, other].map(|generation| {
-            try_join_all(Vec::from_iter(generation.shards.values().map(|it| history.catalog(&it.history))))
+            try_join_all(Vec::from_iter(
+                generation.shards.values().map(|it| history.catalog(&it.history)),
+            ))
         });
         Ok(other.settings == self.chosen.settings && own.await? == others.await?)
     }

@@ -175,6 +175,11 @@ impl Consumers {
         Ok(self.read(name).await?.into_value().into_snapshots(prefix, named, tables))
     }
 
+    /// The volumes whose snapshots are fixed, and not handled yet.
+    pub async fn due_snapshots(&self, name: &str) -> Result<Vec<VolumeName>> {
+        Ok(self.read(name).await?.into_value().into_due_snapshots())
+    }
+
     /// Saves a worker's cursors and renews its lease in one write, and gives its share.
     pub async fn heartbeat(
         &self,

@@ -131,6 +131,12 @@ impl Record {
             .then_some(self.snapshots.lsns)
     }
 
+    /// The volumes whose snapshots are fixed, and not handled yet.
+    pub fn into_due_snapshots(self) -> Vec<VolumeName> {
+        let due = self.snapshots.lsns.into_iter().filter(|(_, lsn)| *lsn > Lsn::EMPTY);
+        due.map(|(volume, _)| volume).collect()
+    }
+
     fn has_moved(&self, volume: &VolumeName) -> bool {
         self.cursors.get(volume).is_some_and(|at| at.lsn > Lsn::EMPTY)
     }

@@ -232,6 +232,9 @@ class Feed:
         if isinstance(self._saver, Lease):
             self._opened_share = request.share
             self._fixed = {at.volume: at.snapshot for at in first.started if at.snapshot}
+            new = {at.volume for at in first.started if not at.after}
+            due = new & (self._fixed.keys() | self._snapshots.keys())
+            self._snapshots = {volume: self._snapshots.get(volume, 0) for volume in due}
             self._cursors = {at.volume: self._cursors[at.volume] for at in first.started}
             self._troubles = {v: t for v, t in self._troubles.items() if v in self._cursors}
             # A cursor at 0 moves nothing, but holds retention back in a volume that had none.

@@ -334,20 +334,34 @@ impl Caller {
     /// The LSNs of a worker's snapshots. The first worker to ask fixes them at the heads, for all.
     /// `None` for any other feed, which takes its own.
     ///
+    /// One that does not ask still gets those that are due. Its reader may have a part of one, and
+    /// would take the commits before it for repeats.
+    ///
     /// Call it before [`Caller::resume`], as a snapshot is forgotten once its cursor is saved.
     pub(super) async fn fixed_snapshots(
         &self,
         consumer: Option<&str>,
         follow: &Follow,
         tables: &[String],
+        asks: bool,
     ) -> Result<Option<Cursors>> {
-        let (consumers, prefix) = (&self.node().consumers, follow.prefix.as_deref());
+        let (consumers, mut prefix) = (&self.node().consumers, follow.prefix.as_deref());
         let is_worker = follow.share.is_some() && (prefix.is_some() || !follow.cursors.is_empty());
         let Some(name) = consumer.filter(|it| is_worker && self.grant().may_steer(it).is_ok())
         else {
             return Ok(None);
         };
-        let named = Vec::from_iter(follow.cursors.iter().map(|(volume, _)| volume.clone()));
+        let mut named = Vec::from_iter(follow.cursors.iter().map(|(volume, _)| volume.clone()));
+        if !asks {
+            let (own, prefix) = (BTreeSet::from_iter(named), prefix.take());
+            named = consumers.due_snapshots(name).await?;
+            named.retain(|it| {
+                own.contains(it) || prefix.is_some_and(|start| it.as_str().starts_with(start))
+            });
+            if named.is_empty() {
+                return Ok(None);
+            }
+        }
         loop {
             if let Some(fixed) = consumers.snapshots(name, prefix, &named, tables).await? {
                 return Ok(Some(fixed));
@@ -355,7 +369,12 @@ impl Caller {
             // One that waits to be confirmed must fail here.
             consumers.resume(name, None).await?;
             let cursors = named.iter().map(|volume| (volume.clone(), None)).collect();
-            let all = Follow { cursors, share: Some(Share::ALL), ..follow.clone() };
+            let all = Follow {
+                cursors,
+                prefix: prefix.map(String::from),
+                share: Some(Share::ALL),
+                ..follow.clone()
+            };
             let heads = self.start_from_now(all).await?;
             let lsns = heads.into_iter().map(|(volume, head)| (volume, head.lsn)).collect();
             let prefixes = prefix.map(String::from).into_iter().collect();

@@ -169,12 +169,12 @@ impl Caller {
             Some(Arc::new(VolumesTicket { named, ticket: ticket.empty_twin().into() }));
         let mut fixed_snapshots = Cursors::new();
         let start = async {
-            // A consumer that is to start at the heads must not be made before that.
-            let fixed = match rows
-                .as_ref()
-                .filter(|it| it.snapshots.has_any() && !request.start_at_head)
-            {
-                Some(rows) => self.fixed_snapshots(consumer, &request, rows.tables.names()).await?,
+            let fixed = match &rows {
+                Some(rows) => {
+                    // A consumer that is to start at the heads must not be made before that.
+                    let asks = rows.snapshots.has_any() && !request.start_at_head;
+                    self.fixed_snapshots(consumer, &request, rows.tables.names(), asks).await?
+                }
                 None => None,
             };
             self.resume(consumer, &mut request).await?;

@@ -26,7 +26,7 @@ impl Snapshots {
 
     /// Takes the consumer's snapshots in the place of any at the head.
     pub fn fix(&mut self, request: &mut Follow, mut fixed: Cursors) {
-        let of_all = std::mem::take(&mut self.of_all);
+        let of_all = std::mem::take(&mut self.of_all) || self.named.is_empty();
         fixed.retain(|volume, _| request.share.is_none_or(|share| share.covers(volume)));
         for (volume, cursor) in &request.cursors {
             let is_new = cursor.is_none_or(|cursor| cursor.lsn == Lsn::EMPTY);
