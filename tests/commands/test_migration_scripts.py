@@ -122,7 +122,9 @@ def test_a_file_that_undoes_a_migration_is_refused_if_it_is_named_too(shop, up, 
 
 @pytest.mark.parametrize("name", ["reverse_charge_vat", "mark_prices_down"])
 def test_a_migration_of_the_same_day_is_no_way_back(shop, name):
-    code, printed = shop.migrate({"20270109_add_prices.sql": "SELECT 1", f"20270109_{name}.sql": RAISE})
+    code, printed = shop.migrate(
+        {"20270109_add_prices.sql": "SELECT 1", f"20270109_{name}.sql": RAISE}
+    )
     assert code == 0 and shop.values(CENTS) != [100], printed
 
 
