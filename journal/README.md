@@ -4,7 +4,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
 Each bug has a note of its own, and [their index](bugs/README.md) sorts them by cause.
-See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) cost, the last checks [of 0.4](final-checks.md) and [of 0.5](outside-check-of-0.5.md), [where the manual disagreed with itself](disagreements.md), [what became of its warnings](warnings.md), and [the leads that are left](open-leads.md).
+See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) cost, the last checks [of 0.4](final-checks.md) and [of 0.5](outside-check-of-0.5.md), [where the manual disagreed with itself](disagreements.md), [what became of its warnings](warnings.md), the second reading of [loosened tests](loosened-tests.md) and of [four faults](faults-of-the-sql-tests.md), and [the leads that are left](open-leads.md).
 
 ## The log and its commits
 
@@ -51,6 +51,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [How catch-up reads are shared](catch-up-reads.md). **Replaced in part:** [one queue](cold-loads.md) took the place of its windows, and of the pace of feeds.
 - [A damaged shard must not hold its lane](quarantine.md)
 - [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md)
+- [Collection compares, and erasing has a command](collection-compares.md)
 - [Rotation, subjects and a till's token](keys.md)
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.
 - [Forks](forks.md), and [SQL in the past and over all shops](past-and-status.md)

@@ -36,3 +36,11 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - On a lone node, one writer that takes turns made half as many commits as with 0.5, in one run.
 - With a load of about 100 on 32 cores, three tests of `network.rs` missed their 2 s, `random_faults_overlap_under_heavy_load` did not catch up, and two answers of the outside check took 10.2 s.
   `sales_wait_out_an_outage_but_not_past_their_timeout` got "too many writers wait", and `a_waiter_keeps_its_place_for_longer_than_one_request` another order.
+- With a load of 100 to 220, `a_restore_gets_in_among_the_turns_of_its_own_node` and `imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once` failed once each.
+- On one tree that only drew other random numbers, the simulator's `frozen_store` stalled a lane for 10 s, and `rush_on_thin_hubs` missed its bound.
+- One run with nodes of 0.5, and errors in listings, lost a fork's parent state and history that a consumer held. That fits 0.5's own bugs, which was not proved. Runs with new nodes alone passed.
+- By reading, `fencepost sql` sends a script in pieces, at 256 KiB or when a pipe pauses. A sale could come between the statements of a table's rebuild that has no `BEGIN`.
+- By reading, a take-over drops the backup's last good copy of a damaged setting, and an offer of a lane that is still open keeps a stopping node from offering it to its standby.
+- A syntax error now counts as a read, so a transaction that cannot be replayed once got `SQLITE_BUSY` after one. A node of 0.5 gives `INVALID` for the baton after a refused `ROLLBACK`.
+- Behind proxies that speak only HTTP/1.1, or take only 1 MB, `import`, `replica` and Python's `Client` had not ended after 15 s.
+- By reading, a Kafka broker's hang-up does not halve the request, and a large read that breaks after its timeout is not sent again.

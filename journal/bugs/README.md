@@ -17,6 +17,7 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 - [The error that Django got for lost reads was its own cause](django-error-was-its-own-cause.md)
 - [Rows of a lost commit stayed readable](lost-rows-stay-readable.md)
 - [An open cursor hid that a transaction's reads were lost](open-cursor-hides-a-lost-commit.md)
+- [Under `unsaved/`, a refusal could rest on a commit that was then lost](refusal-rests-on-an-unsaved-commit.md)
 - [`.get()` on `INSERT ... RETURNING` gave a receipt for a lost sale](returning-gives-a-receipt-for-a-lost-sale.md)
 - [A savepoint emptied a volume after a failed first commit](savepoint-after-a-failed-first-commit.md)
 - [Two answers still rested on unsaved commits](trigger-hides-a-write-that-changes-nothing.md)
@@ -44,6 +45,7 @@ A missing answer says nothing about a commit, and a refusal speaks only for the 
 - [Python's `settle()` failed once its client was closed](python-settle-after-close.md)
 - [A cancelled transaction could commit if its node stalled before the ban](recall-forgotten-before-the-ban.md)
 - [A refused skip or removal took effect later](refused-consumer-change.md)
+- [A strict commit's id stays refused in its next turn (open)](refused-id-stays-refused.md)
 - [A lost sale's resend was told that it was saved](resend-called-saved-on-a-twin-state.md)
 - [A refused resend was taken for a verdict on the first sending](resend-hides-a-saved-commit.md)
 - [A lost commit stayed in doubt behind the next writer's turn](resend-waits-behind-a-turn.md)
@@ -75,10 +77,13 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [A cursor's save was acknowledged, and nothing was stored](cursor-saved-after-a-removal-is-lost.md)
 - [Two ways in which a cursor still kept a connection in the past](cursors-that-still-kept-a-snapshot.md)
 - [`DROP TABLE` after a stale read lost a sale](definition-passes-the-guard.md)
+- [A dry run could pass on an empty volume, and a hangup left its forks](dry-run-passes-on-an-empty-fork.md)
 - [Exclusive locking mode kept an attached volume stale](exclusive-mode-inside-a-read.md)
+- [Nodes served expired commits from memory](expired-commits-served-from-memory.md)
 - [FTS5 kept what it knew of an earlier state](fts5-keeps-an-old-state.md)
 - [After an import in another text encoding, open connections fail](import-in-another-encoding-stops-connections.md)
 - [`fencepost_lsn()` after VACUUM gave another writer's LSN](lsn-after-vacuum.md)
+- [A transaction was told "no such table", and then read that table (open in the extension)](missing-table-is-no-read.md)
 - [A rolled-back transaction's note went with the next commit](note-outlives-a-rollback.md)
 - [A block wrote from rows that were older than it](old-rows-fetched-in-a-block.md)
 - [An open blob kept a whole connection in the past](open-blob-keeps-a-snapshot.md)
@@ -87,6 +92,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [The restore that `delete` printed undid later sales](printed-restore-undoes-later-sales.md)
 - [A Python till died of SIGSEGV after a change of the schema](python-till-crashes-after-a-migration.md)
 - [`sql --prefix --time` asked a shop that was deleted at that time](query-of-the-past-asks-a-deleted-shop.md)
+- [A query went on answering from a view that was gone (open in the extension)](query-outlives-its-view.md)
 - [A query was taken for a write, held the turn, and went stale](query-taken-for-a-write.md)
 - [A read after an empty commit made a missing volume](reader-after-empty-commit-makes-a-volume.md)
 - [An `EXPLAIN` that was repeated after `DROP TABLE` crashed nodes](repeated-explain-crashes-nodes.md)
@@ -120,6 +126,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [Python's guard let updates be lost](python-guard-gaps.md)
 - [After a refused `BEGIN`, the rest of a sale committed by itself](refused-begin-lets-the-rest-commit.md)
 - [A request that was refused unread left its transaction open](refused-request-leaves-a-transaction-open.md)
+- [A refused `ROLLBACK` stopped a connection of Turso's driver for good](refused-rollback-stops-a-connection.md)
 - [A rollback to a savepoint emptied a shop over HTTP](savepoint-empties-a-shop-over-http.md)
 - [A rollback to a savepoint emptied a volume, in the extension](savepoint-empties-a-volume-in-the-extension.md)
 - [A script committed the open transaction under `autocommit = False`](script-commits-without-autocommit.md)
@@ -127,6 +134,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [`migrate` saved what a script's own transactions would not have](script-transactions-are-joined-wrongly.md)
 - [Turso's serverless drivers saved half a sale, and could not tell errors apart](serverless-driver-saves-half-a-sale.md)
 - [After a signal, `with` blocks succeeded and saved nothing](signal-leaves-a-block-open.md)
+- [A node that was stopping let a sale begin, and then dropped it](stopping-node-drops-a-new-sale.md)
 - [What a driver loses on a volume as on a file (open)](traps-of-a-file.md)
 
 ## Two versions that disagree
@@ -141,6 +149,7 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [The dump of a current `sqlite3` was refused](dump-of-a-current-sqlite-is-refused.md)
 - [An empty volume could not be serialized](empty-volume-is-not-serialized.md)
 - [A full-text index kept a word of a deleted row (partly open)](full-text-index-keeps-a-word.md)
+- [The guard of full-text indexes refused ordinary rows, and missed two kinds](guard-refuses-rows-under-a-view.md)
 - [An index built aside had other values than its table](index-aside-recomputes-columns.md)
 - [A build outside a checkout lacked SQLite's mathematical functions](install-lacks-math-functions.md)
 - [libSQL's Python client rounds long integers](libsql-rounds-long-integers.md)
@@ -163,6 +172,7 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [A STORED column moves behind its index](stored-column-moves-behind-its-index.md)
 - [Nodes of two peer protocols took lanes from each other](two-protocols-take-lanes.md)
 - [A shop in UTF-16 got other results on a node than on a file](utf16-shop-gets-other-results.md)
+- [A node's `VACUUM` undid `ANALYZE`, and failed on some FTS4 tables](vacuum-undoes-analyze.md)
 
 ## A history that was copied, put back or removed
 
@@ -170,6 +180,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 
 - [A backup into its source's `consumers/` damaged the cluster](backup-inside-its-source.md)
 - [A backup mixed two histories of one cluster](backup-mixes-two-histories.md)
+- [A backup left out a consumer whose object was empty, and called itself complete](backup-skips-an-emptied-consumer.md)
 - [A backup took in an upload that was cut between two frames](backup-takes-a-cut-upload.md)
 - [A Python worker's cursor had no checksum after a skip](bare-cursor-stays-bare-in-python.md)
 - [A bare or skipped cursor did not notice a bucket that was put back](bare-cursors-miss-a-put-back.md)
@@ -177,9 +188,13 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A consumer that was past the head looked up to date](consumer-past-the-head-shows-no-lag.md)
 - [A copy dropped history at once if a consumer had held it](copy-drops-held-history.md)
 - [A node on a copy of the bucket joined the original](copy-joins-the-original.md)
+- [The manual's cure for a left-over counter deleted a lane of the copy](cure-for-a-counter-deletes-a-lane.md)
 - [Nodes went on acknowledging sales after their bucket was emptied](emptied-bucket-keeps-acknowledging.md)
+- [An erased customer stayed under a deleted fork's pin](erased-customer-stays-under-a-pin.md)
 - [An erased customer stayed in statistics and in full-text indexes](erased-row-stays-in-the-head.md)
+- [Erasing cost other shops their history, and tills their outcomes](erasing-costs-others.md)
 - [An error with status 200 passed for an empty listing](error-passes-for-an-empty-listing.md)
+- [A fork that failed pinned its parent for ever](failed-fork-pins-for-ever.md)
 - [A missing identity was replaced](identity-is-replaced.md)
 - [Ctrl-C on a dry run left live copies of shops](interrupted-dry-run-leaves-live-copies.md)
 - [A failed recovery's clean-up emptied the next one's cluster](late-delete-empties-a-recovered-cluster.md)
@@ -187,6 +202,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A lost reply made a sound bucket look like a copy](lost-reply-deletes-the-witness.md)
 - [A backup that was moved to another bucket lost its past](moved-backup-loses-its-past.md)
 - [The removal of a lane's newest slots goes unnoticed](newest-slots-removed.md)
+- [Objects that nothing named stayed in the bucket](nothing-collects-strays.md)
 - [Manifests that were put back gave an LSN out twice](old-manifest-is-served.md)
 - [`--keep 1s` erased nothing beside a running backup](outrun-backup-erases-nothing.md)
 - [A recovery that was run again took a wrong generation](recovery-goes-on-with-a-wrong-generation.md)
@@ -206,6 +222,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [The stand-in started without its oldest or newest file](stand-in-misses-a-file.md)
 - [Peers took a stopping node for one on a copy of the bucket](stopping-node-is-called-a-copy.md)
 - [A sweep could delete an object that a bucket which was put back needed again](sweep-takes-what-a-put-back-needs.md)
+- [A backup that was taken over kept settings that a recovery had undone](take-over-keeps-undone-settings.md)
 - [`verify` gave no cure for a left-over lane](verify-hides-a-left-over-lane.md)
 - [A way back that keeps all dates warns no consumer (open)](way-back-with-dates-is-unnoticed.md)
 
@@ -215,6 +232,7 @@ Trouble in one shard, volume or object must be reported under its name, while al
 
 - [One key that hung kept every lane away after a start of all nodes](audit-waits-for-everything.md)
 - [After a broken upload, every `import_file` failed](broken-import-stops-later-ones.md)
+- [One slow shop drove a client from its last live node](client-leaves-its-last-spare.md)
 - [A shard that a sweep had condemned was served again](condemned-shard-is-served-again.md)
 - [Beside a damaged shard, `sink --snapshot` could not start again](damage-ends-a-sink-with-snapshots.md)
 - [Beside a damaged shard, a worker with a waiting volume exited](damage-ends-a-worker-that-looks-for-skips.md)
@@ -233,11 +251,18 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A feed ended though one of its volumes existed](feed-ends-on-a-live-volume.md)
 - [A running feed went on with heartbeats after its shard was found damaged](feed-outlives-its-condemned-shard.md)
 - [A limit on the size of files killed a node](file-size-limit-kills-a-node.md)
+- [Eight frozen slots, or a frozen manifest, stop a lane (open)](frozen-keys-stop-a-lane.md)
+- [A full lane never left its starved hub, and got no help](hand-over-keeps-failing.md)
+- [A hub that could not write the bucket got a lane again and again](hub-that-cannot-write-gets-lanes.md)
 - [One shard's hung segments stopped a takeover](hung-shard-stops-a-takeover.md)
+- [A restore or a comparison stayed for a minute on a node without its bucket](job-stays-on-a-node-without-its-bucket.md)
 - [Five things that brokers do stalled or ended the sink to Kafka](kafka-client-stalls-the-sink.md)
 - [A sequencer that could not write segments kept its lane](lane-stays-where-segments-fail.md)
+- [A till with a new token never left a node that had missed the rotation](new-token-stays-at-a-cut-off-node.md)
 - [A replica never passed a stray write that had been mended](replica-stuck-before-a-mended-commit.md)
 - [A sale that was sent again after its commit had expired stopped its shop](resent-old-id-stops-the-shop.md)
+- [A sink that retried a row never noticed its skip](retrying-sink-misses-a-skip.md)
+- [The Kafka sink stalled while the brokers of its URL were down](sink-stops-with-its-first-broker.md)
 - [A skipped volume that was no database failed every `sink --once`](skipped-volume-fails-a-backfill.md)
 
 ## Something changed while it was being read
@@ -256,9 +281,11 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [An import took a new database in the middle of its first transaction](import-takes-a-first-transaction.md)
 - [An import took another program's open transaction](import-takes-uncommitted-pages.md)
 - [A longer retention did not stop a pass](longer-retention-comes-too-late.md)
+- [A node took a revoked token after a pause or an outage, and a sequencer asked no peer](node-is-late-to-hear-of-a-revocation.md)
 - [Python's `import_file` dropped its own process's locks](python-import-drops-locks.md)
 - [Python imported a torn file, or another file](python-imports-a-changing-file.md)
 - [A replica failed after another program changed its page size](replica-with-other-pages.md)
+- [A sale was saved after its token's revocation had returned](request-outlasts-its-revocation.md)
 - [A restore on a busy shop committed a mixed state](restore-in-a-turn-corrupts.md)
 - [A restore was saved long after its token had been revoked](restore-outlasts-its-token.md)
 - [A retired secret went on committing over an open link between nodes](retired-secret-on-an-open-link.md)
@@ -273,30 +300,42 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
+- [An open attempt kept commits that nothing counted](attempts-keep-uncounted-commits.md)
 - [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
 - [A burst of commits on one base stopped the lane](burst-on-one-base-stops-the-lane.md)
+- [Measuring lag kept every consumer's cursors](census-passes-the-memory.md)
 - [The Rust client refused sales on a cold node, and outlived its timeout in an outage](client-sheds-starts-in-an-outage.md)
+- [A burst of cold reads took a node past its memory](cold-reads-pass-the-memory.md)
 - [Confirming all pages filled the client's memory](confirming-all-pages-fills-the-memory.md)
+- [Waiting commits that had scanned a table took a node past its memory](consecutive-reads-pass-the-memory.md)
 - [Many consumers filled a backup's memory, and stopped `recover --time`](consumers-make-generations-too-large.md)
 - [A node remembered every consumer's volumes for good](defended-cursors-take-memory.md)
+- [Damage 26 generations of forks away was called `unavailable`](distant-damage-is-called-unavailable.md)
 - [A feed of rows parsed statements with no limit on memory](feed-parses-without-limits.md)
 - [Feeds took memory that no budget counted](feeds-take-uncounted-memory.md)
 - [Connections without a token each held a frame of 1 MiB](frames-are-not-counted.md)
 - [Stale bytes in free pages kept a node's threads busy for minutes](free-pages-hang-a-feed.md)
+- [Idle connections took a node past its memory](idle-connections-pass-the-memory.md)
 - [Idle shops kept their last grant](idle-shops-keep-their-last-grant.md)
 - [Indexes of ids could fill the memory for SQL](ids-take-memory.md)
 - [`json_patch` and `snippet` ran on after their request had ended](json-patch-outlives-its-request.md)
+- [No budget counts a lane's commits (open)](lanes-pass-the-memory.md)
+- [A large node refused feeds for which it had memory](large-node-refuses-feeds.md)
 - [A row within the limits ended a feed at every try](large-row-cuts-the-feed.md)
+- [Late subscribers that stopped reading took a node past its memory](late-feeds-pass-the-memory.md)
 - [The list of consumers took gigabytes](list-of-consumers-takes-memory.md)
 - [A row with a very long key stopped the Rust client's feeds for good](long-key-stops-the-rust-client.md)
 - [A long script took quadratic time](long-script-takes-quadratic-time.md)
 - [Reads of volumes that do not exist took memory without bound](missing-volumes-take-memory.md)
 - [One picture took the shell to gigabytes](one-picture-takes-the-shell-to-gigabytes.md)
 - [SQLite's page cache used up a small node's requests](page-cache-uses-up-a-request.md)
+- [One cached page of a large shop took 4 MiB](page-hashes-pass-the-memory.md)
 - [A read of a page past the end took up to 32 GiB](page-past-the-end-takes-memory.md)
 - [One feed by prefix took a node past its memory](prefix-feed-passes-the-memory.md)
 - [Lost attempts filled a node's memory](refused-proposals-stay-in-memory.md)
+- [A feed of rows sends gRPC messages over 4 MiB (open)](row-passes-grpcs-usual-limit.md)
 - [The manual promised gRPC messages of at most 4 MiB, and a row can be larger](row-passes-the-grpc-limit.md)
+- [Saves of one cursor took a node past its memory](saves-of-cursors-pass-the-memory.md)
 - [Many scans at once take the extension past its `page_cache` (open)](scans-pass-the-page-cache.md)
 - [One schema took a node past its memory](schema-multiplies-in-the-catalog.md)
 - [Pages beside a connection were outside the budget for SQL](schema-pages-take-memory.md)
@@ -307,11 +346,14 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [A streamed commit kept its messages in memory](streamed-commit-keeps-messages.md)
 - [A node aborted when it could not start a thread](thread-limit-aborts-node.md)
 - [A stall left a node over its memory](threads-after-a-stall.md)
+- [The threads of a burst of SQL never ended](threads-of-sql-never-end.md)
+- [Feeds by prefix were counted too late, or never](volumes-of-prefix-feeds-pass-the-memory.md)
 
 ## One kind of work that starved another
 
 A shared queue, link or turn goes to whoever asks most, unless each kind of work has its own share.
 
+- [A backlog failed sales that the nodes had time for](backlog-fails-its-sales.md)
 - [Open transactions committed one by one after a change of sequencer](bans-are-read-in-the-turn.md)
 - [`BEGIN IMMEDIATE` can end in `SQLITE_BUSY` over HTTP (no fix)](begin-immediate-can-be-busy.md)
 - [A bulk delete was repeated whole for one failed key](bulk-delete-repeats-every-key.md)
@@ -324,8 +366,12 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A failed write took room on disk that was not counted](failed-disk-write-took-uncounted-room.md)
 - [Four distant tills stopped a contended page](far-tills-stop-a-page.md)
 - [A shop's first sale with an id read old commits' pages, and stopped its other sales](first-id-reads-old-pages.md)
+- [A nearly full link kept a partition's backlog long after it (partly open)](full-link-keeps-a-backlog.md)
 - [The wait for a fresh head used up a turn](head-uses-up-a-turn.md)
+- [A hub waited for a dead sequencer to read 400 rings](heir-waits-behind-a-crowd.md)
+- [A hot shop stayed on two starved nodes, and went to and fro between them](hot-shop-stays-on-starved-nodes.md)
 - [An import gave up at the first refusal](import-gives-up-at-once.md)
+- [Workers lost their volumes on over seven nodes that reach nobody (partly open)](isolated-nodes-outlast-a-lease.md)
 - [Lanes stayed on starved hubs when most lanes were on those](lanes-stay-on-starved-hubs.md)
 - [A client's large reads timed each other out](large-reads-time-each-other-out.md)
 - [A lone node that started skimmed each quiet lane twice](lone-node-skims-each-lane-twice.md)
@@ -362,6 +408,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A command that started while its nodes restarted gave up at once](command-gives-up-while-nodes-restart.md)
 - [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
 - [A node that failed as a turn started gave an I/O error](failure-as-a-turn-starts.md)
+- [A feed was silent while it waited for pages](feed-is-silent-while-it-loads.md)
 - [A node that had just been fenced took its lane back at once](fenced-node-takes-its-lane-back.md)
 - [A session's Finish was answered after 14 s](finish-outlives-its-time.md)
 - [One frozen node failed most shops of a migration](frozen-node-fails-migration.md)
@@ -369,18 +416,24 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [Sales on healthy nodes wait for seconds in a partition (open)](healthy-nodes-wait-in-a-partition.md)
 - [Python's large commits never got through a slow link](large-commit-on-a-slow-link.md)
 - [A large grant silenced a link](large-grant-silences-a-link.md)
+- [A large row never crossed a slow link to a hook](large-row-never-crosses-a-slow-link.md)
 - [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
 - [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
 - [A home or a reader without its bucket stopped work on healthy nodes](node-without-bucket-holds-up-others.md)
+- [`/readyz` passed on an old probe while the bucket hung](old-probe-keeps-a-node-ready.md)
 - [A subscriber that paused for a minute got a false `unavailable`](paused-subscriber-is-dropped.md)
 - [The planner made faults last longer](planner-prolongs-a-fault.md)
 - [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Python's streams never left a frozen node behind a proxy](python-hangs-behind-a-proxy.md)
+- [Python's second try on a slow link could fail like its first](python-keeps-a-clogged-connection.md)
 - [Python's transfers never passed a slow link](python-pings-wait-behind-data.md)
+- [One large read never crossed a thin link](read-never-crosses-a-thin-link.md)
 - [A Rust feed never passed a large commit on a slow link](rust-feed-takes-a-slow-link-for-silence.md)
 - [`fencepost sql` never passed a node that was off, and waited out no refusal](shell-neither-fails-over-nor-waits.md)
 - [A sink sent a web hook the same request for ever](sink-repeats-one-request.md)
 - [A sink never got past a large file on a modest link](sink-slow-download.md)
+- [A slow bucket made large reads go one at a time](slow-bucket-passes-for-a-narrow-link.md)
+- [A node no longer replaced one slow connection to the bucket](slow-connection-is-never-replaced.md)
 - [A node behind others in a slow inbox deposed a live sequencer](slow-inbox-deposes.md)
 - [No backup, recovery or sink's file got through a slow link](slow-link-to-the-bucket-stores-nothing.md)
 - [A sink's worker with a slow bucket never finished a large commit](slow-sink-worker-starts-over.md)
@@ -425,6 +478,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 - [A Python worker did not notice that a skip had moved its snapshot](python-worker-misses-a-moved-snapshot.md)
 - [A save that was refused as expired moved its cursors](refused-save-moves-cursors.md)
 - [Short readers that may not write kept a replica behind for good](replica-behind-read-only-readers.md)
+- [A sink that was started again without `--snapshot` lost the rest of its snapshot](restart-without-snapshot-loses-rows.md)
 - [After a signal, a Python feed skipped commits](signal-makes-a-feed-skip.md)
 - [A table that was added to a sink lacked its older rows](sink-adds-a-table-without-its-rows.md)
 - [A sink ended with exit code 0 when its only volume was deleted](sink-ends-without-a-word.md)
@@ -543,3 +597,4 @@ A failing test is a bug in the product until the test itself is shown to be at f
 - [The outside check took a replica's first, empty state for a wrong one](check-reads-a-replica-before-its-first-copy.md)
 - [A test of floods failed on a loaded machine](flood-test-misses-pings.md)
 - [Load tests that were ignored or loosened (partly open)](load-tests-that-miss.md)
+- [The test of upgrades failed when its own tills stood still](paused-tills-fail-the-upgrade-test.md)
