@@ -8,7 +8,7 @@ use fencepost_core::{
 };
 use fencepost_log::{Holder, Remains, read_states};
 use fencepost_service::{At, ForkRequest, Service};
-use fencepost_sim::world::{Kind, ms, now};
+use fencepost_sim::world::{Fate, Kind, ms, now};
 use fencepost_sim::{Clients, Cluster, Setup, sale, trial};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -218,6 +218,8 @@ fn a_slow_upload_outlasts_many_sweeps() {
 #[test]
 fn an_upload_that_only_the_log_names_outlasts_many_sweeps() {
     story(async |clients, cluster| {
+        // No sweep comes before a lane's first flush.
+        sleep(ms(10_000)).await;
         let flushes = Trap::hold(cluster, |it| it.kind == Kind::Put && it.key.ends_with("young"));
         clients.commit(&cluster.node(1), &upload(clients, 0).await).await.unwrap().unwrap();
         sleep(ms(200_000)).await;
@@ -229,17 +231,22 @@ fn an_upload_that_only_the_log_names_outlasts_many_sweeps() {
 }
 
 #[test]
-fn a_segment_outlasts_many_sweeps_while_its_flush_waits_for_another() {
-    story(async |_, cluster| {
-        let other = format!("{SEGMENTS}{}/", name("ledger").shard());
-        let puts =
-            Trap::hold(cluster, move |it| it.kind == Kind::Put && it.key.starts_with(&other));
-        open(cluster, &name("ledger")).await;
-        for base in 0..50 {
-            commit(cluster, sale(&shop(), Lsn(base))).await.unwrap();
-            sleep(ms(3000)).await;
-        }
-        puts.release().await;
+fn what_a_slow_merge_has_written_outlasts_many_sweeps() {
+    let setup = Setup::nodes(2).configured(|node, config| {
+        (config.sequences, config.tuning.retention_gap) = (node == 0, ms(100));
+    });
+    trial(0, setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        open(cluster, &shop()).await;
+        let slow = ["expiry/", "retention", "consumers/", "pins/"];
+        let _delays = Trap::new(
+            cluster,
+            move |it| it.node == 0 && slow.iter().any(|key| it.key.starts_with(key)),
+            |_, _| Some(Fate::Late(ms(5600))),
+        );
+        assert_eq!(erase(cluster, &[("shop", 4)]).await, None);
+        verify(cluster).await;
     });
 }
 
