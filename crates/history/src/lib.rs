@@ -57,6 +57,7 @@ pub struct History {
     scans: Arc<read::Scans>,
     queue: Arc<FetchQueue>,
     parents: Option<Arc<dyn Parents>>,
+    inherited: Arc<read::Inherited>,
     tuning: Tuning,
 }
 
@@ -72,6 +73,7 @@ impl History {
             scans: Arc::new(read::Scans::default()),
             queue: FetchQueue::new(cache_bytes),
             parents: None,
+            inherited: Arc::new(fetch::memo(read::INHERITED_PAGES)),
             tuning: Tuning::default(),
         }
     }

@@ -11,10 +11,17 @@ use fencepost_wire::segments::Segment;
 use futures::future::{
     BoxFuture, Either, FutureExt, Shared, join_all, select, try_join, try_join_all,
 };
+use itertools::Itertools;
 
 use super::Reader;
 use crate::format::{Cuts, Stairs};
 use crate::{History, Pin, Priority, ShardHistory, Tail, write::few_at_once};
+
+/// A node remembers this many pages that forks have taken from their parents. A feed would otherwise
+/// walk a whole line of forks once more for each of them.
+pub const INHERITED_PAGES: usize = 512;
+/// By the parent, the LSN and checksum of its state, and the page.
+pub type Inherited = crate::fetch::Memo<(VolumeName, Lsn, [u8; 16], PageNo), Page>;
 
 const IN_A_PARENT: &str = ", and a fork rests on it";
 
@@ -80,11 +87,17 @@ impl History {
         pages: Vec<(PageNo, usize)>,
         priority: Priority,
     ) -> Result<Vec<(usize, Page)>> {
-        let (pages, positions): (Vec<_>, Vec<_>) =
-            pages.into_iter().filter(|(page, _)| *page < fork.state.page_count).unzip();
-        if pages.is_empty() {
-            return Ok(Vec::new());
+        let key = |page| (fork.parent.clone(), fork.state.lsn, fork.state.checksum.0, page);
+        let pages = pages.into_iter().filter(|(page, _)| *page < fork.state.page_count);
+        let (mut found, lacking): (Vec<_>, Vec<_>) =
+            pages.partition_map(|(page, position)| match self.inherited.get(&key(page)) {
+                Some(image) => itertools::Either::Left((position, image)),
+                None => itertools::Either::Right((page, position)),
+            });
+        if lacking.is_empty() {
+            return Ok(found);
         }
+        let pages = lacking.iter().map(|(page, _)| *page).collect();
         let parents = self.parents.as_ref().expect("whoever reads pages can read parents");
         match parents.pages(self, fork, pages, priority).await {
             // The child's state may have expired too, which a newer history of its shard would show.
@@ -94,7 +107,16 @@ impl History {
             Err(Error::Damaged { object, reason }) if !reason.ends_with(IN_A_PARENT) => {
                 Err(Error::damaged(object, reason + IN_A_PARENT))
             }
-            images => Ok(positions.into_iter().zip(images?).collect()),
+            images => {
+                for (&(page, position), image) in lacking.iter().zip(images?) {
+                    // A long read would only empty the table, and a slice keep its whole block alive.
+                    if lacking.len() <= INHERITED_PAGES / 4 {
+                        self.inherited.insert(key(page), image.to_vec().into());
+                    }
+                    found.push((position, image));
+                }
+                Ok(found)
+            }
         }
     }
 }

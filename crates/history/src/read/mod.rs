@@ -12,7 +12,7 @@ mod scans;
 mod uploaded;
 
 pub use batch::Wanted;
-pub use forks::{Parents, is_damage_of_a_parent};
+pub use forks::{INHERITED_PAGES, Inherited, Parents, is_damage_of_a_parent};
 pub use scans::Scans;
 pub use uploaded::{Visit, upload_stretches};
 

@@ -122,21 +122,46 @@ fn a_fork_whose_pin_was_deleted_is_damaged_and_never_wrong() {
     });
 }
 
+/// Thirty generations, none of them in the shop's shard.
+async fn line_of_forks(cluster: &Cluster) -> Vec<VolumeName> {
+    let names = (0..).map(|number| format!("copy-{number}").parse::<VolumeName>().unwrap());
+    let line = Vec::from_iter(names.filter(|it| it.shard() != shop().shard()).take(30));
+    let (node, mut parent) = (cluster.node(0), shop());
+    for volume in line.clone() {
+        let parent = std::mem::replace(&mut parent, volume.clone());
+        let (base, id, at) = (Lsn::EMPTY, "fork".parse().unwrap(), At::Head);
+        let request = ForkRequest { volume, base, id, parent, at, checksum: None, author: None };
+        node.wait(node.engine.fork(request)).await.unwrap().unwrap();
+    }
+    sleep(ms(30_000)).await;
+    line
+}
+
+#[test]
+fn reading_a_line_of_forks_in_order_does_not_walk_it_again_for_each() {
+    let setup = Setup::nodes(1).configured(|_, config| config.cache_bytes = 0);
+    trial(0, setup, async |clients| {
+        let cluster = &clients.cluster;
+        open(cluster).await;
+        let (page, line) = (first_page(cluster, &shop(), 5).await, line_of_forks(cluster).await);
+        cluster.restart_cold().await;
+        let mut times = Vec::new();
+        for volume in line {
+            let (read, took) = timed(first_page(cluster, &volume, 1)).await;
+            assert!(read.is_ok() && read == page, "{volume}: {:?}", read.err());
+            times.push(took);
+        }
+        assert!(times[29] < 2 * times[1], "{times:?}");
+    });
+}
+
 #[test]
 fn damage_thirty_generations_away_is_called_damage() {
     trial(0, Setup::nodes(1), async |clients| {
         let cluster = &clients.cluster;
         open(cluster).await;
-        let (root, node, mut parent) = (cluster.store.keys(SEGMENTS), cluster.node(0), shop());
-        let names = (0..).map(|number| format!("copy-{number}").parse::<VolumeName>().unwrap());
-        for volume in names.filter(|it| it.shard() != shop().shard()).take(30) {
-            let parent = std::mem::replace(&mut parent, volume.clone());
-            let (base, id, at) = (Lsn::EMPTY, "fork".parse().unwrap(), At::Head);
-            let request =
-                ForkRequest { volume, base, id, parent, at, checksum: None, author: None };
-            node.wait(node.engine.fork(request)).await.unwrap().unwrap();
-        }
-        sleep(ms(30_000)).await;
+        let root = cluster.store.keys(SEGMENTS);
+        let parent = line_of_forks(cluster).await.pop().unwrap();
         root.iter().for_each(|key| _ = cluster.store.tamper(key, None));
         cluster.restart_cold().await;
         let read = first_page(cluster, &parent, 1).await.map(drop);
