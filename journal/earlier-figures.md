@@ -69,6 +69,8 @@ This is one run of `5081400e` on that bad day, for 60 s after 60 s of warm-up.
 
 ### Thin hubs
 
+The *small layout* of 100 is `scripts/fleet` with `--hubs 16 --edges 12 --each 7 --stores 4 -- --scale 0.25`, with edges of 4 cores, other machines of 2, and hubs capped at 160 Mbit/s.
+
 The small layout is 100 nodes at `--scale 0.25`, with 16 hubs of 2 cores that are capped at 160 Mbit/s. Two runs of `8854d63`, for 30 and 20 s, saved all 15,100 commits a second on 16 lanes, and no volume was unchecked.
 
 | | result | target |

@@ -131,5 +131,12 @@ The hosts withheld less than before, 4.2 to 5.9%, so no gain below is the code's
 - Returning nodes made 10,760 reads in one second, 27 times the usual. The simulator had shown a fall to a fifth once they ask their peers first, and we had already taken that row out of the known issues. It is back.
 - The zone's own tills failed about 85 sales a second for the whole cut, 2,924 in all, against 208 last time. A client knows eight nodes, and our guess is that some had all eight in the zone. That was not traced.
 
+| | result | target |
+|---|---|---|
+| On healthy nodes: sales that failed; the longest | 0; **5.9 s** | 0; 3 s |
+| Their p99 was usual, after the cut; after the healing | **9 s**; 3 s | 5 s |
+| The zone's own tills | Most sold again after 3 s. **2,924** of their sales failed, spread over the whole cut. | 5 s |
+| Reads of the bucket in the second of the healing | **27 times** the usual | 10 |
+
 **SQL** failed 172 sales in five minutes, against 69,856 in one. All were on hot shops, for want of a free till. The saved logs show 582 swaps of a home with its standby, among 50 hot shops, so homes probably move too readily.
 The warm-up failed 8,323, and two of those stayed unknown to their tills. The audit could not check 34 shops. The 18 parts that had such a shop each logged one: in 16 the feed fell silent, and in two a node did not answer in time. The cause was not traced.

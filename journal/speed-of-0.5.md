@@ -144,7 +144,38 @@ Each run checked over 17 million answers. None had a wrong answer or an unchecke
 
 ## The release
 
-a2ec354d and 0.4 took turns on a quiet host, and [Performance](../docs/performance.md#on-one-machine) has all of those runs. At the peak it takes 176-184 µs, against 159-167 with the loop's pause, and its p99 is 4 ms lower by the medians.
+a2ec354d and 0.4 took turns on a quiet host, with the commands in [Performance](../docs/performance.md#on-one-machine). At the peak it takes 176-184 µs, against 159-167 with the loop's pause, and its p99 is 4 ms lower by the medians.
 
 Interactive sales over HTTP that opt in to unsaved commits are close to the 300 a second that a hot shop needs. a2ec354d made 213 while the test suite ran, and 287, 262 and 317 on eight cores beside other benchmarks.
 We suspected the fetch of likely pages, which had just come back. But 97deb773, which lacks it, made 151 between those runs, and 299, 382 and 396 on another day. So the machine decides it.
+
+The peak in pages, with times in ms:
+
+| | 0.5 | 0.4 | SlateDB 0.18 | target |
+|---|---|---|---|---|
+| p50 | 50.4; 50.7; 49.6 | 50.8; 50.6; 51.5 | 86 | |
+| p99 | 80.3; **82.4**; 80.1 | 82.0; 80.5; 81.7 | 150 | 81 |
+| p99.9 | 92; 143; 112 | 102; 110; 96 | 163 | |
+| p99 where 40 writers share a page | 92; 95; 88 | 88; 88; 89 | | |
+| Nodes' CPU for a commit, µs | **184; 178; 176** | 269; 269; 276 | 219 | 80 |
+| The generator's, µs | **77; 77; 75** | 104; 104; 106 | | 55 |
+| Commits for each write to the bucket | 51.4; 51.6; 50.6 | 52.1 | 45 | 50 |
+
+Shops in SQL, both under 0.5's generator:
+
+| | 0.5 | 0.4 | target |
+|---|---|---|---|
+| p99 | **93.1; 92.5; 92.2** | 89.7; 89.3; 89.9 | 91 |
+| From acknowledgement to a subscriber's rows, p99 | 6.8; 6.8; 6.7 | 8.7; 8.2; 8.4 | |
+| Nodes' CPU for a sale, µs | **1,111; 1,108; 1,097** | 2,254; 2,236; 2,268 | 550 |
+| The generator's, µs | 193; 194; 191 | 232; 231; 233 | 200 |
+| KB a sale to the bucket | 3.9; 4.1; 4.1 | 23.9; 23.6; 23.5 | 5 |
+| KB a sale between nodes | **10.9; 10.7; 10.5** | 33.2; 32.5; 31.9 | 5 |
+
+Lower loads in pages ran once each, on 16 cores beside other runs:
+
+| `--scale` | p99 | CPU for a commit, µs | commits for each write | CPU that the host withheld |
+|---|---|---|---|---|
+| 0.1 | 87 | 287 | 36 | 0.8% |
+| 0.25 | 93 | 322 | 31 | 7.1% |
+| 0.5 | 89 | 222 | 44 | 1.4% |
