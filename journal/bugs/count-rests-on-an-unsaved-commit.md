@@ -16,3 +16,5 @@ Refusals for want of time or memory say nothing of the data, and do not wait. Un
 
 **Test.** Three new cases of `test_what_tells_of_an_unsaved_commit_without_rows_waits` in `crates/sql/tests/test_sql_unsaved.py`.
 Three tests there counted on a write to the unsaved page not waiting. They now write elsewhere, or in the request that waits.
+
+**Still open in Python.** Outside a block, `fencepost.connect` holds back only a count of 0. No fix was tried: waiting for each count would hold such tills to one sale for each put, as it did over HTTP. `test_outside_a_block_no_count_rests_on_a_lost_commit` is expected to fail.

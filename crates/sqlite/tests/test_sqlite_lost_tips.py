@@ -303,3 +303,15 @@ def test_django_sees_no_lost_commit(tip, monkeypatch):
         return left.value.code
 
     assert tip.before(newest_at_exit) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="only `commit()` tells of the loss")
+def test_outside_a_block_no_count_rests_on_a_lost_commit(tip):
+    with closing(
+        fencepost.connect("shop", nodes=tip.node, timeout=2, check_same_thread=False)
+    ) as db:
+        count = tip.before(lambda: db.execute("UPDATE orders SET id = -id").rowcount)
+        if count != 2:
+            with pytest.raises(sqlite3.OperationalError):
+                db.commit()
+            raise LookupError(count)
