@@ -3,6 +3,7 @@
 import random
 import re
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -83,6 +84,31 @@ def long_history(start_cluster):
     restart_cold(cluster)
     till.run(SELL)
     return cluster, till
+
+
+def test_a_sale_long_before_the_end_of_an_erased_history_is_found(long_history, binary):
+    cluster, till = long_history
+    [node], env = cluster.nodes, cluster.env | {"FENCEPOST_STORE": cluster.store_url}
+    # A node that starts looks for erasures at its first flush, and needs no command to go on.
+    node.stop()
+    with subprocess.Popen([binary, "erase", "shop"], env=env, stderr=subprocess.PIPE) as erase:
+        assert erase.stderr.readline().startswith(b"Waiting")
+        erase.kill()
+    node.start()
+    with fencepost.Client(cluster.urls) as client, pytest.raises(fencepost.Expired):
+        while True:
+            till.run("UPDATE t SET n = randomblob(500)")
+            time.sleep(0.3)
+            client.snapshot("shop", LONG_COMMITS)
+    deadline = time.monotonic() + 60
+    while True:
+        with pytest.raises(SqlError) as refusal:
+            Stream(node.url, "shop").run(*sale("a", base=1))
+        if refusal.value.code != "UNAVAILABLE" or time.monotonic() > deadline:
+            break
+        time.sleep(0.3)
+    assert (refusal.value.code, refusal.value.body.get("lsn")) == ("ALREADY_SAVED", 2)
+    assert till.one(TEA) == 8
 
 
 def test_a_long_search_keeps_nobody_waiting_and_serves_every_old_id(long_history):

@@ -26,9 +26,17 @@ impl History for Remote {
 
     async fn has(&self, state: Head) -> Result<bool> {
         // The caller may hold the turn, so this must not wait for one.
-        match self.service.head(&self.volume, At::Lsn(state.lsn)).await {
+        let is_same = match self.service.head(&self.volume, At::Lsn(state.lsn)).await {
+            // An erased commit has left a receipt.
+            Err(Error::Expired { .. }) => {
+                let run = self.run(state.lsn.previous(), state.lsn).await;
+                run.map(|run| run.iter().any(|(head, _)| head.is_same(&state)))
+            }
+            head => head.map(|head| head.is_same(&state)),
+        };
+        match is_same {
             Err(error) if error.is_transient() => Err(error),
-            head => Ok(head.is_ok_and(|head| head.is_same(&state))),
+            is_same => Ok(is_same.unwrap_or(false)),
         }
     }
 
