@@ -114,3 +114,16 @@ def test_erase_names_a_fork_and_succeeds_only_once_no_object_has_the_row(start_c
     assert cluster.run("retention") == "Retention is off: all history is kept.\n"
     with pytest.raises(AssertionError, match="LSN 2"):
         cluster.run("sql", "shop", sale)
+
+
+def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(start_cluster, binary):
+    cluster = start_cluster(nodes=1)
+    for table in "abc":
+        cluster.run("sql", "shop", f"CREATE TABLE {table}(x)")
+    cluster.nodes[0].stop()
+    env = cluster.env | {"FENCEPOST_STORE": cluster.store_url}
+    with subprocess.Popen([binary, "erase", "shop"], env=env, stderr=subprocess.PIPE) as first:
+        assert first.stderr.readline().startswith(b"Waiting")
+        first.kill()
+    with pytest.raises(AssertionError, match="already erasing all of shop before LSN 3"):
+        cluster.run("erase", "shop", "--lsn", "2", "--wait", "1s")

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use fencepost_bucket::Store;
-use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing};
+use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_history::Pin;
 use fencepost_log::{Holder, Remains, read_states};
@@ -91,6 +91,16 @@ async fn states_to_keep(store: &Store, args: &Args) -> Result<Erased> {
         ensure!(
             states.contains_key(volume),
             Error::NoSuchVolume { volume: volume.clone(), head: Lsn::EMPTY }
+        );
+    }
+    if let (Some(_), [volume]) = (args.lsn, &args.volumes[..])
+        && let Some(begun) = retention(store).await?.erased.get(volume)
+    {
+        ensure!(
+            (begun.time, begun.lsn) <= (states[volume].time, states[volume].lsn),
+            "an earlier command is already erasing all of {volume} before LSN {lsn}, and goes on \
+             even if it was interrupted; to wait for its end, use `--lsn {lsn}`",
+            lsn = begun.lsn
         );
     }
     if let Some((fork, _)) =
