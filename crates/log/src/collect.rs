@@ -52,6 +52,11 @@ pub async fn collect_lingering(store: &Store, lane: Lane, keys: &BTreeSet<String
     Ok(())
 }
 
+/// The positions of a lane's slots among `keys`.
+pub(crate) fn slots_among(keys: &BTreeSet<String>, lane: Lane) -> impl Iterator<Item = Position> {
+    keys.iter().filter_map(move |key| position_of(key).filter(|it| it.key(lane) == *key))
+}
+
 /// An object's epoch, and its path in that epoch's folder.
 fn place_of(key: &str) -> Option<(Epoch, &str)> {
     let (epoch, path) = key.strip_prefix("lanes/")?.split_once('/')?.1.split_once('/')?;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_bucket::Store;
-use fencepost_core::{Error, Head, Lsn, Result, VolumeName};
+use fencepost_core::{Error, Head, Lane, Lsn, Result, VolumeName};
 use fencepost_history::{History, Pin};
 use fencepost_wire::segments::ObjectId;
 
-use crate::{Depth, collect::list_traffic, read_shards, survey::View};
+use crate::collect::{list_traffic, slots_among};
+use crate::{Depth, Manifest, overlap::REACH, read_shards, survey::View};
 
 const CACHE_BYTES: usize = 64 << 20;
 
@@ -72,25 +73,55 @@ pub struct Remains {
     store: Store,
     history: History,
     before: BTreeMap<VolumeName, Lsn>,
-    /// What was there when the histories had let go, and has been neither deleted nor named since.
-    /// Whatever is written later is made from those histories, or from later commits.
-    suspects: Option<BTreeSet<String>>,
+    /// The states that those volumes were forked from, and so on. A pin goes before its pages do.
+    origins: BTreeSet<(VolumeName, Lsn)>,
+    suspects: Option<Suspects>,
+}
+
+/// What was there or under way when the histories had let go. Whatever is sent later is made from
+/// those histories, or from later commits.
+struct Suspects {
+    /// Those that have been neither deleted nor named since.
+    keys: BTreeSet<String>,
+    /// The epoch's number and the slot up to which each lane may repeat an earlier commit.
+    last_slots: BTreeMap<Lane, (u32, u64)>,
+}
+
+impl Suspects {
+    fn new(view: &View, unnamed: &BTreeSet<String>) -> Self {
+        let last_slot = |of: &Manifest| {
+            let known = slots_among(unnamed, of.lane).chain([of.floor]);
+            let known = known.map(|it| (it.epoch.number, it.slot));
+            let (epoch, slot) = known.fold((of.epoch.number, 0), Ord::max);
+            (of.lane, (epoch, slot + REACH))
+        };
+        Self { keys: unnamed.clone(), last_slots: view.manifests.iter().map(last_slot).collect() }
+    }
+
+    fn update(&mut self, unnamed: &BTreeSet<String>) {
+        self.keys.retain(|key| unnamed.contains(key));
+        for (&lane, &last) in &self.last_slots {
+            let early = slots_among(unnamed, lane).filter(|it| (it.epoch.number, it.slot) <= last);
+            self.keys.extend(early.map(|it| it.key(lane)));
+        }
+    }
 }
 
 impl Remains {
     /// Reads nothing yet.
     pub fn new(store: &Store, before: BTreeMap<VolumeName, Lsn>) -> Self {
         let history = History::new(store.clone(), CACHE_BYTES, None);
-        Self { store: store.clone(), history, before, suspects: None }
+        Self { store: store.clone(), history, before, origins: BTreeSet::new(), suspects: None }
     }
 
     /// One thing that still holds them. Beside running nodes it takes several calls to get `None`.
     pub async fn holder(&mut self) -> Result<Option<Holder>> {
+        self.note_origins().await?;
         let mut view = View::load(&self.store).await?;
         loop {
             let found = match self.in_histories(&view).await {
                 Ok(None) => self.among_objects(&view).await,
-                found => found,
+                found => found.inspect(|_| self.suspects = None),
             };
             match found {
                 Err(failure) => view.renew(failure).await?,
@@ -110,6 +141,34 @@ impl Remains {
                 Err(failure) => view.renew(failure).await?,
             }
         }
+    }
+
+    async fn note_origins(&mut self) -> Result<()> {
+        let (pins, mut open) =
+            (self.history.pins(None).await?, Vec::from_iter(self.before.clone()));
+        while let Some((volume, lsn)) = open.pop() {
+            let own = pins.iter().filter(|pin| pin.child == volume && pin.lsn <= lsn);
+            open.extend(own.map(Pin::state).filter(|state| self.origins.insert(state.clone())));
+        }
+        Ok(())
+    }
+
+    /// An origin that has expired, and whose pages no fork needs any more.
+    async fn in_origins(&self, view: &View) -> Result<Option<Holder>> {
+        let segments = |volume: &VolumeName| view.claim(volume.shard()).map(|(_, it)| it);
+        'origins: for state @ (parent, at) in &self.origins {
+            if !self.history.pinned_states(segments(parent)?).await?.contains(state) {
+                continue;
+            }
+            let pins = self.history.pins(Some(parent.shard())).await?;
+            for pin in pins.iter().filter(|pin| pin.state() == *state) {
+                if self.history.forks(segments(&pin.child)?).await?.contains_key(pin) {
+                    continue 'origins;
+                }
+            }
+            return Ok(Some(Holder::Pinned(parent.clone(), *at)));
+        }
+        Ok(None)
     }
 
     async fn in_histories(&self, view: &View) -> Result<Option<Holder>> {
@@ -139,20 +198,24 @@ impl Remains {
         // A state that no fork needs is about to go, and with it perhaps a fork that it rests on.
         let needless = pinned.into_iter().find(|it| forks.iter().all(|pin| pin.state() != *it));
         let needless = needless.map(|(volume, at)| Holder::Pinned(volume, at));
-        Ok(needless.or(forks.pop().map(Holder::Fork)))
+        match needless.or(forks.pop().map(Holder::Fork)) {
+            None => self.in_origins(view).await,
+            holder => Ok(holder),
+        }
     }
 
     async fn among_objects(&mut self, view: &View) -> Result<Option<Holder>> {
         let mut unnamed = list_traffic(&self.store).await?;
-        for shard in BTreeSet::from_iter(self.before.keys().map(VolumeName::shard)) {
+        let volumes = self.before.keys().chain(self.origins.iter().map(|(parent, _)| parent));
+        for shard in BTreeSet::from_iter(volumes.map(VolumeName::shard)) {
             let named = self.history.objects(view.claim(shard)?.1).await?;
             let is_stray =
                 |key: &String| ObjectId::parse(shard, key).is_some_and(|it| !named.contains(&it));
             let listed = self.store.list(&ObjectId::folder(shard)).await?;
             unnamed.extend(listed.into_iter().map(|object| object.key).filter(is_stray));
         }
-        let suspects = self.suspects.get_or_insert_with(|| unnamed.clone());
-        suspects.retain(|key| unnamed.contains(key));
-        Ok(suspects.last().cloned().map(Holder::Object))
+        let suspects = self.suspects.get_or_insert_with(|| Suspects::new(view, &unnamed));
+        suspects.update(&unnamed);
+        Ok(suspects.keys.last().cloned().map(Holder::Object))
     }
 }

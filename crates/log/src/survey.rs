@@ -129,7 +129,7 @@ impl Logs {
 #[derive(Clone)]
 pub(crate) struct View {
     store: Store,
-    manifests: Arc<[Manifest]>,
+    pub manifests: Arc<[Manifest]>,
     /// What the step has failed with under earlier manifests.
     failures: Vec<Error>,
 }

@@ -34,6 +34,8 @@ const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
 /// How the sweeping of one shard stands in this tenure.
 pub struct Sweeps {
     due_at: Instant,
+    /// When it is due during an erasure, if it keeps states for forks. One may be the erased volume's.
+    hurried_at: Option<Instant>,
     is_running: bool,
     /// Whether the next is there only to finish the work of the last. A busy shard always has suspects.
     is_sequel: bool,
@@ -57,6 +59,7 @@ impl Compactor {
         let Some(held) = self.holding(shard) else { return };
         let sweeps = Sweeps {
             due_at: Instant::now() + self.sweep_gap(&held),
+            hurried_at: None,
             is_running: false,
             is_sequel: false,
             inherited: Some(inherited),
@@ -87,7 +90,9 @@ impl Compactor {
             return;
         }
         let now = Instant::now();
-        let due = self.sweeps.iter().filter(|(_, it)| !it.is_running && it.due_at <= now);
+        let is_hurried = |at| at <= now && !self.retention.erasing().is_empty();
+        let is_due = |it: &Sweeps| it.due_at <= now || it.hurried_at.is_some_and(is_hurried);
+        let due = self.sweeps.iter().filter(|(_, it)| !it.is_running && is_due(it));
         for held in Vec::from_iter(due.filter_map(|(shard, _)| self.holding(*shard))) {
             let is_sound = !self.damaged.contains_key(&held.shard) && !held.history.is_in_doubt();
             if is_sound && !self.edited.contains(&held.shard) {
@@ -131,8 +136,10 @@ impl Compactor {
     pub(super) fn end_sweep(&mut self, swept: Swept) {
         let (shard, now) = (swept.held.shard, Instant::now());
         let held = self.holding(shard).filter(|held| held.tenure == swept.held.tenure);
+        let hurried_at = held.as_ref().map(|held| now + self.sweep_gap(held) / GAP_LOOKS);
         let Some((held, sweeps)) = held.zip(self.sweeps.get_mut(&shard)) else { return };
         sweeps.is_running = false;
+        sweeps.hurried_at = hurried_at.filter(|_| swept.keeps_pinned_states);
         match swept.suspects {
             Ok(suspects) => {
                 let since = |it| (it, sweeps.suspects.get(&it).copied().unwrap_or(now));

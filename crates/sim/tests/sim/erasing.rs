@@ -176,6 +176,81 @@ fn a_fork_is_named_until_it_is_erased_too_and_then_its_state_goes_without_a_rete
 }
 
 #[test]
+fn erasing_a_former_fork_waits_for_the_state_that_was_kept_only_for_it() {
+    // With the usual gaps, the parent's next regular sweep comes too late.
+    let setup = Setup::nodes(2).configured(|node, config| {
+        (config.sequences, config.tuning.retention_gap) = (node == 0, ms(60_000));
+    });
+    trial(0, setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        open(cluster, &shop()).await;
+        fork(cluster, 0, 2).await.unwrap().unwrap();
+        assert!(matches!(erase(cluster, &[("shop", 5)]).await, Some(Holder::Fork(_))));
+        let kept = cluster.store.keys(&format!("{SEGMENTS}{}/", shop().shard()));
+
+        let (changes, resize) = (Changes::default(), Resize::Delete);
+        commit(cluster, Proposal { changes, resize, ..sale(&name("copy"), Lsn(1)) }).await.unwrap();
+        assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
+        assert_eq!(cluster.store.keys("pins/"), [""; 0]);
+        let kept = Vec::from_iter(kept.iter().filter(|key| !key.contains("upload")));
+        assert!(!kept.is_empty() && kept.iter().all(|key| cluster.store.read(key).is_none()));
+        verify(cluster).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the known miss")]
+fn a_fork_that_is_sent_again_after_an_erasure_learns_its_outcome() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        assert_eq!(fork(cluster, 0, 2).await, Some(Ok(Lsn(1))));
+        commit(cluster, sale(&name("copy"), Lsn(1))).await.unwrap();
+        assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
+        cluster.restart_cold().await;
+        let outcome = fork(cluster, 0, 2).await;
+        assert!(!matches!(outcome, Some(Err(Error::Expired { .. }))), "the known miss");
+        assert_eq!(outcome, Some(Ok(Lsn(1))));
+    });
+}
+
+/// Erases the shop, and has an object land again after a search's first look. Gives the second's result.
+async fn holder_after_landing_again(cluster: &Cluster, key: &str) -> Option<Holder> {
+    let bytes = cluster.store.read(key).unwrap();
+    assert_eq!(erase(cluster, &[("shop", 5)]).await, None);
+    let mut remains = Remains::new(&cluster.operator(), [(shop(), Lsn(5))].into());
+    assert_eq!(remains.holder().await, Ok(None));
+    cluster.store.tamper(key, Some(bytes));
+    remains.holder().await.unwrap()
+}
+
+#[test]
+fn a_slot_that_lands_during_an_erasure_is_named() {
+    story(async |_, cluster| {
+        let slots = Trap::watch(cluster, puts_commits);
+        open(cluster, &shop()).await;
+        sleep(ms(500)).await;
+        let key = slots.keys().pop().unwrap();
+        assert_eq!(
+            holder_after_landing_again(cluster, &key).await,
+            Some(Holder::Object(key.clone()))
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the known miss")]
+fn a_segment_that_lands_during_an_erasure_is_named() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        sleep(ms(40_000)).await;
+        let key = cluster.store.keys(SEGMENTS).remove(0);
+        let holder = holder_after_landing_again(cluster, &key).await;
+        assert_eq!(holder, Some(Holder::Object(key)), "the known miss");
+    });
+}
+
+#[test]
 fn a_failed_forks_pin_goes_only_once_its_commit_can_never_be_saved() {
     story(async |_, cluster| {
         open(cluster, &shop()).await;

@@ -1,0 +1,9 @@
+# An erased fork left its first state under its pin
+
+- **Found by:** a review of `fencepost erase` on real processes, by a model.
+- **How it showed:** A shop was renamed by a fork, and the old name's history expired. The shop was cut loose and erased. The command succeeded, but the customer stayed in the parent's shard.
+- **Cause:** The command looked only at pins *on* the erased volumes, not at their own. The parent's shard would have let go at its next regular sweep, up to ten minutes later.
+- **Fix:** The command notes the states that its volumes were forked from, through all generations. It waits while one has expired and is kept for no fork, and then for the deletes in its shard. To shorten that wait, a shard that keeps states for forks is swept ten times as often while any erasure is under way.
+- **Test:** `erasing_a_former_fork_waits_for_the_state_that_was_kept_only_for_it`.
+- **Cost:** Those sweeps, and a listing of all pins at each of the command's looks.
+- **Left:** Only the pin tells of the parent. A command that is started again after the pin has gone, and before its pages have, does not wait for them.
