@@ -4,11 +4,14 @@ import json
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, contextmanager
+import time
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
+
+import fencepost
 
 HERE = Path(__file__).parent
 RELEASE = HERE.parents[3] / ".tools/release-0.5"
@@ -107,3 +110,38 @@ def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
         cluster.store_url, cluster.release = f"s3://test/{sale}", release
         cluster.add_node()
         assert f"[{sale}]" in cluster.run("sql", "shop", "SELECT json_array(count(*)) FROM sales")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5 drops the receipts")
+def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_cluster, binary):
+    cluster, same_shard = start_cluster(nodes=1), "n7"
+    [node], env = cluster.nodes, cluster.env | {"FENCEPOST_STORE": cluster.store_url}
+
+    def sell_until_expired(volume, lsn):
+        with fencepost.Client(cluster.urls) as client, suppress(fencepost.Expired):
+            for _ in range(300):
+                cluster.run("sql", same_shard, "INSERT INTO sales VALUES (1)")
+                time.sleep(0.3)
+                client.snapshot(volume, lsn)
+            raise AssertionError(f"{volume} keeps its history")
+
+    sale = f"BEGIN; SELECT fencepost_id('1-{'a' * 32}'); INSERT INTO sales VALUES (1); COMMIT"
+    cluster.run("sql", same_shard, "CREATE TABLE sales(id)")
+    for sql in "CREATE TABLE sales(id)", sale, "DELETE FROM sales":
+        cluster.run("sql", "shop", sql)
+    node.stop()
+    with subprocess.Popen([binary, "erase", "shop"], env=env, stderr=subprocess.PIPE) as erase:
+        assert erase.stderr.readline().startswith(b"Waiting")
+        erase.kill()
+    node.start()
+    sell_until_expired("shop", 2)
+    node.stop()
+    cluster.run("retention", "--prefix", same_shard, "1s", "--short")
+    replace(node, OLD)
+    sell_until_expired(same_shard, 1)
+    replace(node, binary)
+    command = [binary, "sql", "--node", node.url, "shop", sale]
+    refusal = subprocess.run(command, env=env, capture_output=True, text=True).stderr
+    if "cannot be looked for" in refusal:
+        pytest.fail(refusal)
+    assert "LSN 2" in refusal
