@@ -312,6 +312,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [A node remembered every consumer's volumes for good](defended-cursors-take-memory.md)
 - [Damage 26 generations of forks away was called `unavailable`](distant-damage-is-called-unavailable.md)
 - [A feed of rows parsed statements with no limit on memory](feed-parses-without-limits.md)
+- [A feed walked a whole line of forks again for each fork](feed-walks-a-line-of-forks-again.md)
 - [Feeds took memory that no budget counted](feeds-take-uncounted-memory.md)
 - [Connections without a token each held a frame of 1 MiB](frames-are-not-counted.md)
 - [Stale bytes in free pages kept a node's threads busy for minutes](free-pages-hang-a-feed.md)
@@ -374,6 +375,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Workers lost their volumes on over seven nodes that reach nobody (partly open)](isolated-nodes-outlast-a-lease.md)
 - [Lanes stayed on starved hubs when most lanes were on those](lanes-stay-on-starved-hubs.md)
 - [A client's large reads timed each other out](large-reads-time-each-other-out.md)
+- [A lone node saved only 36 cursors a second in a shard](lone-node-saves-two-at-a-time.md)
 - [A lone node that started skimmed each quiet lane twice](lone-node-skims-each-lane-twice.md)
 - [A plain commit never got through a long queue for turns](plain-commit-starves-in-a-queue.md)
 - [Saves, starts of feeds and listings stopped all sales](questions-stop-sales.md)

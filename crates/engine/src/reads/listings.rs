@@ -1,7 +1,7 @@
 //! Questions about many volumes at once.
 //!
 //! They share each link with commits, and no flow control holds them back. So each costs a sequencer
-//! about what it returns, and a node has only a few under way for each shard.
+//! about what it returns, and a node has only a few large ones under way for each shard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -14,7 +14,10 @@ use tokio::{sync::Semaphore, sync::oneshot, time::timeout};
 use super::Reads;
 use crate::deadline::{in_time, out_of_time, unexpected};
 
-const UNDER_WAY_MAX: usize = 2;
+/// The volumes of one shard that may be asked about at once.
+const UNDER_WAY_MAX: usize = 2 * LISTED_MAX;
+/// What the smallest question counts as.
+const VOLUMES_LEAST: usize = LISTED_MAX / 32;
 /// Well below a request's time, so that a question that is sent is also waited for.
 const WAIT_MAX: Duration = Duration::from_secs(4);
 
@@ -97,7 +100,12 @@ impl Reads {
         let shard = question.shard();
         // A shard without a sequencer is unavailable, which is no overload.
         self.routes.link(shard).await?;
-        let place = timeout(WAIT_MAX, self.listings.0[shard.index()].clone().acquire_owned()).await;
+        let volumes = match &question {
+            Question::Heads(_, volumes) => volumes.len().max(VOLUMES_LEAST),
+            _ => LISTED_MAX,
+        };
+        let places = self.listings.0[shard.index()].clone();
+        let place = timeout(WAIT_MAX, places.acquire_many_owned(volumes as u32)).await;
         let place = place.map_err(|_| {
             Error::Overloaded(
                 "too many requests ask about many volumes; wait, then try again".into(),
