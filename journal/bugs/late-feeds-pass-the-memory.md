@@ -7,3 +7,4 @@
 - **Options:** Counting the answers among the buffers of slow clients would close healthy subscribers that catch up together. A budget that takes nothing back would let stalled feeds stop all other late ones.
 - **Test:** `late_subscribers_that_stop_reading` in `fencepost`'s `heap` tests.
 - **Cost:** On a crowded node, a slow subscriber's commits can be fetched more than once.
+- **A regression, still open:** An independent check, by a model, ran 100 late subscribers at 100 kB/s on a node of 1 GiB. A quick one then replayed 340 commits a second, against 9,700 on 0.5. Each of its fetches waits behind theirs, which lie on the shelf for a second. No fix was tried yet: a feed whose commits were dropped should fetch less, and wait behind the others. The shelf stays, as the old bug was a crash. `slow_readers_keep_no_quick_one_waiting` is expected to fail.

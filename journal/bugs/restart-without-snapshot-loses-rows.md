@@ -7,3 +7,4 @@
 - **Options:** A refusal would have been simpler. But a first load by hand, and then a service without the option, is ordinary use.
 - **Tests:** `test_a_snapshot_that_was_begun_is_finished_without_the_option` and `test_a_worker_without_the_option_gets_the_snapshots_that_are_due_and_no_other`.
 - **Cost:** One more read of the consumer when a worker opens a feed of rows.
+- **An independent check of that,** by a model: a worker that still had a snapshot of its own due got none for the shops that it gained. A feed that takes a consumer's snapshots now takes all that are due. `a_worker_that_names_one_snapshot_gets_the_others_that_are_due` tests it.

@@ -4,7 +4,7 @@
 //! crowded shelf drops what has lain there for a second. Further fetches wait until then.
 //!
 //! An item that a feed has handed to its reader cannot be taken back. So once readers hold much
-//! together, items get small. A reader that has stopped thus costs the others no fetch.
+//! together, items get small.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -175,6 +175,15 @@ mod tests {
         };
         let commit = Arc::new(proposal.into_commit(&Head::default(), Timestamp(1)));
         vec![commit; count]
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "it waited for them"]
+    async fn slow_readers_keep_no_quick_one_waiting() {
+        let (shelf, began) = (Shelf::new(100 * commits(1)[0].weight_bytes()), Instant::now());
+        let _slow = [20; 5].map(|count| shelf.put(commits(count)));
+        shelf.room().await;
+        assert_eq!(began.elapsed(), Duration::ZERO, "it waited for them");
     }
 
     #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
+use super::rows::RowOptions;
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, Node, feed::check_cursors, new_id, since};
 use crate::bounds::Ticket;
 
@@ -342,8 +343,7 @@ impl Caller {
         &self,
         consumer: Option<&str>,
         follow: &Follow,
-        tables: &[String],
-        asks: bool,
+        RowOptions { snapshots, tables, .. }: &RowOptions,
     ) -> Result<Option<Cursors>> {
         let (consumers, mut prefix) = (&self.node().consumers, follow.prefix.as_deref());
         let is_worker = follow.share.is_some() && (prefix.is_some() || !follow.cursors.is_empty());
@@ -352,12 +352,17 @@ impl Caller {
             return Ok(None);
         };
         let mut named = Vec::from_iter(follow.cursors.iter().map(|(volume, _)| volume.clone()));
-        if !asks {
+        let tables = tables.names();
+        // A consumer that is to start at the heads must not be made before that.
+        if !snapshots.of_all || follow.start_at_head {
             let (own, prefix) = (BTreeSet::from_iter(named), prefix.take());
             named = consumers.due_snapshots(name).await?;
             named.retain(|it| {
                 own.contains(it) || prefix.is_some_and(|start| it.as_str().starts_with(start))
             });
+            named.extend(snapshots.named.keys().filter(|_| !follow.start_at_head).cloned());
+            named.sort_unstable();
+            named.dedup();
             if named.is_empty() {
                 return Ok(None);
             }

@@ -163,6 +163,7 @@ impl Caller {
         let looks_up =
             request.prefix.is_some() || (consumer.is_some() && request.cursors.is_empty());
         let tables_bytes = rows.as_ref().map_or(0, |rows| rows.tables.weight_bytes());
+        self.client().seat.admit_feed()?;
         let (named, mut ticket) = (request.cursors.len(), self.admit_stream(FEED_BYTES)?);
         ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
         request.allowance =
@@ -170,11 +171,7 @@ impl Caller {
         let mut fixed_snapshots = Cursors::new();
         let start = async {
             let fixed = match &rows {
-                Some(rows) => {
-                    // A consumer that is to start at the heads must not be made before that.
-                    let asks = rows.snapshots.has_any() && !request.start_at_head;
-                    self.fixed_snapshots(consumer, &request, rows.tables.names(), asks).await?
-                }
+                Some(rows) => self.fixed_snapshots(consumer, &request, rows).await?,
                 None => None,
             };
             self.resume(consumer, &mut request).await?;

@@ -2,7 +2,8 @@
 //!
 //! A connection may stay idle for as long as there is room. When there is none, those that have been
 //! idle longest are closed. Clients' busy connections must leave a part of the room, so that other nodes
-//! and load balancers always get in, and a further client can be told why it does not.
+//! and load balancers always get in, and a further client can be told why it does not. Feeds never end,
+//! so they must leave a part of the busy connections' room to sales.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -20,13 +21,15 @@ const TLS_BYTES: usize = 24 << 10;
 /// A new connection has this long to send its first request.
 const PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_GAP: Duration = Duration::from_millis(20);
-/// Busy connections leave one part in this many.
+/// Busy connections leave one part in this many, and so do feeds.
 const SPARE_SHARE: usize = 4;
 
 #[derive(Clone)]
 pub struct Connections {
     all: Arc<Pool>,
     busy: Budget,
+    /// Past this, no feed starts.
+    feeding_bytes_max: usize,
 }
 
 /// One connection's part of that.
@@ -52,8 +55,12 @@ pub struct Busy(Arc<Seat>);
 
 impl Connections {
     pub fn new(limit_bytes: usize) -> Self {
-        let busy = Budget::new(limit_bytes - limit_bytes / SPARE_SHARE);
-        Self { all: Pool::new(limit_bytes, PATIENCE), busy }
+        let spare = |bytes| bytes - bytes / SPARE_SHARE;
+        Self {
+            all: Pool::new(limit_bytes, PATIENCE),
+            busy: Budget::new(spare(limit_bytes)),
+            feeding_bytes_max: spare(spare(limit_bytes)),
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -105,6 +112,17 @@ impl Seat {
         Ok(())
     }
 
+    /// For a request that has been admitted, and would keep the connection busy for good.
+    pub fn admit_feed(&self) -> Result<()> {
+        let Connections { busy, feeding_bytes_max, .. } = &self.connections;
+        if self.state.lock().ticket.is_some() && busy.used_bytes() > *feeding_bytes_max {
+            let why =
+                "too many connections to this node are busy for another feed; use another node";
+            return Err(Error::Overloaded(why.into()));
+        }
+        Ok(())
+    }
+
     /// HTTP has let go of the connection.
     pub fn leave(&self) {
         self.state.lock().hold = None;
@@ -127,6 +145,19 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+
+    #[tokio::test]
+    async fn feeds_leave_room_for_sales() {
+        let connections = Connections::new(16 * CONNECTION_BYTES + CONNECTION_BYTES / 2);
+        let seats = join_all((0..12).map(|_| connections.seat(([127, 0, 0, 1], 1).into()))).await;
+        let follow = |seat: &Arc<Seat>| {
+            let busy = seat.begin(false, false);
+            seat.admit().and_then(|()| seat.admit_feed()).ok().map(|()| busy)
+        };
+        let feeds = Vec::from_iter(seats.iter().filter_map(follow));
+        assert_eq!(feeds.len(), 9);
+        assert!(seats[9..].iter().all(|seat| seat.admit().is_ok()));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_longest_idle_makes_room_and_busy_ones_always_leave_some() {

@@ -26,16 +26,16 @@ impl Snapshots {
 
     /// Takes the consumer's snapshots in the place of any at the head.
     pub fn fix(&mut self, request: &mut Follow, mut fixed: Cursors) {
-        let of_all = std::mem::take(&mut self.of_all) || self.named.is_empty();
+        self.of_all = false;
         fixed.retain(|volume, _| request.share.is_none_or(|share| share.covers(volume)));
         for (volume, cursor) in &request.cursors {
             let is_new = cursor.is_none_or(|cursor| cursor.lsn == Lsn::EMPTY);
-            let is_open = self.named.get(volume).map_or(of_all && is_new, |at| *at == Lsn::EMPTY);
+            let is_open = self.named.get(volume).map_or(is_new, |at| *at == Lsn::EMPTY);
             if let Some(lsn) = fixed.remove(volume).filter(|_| is_open) {
                 self.named.insert(volume.clone(), lsn);
             }
         }
-        if let Some(prefix) = request.prefix.as_ref().filter(|_| of_all) {
+        if let Some(prefix) = &request.prefix {
             fixed.retain(|volume, lsn| *lsn > Lsn::EMPTY && volume.as_str().starts_with(prefix));
             request.cursors.extend(fixed.keys().map(|volume| (volume.clone(), None)));
             self.named.extend(fixed);
@@ -83,4 +83,20 @@ pub fn take_snapshots(
 ) -> Vec<(VolumeName, Lsn)> {
     let wanted = started.iter_mut().filter(|(volume, at)| at.lsn > Lsn::EMPTY && has_one(volume));
     wanted.map(|(volume, at)| (volume.clone(), std::mem::take(at).lsn)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_names_one_snapshot_gets_the_others_that_are_due() {
+        let [own, gained] = ["shop-1", "shop-2"].map(|it| it.parse::<VolumeName>().unwrap());
+        let mut snapshots = Snapshots::default();
+        snapshots.named.insert(own.clone(), Lsn(3));
+        let (cursors, prefix) = (vec![(own.clone(), None)], Some("shop-".into()));
+        let due = Cursors::from([(own, Lsn(3)), (gained, Lsn(5))]);
+        snapshots.fix(&mut Follow { cursors, prefix, ..Follow::default() }, due.clone());
+        assert_eq!(Cursors::from_iter(snapshots.named), due);
+    }
 }
