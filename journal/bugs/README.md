@@ -190,13 +190,17 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A node on a copy of the bucket joined the original](copy-joins-the-original.md)
 - [The manual's cure for a left-over counter deleted a lane of the copy](cure-for-a-counter-deletes-a-lane.md)
 - [Nodes went on acknowledging sales after their bucket was emptied](emptied-bucket-keeps-acknowledging.md)
+- [`erase` overlooked a slot that landed while it waited](erase-overlooks-a-late-slot.md)
 - [An erased customer stayed under a deleted fork's pin](erased-customer-stays-under-a-pin.md)
+- [An erased fork left its first state under its pin](erased-fork-leaves-its-first-state.md)
 - [An erased customer stayed in statistics and in full-text indexes](erased-row-stays-in-the-head.md)
+- [An erased SQL sale was looked for without end](erased-sale-is-looked-for-without-end.md)
 - [Erasing cost other shops their history, and tills their outcomes](erasing-costs-others.md)
 - [An error with status 200 passed for an empty listing](error-passes-for-an-empty-listing.md)
 - [A fork that failed pinned its parent for ever](failed-fork-pins-for-ever.md)
 - [A missing identity was replaced](identity-is-replaced.md)
 - [Ctrl-C on a dry run left live copies of shops](interrupted-dry-run-leaves-live-copies.md)
+- [`erase --lsn` promised states that an interrupted erasure then dropped](interrupted-erase-overrides-a-later-lsn.md)
 - [A failed recovery's clean-up emptied the next one's cluster](late-delete-empties-a-recovered-cluster.md)
 - [gRPC's `Log` at the head ignored the checksum](log-at-head-ignores-checksum.md)
 - [A lost reply made a sound bucket look like a copy](lost-reply-deletes-the-witness.md)
@@ -205,6 +209,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [Objects that nothing named stayed in the bucket](nothing-collects-strays.md)
 - [Manifests that were put back gave an LSN out twice](old-manifest-is-served.md)
 - [`--keep 1s` erased nothing beside a running backup](outrun-backup-erases-nothing.md)
+- [A pass by release 0.5 drops an erasure's receipts](pass-by-0.5-drops-receipts.md)
 - [A recovery that was run again took a wrong generation](recovery-goes-on-with-a-wrong-generation.md)
 - [`recover --time` kept a mistake from after that time](recovery-to-a-time-keeps-a-later-mistake.md)
 - [An upload with another's bytes was served as the shop, and backed up](replaced-object-is-served.md)
