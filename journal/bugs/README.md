@@ -321,6 +321,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Feeds took memory that no budget counted](feeds-take-uncounted-memory.md)
 - [Connections without a token each held a frame of 1 MiB](frames-are-not-counted.md)
 - [Stale bytes in free pages kept a node's threads busy for minutes](free-pages-hang-a-feed.md)
+- [Idle connections' buffers get a new request cut (open)](idle-buffers-get-a-request-cut.md)
 - [Idle connections took a node past its memory](idle-connections-pass-the-memory.md)
 - [Idle shops kept their last grant](idle-shops-keep-their-last-grant.md)
 - [Indexes of ids could fill the memory for SQL](ids-take-memory.md)

@@ -291,6 +291,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic = "the request was cut"]
+    async fn buffers_that_have_long_been_idle_go_before_a_request_that_is_arriving() {
+        let pool = Pool::new(32 * MIB, SECOND);
+        let idle = Vec::from_iter((0..64).map(|_| waiting(&pool, MIB)));
+        idle.iter().for_each(|(buffer, _)| buffer.spare());
+        advance(60 * SECOND).await;
+        let (request, evicted) = waiting(&pool, 0);
+        request.set(MIB);
+        assert!(!evicted.is_cancelled(), "the request was cut");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn at_twice_the_limit_the_longest_waits_end_however_short_they_are() {
         let (pool, mut clients) = (Pool::new(32 * MIB, SECOND), Vec::new());
         for _ in 0..100 {
