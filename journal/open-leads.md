@@ -44,3 +44,5 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - A syntax error now counts as a read, so a transaction that cannot be replayed once got `SQLITE_BUSY` after one. A node of 0.5 gives `INVALID` for the baton after a refused `ROLLBACK`.
 - Behind proxies that speak only HTTP/1.1, or take only 1 MB, `import`, `replica` and Python's `Client` had not ended after 15 s.
 - By reading, a Kafka broker's hang-up does not halve the request, and a large read that breaks after its timeout is not sent again.
+- By reading, large reads of an object that hangs could take all the room for cold reads, and so stall other shops. Attempts each count the commits that they share, so a hot shop with large commits could be refused.
+- A warm node of 0.5 once served an erased state, and a woken one of this release did for under 2 s. Receipts keep the ids that clients chose, which could name a person.
