@@ -36,3 +36,32 @@ So the benchmark ran again with all fixes (`6818efe0`), on a host that withheld 
 
 The lone node's figure is the price of [the second clock](second-clock.md), and that of sales which only write is the price of [true counts](bugs/count-rests-on-an-unsaved-commit.md).
 Costs in the clients are in each bug's note.
+
+## With the fixes of erasing, memory and backlogs
+
+The same method, with `ebc81281`. The host was noisy at times, so read each figure beside the CPU that it withheld. No answer was wrong at the peak.
+
+| | 0.5 | with the fixes |
+|---|---|---|
+| The peak | | |
+| CPU that the host withheld, % | 32.0, 0.0, 0.7 | 0.0, 6.4, 0.1 |
+| Failed sales | 89,814, 0, 0 | 0, 0, 0 |
+| The same with the warm-up | 260,209, 0, 0 | 0, 130, 0 |
+| The nodes' CPU for a commit, µs | 196, 169, 190 | 177, 196, 185 |
+| p99 of a commit, ms | failed, 78.8, 82.7 | 80.0, 95.4, 80.5 |
+| p99 of a contended commit, ms | failed, 82.5, 96.8 | 86.5, 274, 90.2 |
+| Reads of the bucket a second | 113, 105, 101 | 117, 116, 122 |
+| The first 20 s of `--scale 2.5 --pages 64 --warmup 24`, unaudited | | |
+| CPU that the host withheld, % | 28.5, 0.3, 0.7 | 18.4, 2.3, 21.0 |
+| Thousands of sales saved a second | 40, 85, 83 | **53, 74, 56** |
+| A warm export of 512 MiB, twice in each run, ms | | |
+| To `/dev/null` | 287-399 | **497-653** |
+| To a file | 436-585 | **677-919** |
+| `hot-shop.js`, sales a second | | |
+| Batches | 605, 673, 680 | 712, 701, 671 |
+| Interactive | 16, 15, 16 | 17, 16, 16 |
+| Interactive, only writing | 261, 333, 339 | **17, 16, 15** |
+| Interactive, with unsaved commits | 223, 295, 309 | 308, 258, 213 |
+
+Past capacity, no run with the fixes had a quiet host. The quietest slid from 90,000 sales a second to 60,000, while 0.5 stayed level. That may be the price of [taking the oldest sale first](bugs/backlog-fails-its-sales.md), and is not settled.
+The slower export was not traced. Large reads now have [smaller frames](bugs/read-never-crosses-a-thin-link.md).
