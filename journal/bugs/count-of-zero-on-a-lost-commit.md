@@ -13,4 +13,4 @@ Holding every write would make the connection as slow as a plain driver. SQLAlch
 
 **Cost.** Such a write can wait for one put.
 
-**Test.** `test_nor_does_a_write_that_changes_nothing`.
+**Test.** `test_outside_a_block_no_answer_rests_on_a_lost_commit`. [A wider fix](count-rests-on-an-unsaved-commit.md#the-same-in-python) has since replaced this one.

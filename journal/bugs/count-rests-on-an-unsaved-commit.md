@@ -17,4 +17,16 @@ Refusals for want of time or memory say nothing of the data, and do not wait. Un
 **Test.** Three new cases of `test_what_tells_of_an_unsaved_commit_without_rows_waits` in `crates/sql/tests/test_sql_unsaved.py`.
 Three tests there counted on a write to the unsaved page not waiting. They now write elsewhere, or in the request that waits.
 
-**Still open in Python.** Outside a block, `fencepost.connect` holds back only a count of 0. No fix was tried: waiting for each count would hold such tills to one sale for each put, as it did over HTTP. `test_outside_a_block_no_count_rests_on_a_lost_commit` is expected to fail.
+## The same in Python
+
+**Cause.** `fencepost.connect` opened the volume with `unsaved=1` for the sake of its blocks, and held back a list of answers outside them: rows, errors and a count of 0. Other counts, row ids and `total_changes` were not on it.
+
+**Fix.** The connection no longer opts in. A block does, for its own transaction, by the name in its `BEGIN`. Any other transaction starts from a saved state, as a plain driver's does, so no list is needed.
+Only a thread that uses the connection during another's block still has to confirm.
+
+**Rejected.** Confirming after each write costs the same wait, but then fails a write that could simply have started later. A pragma around the `BEGIN` would stay set if a signal came between the two.
+
+**Test.** `test_outside_a_block_no_answer_rests_on_a_lost_commit` and the one after it.
+
+**Cost.** Sixteen tills that sell on one shop with `execute` and `commit()` fell from 124 sales a second to 17, which is one for each put. With blocks they made 120 before and 124 after.
+That is one run of 4 s each, in a debug build on a busy machine, with a bucket that takes 20-80 ms. With `autocommit=False` Python begins a block's transaction, so those blocks wait too. `unsaved=True` is as before.

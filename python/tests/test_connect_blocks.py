@@ -208,7 +208,7 @@ def test_a_signal_during_the_wait_for_a_turn_leaves_no_transaction(connect, begi
 
     def interrupt():
         """Once the main thread waits in SQLite."""
-        while sys._current_frames()[main].f_locals.get("sql") != "BEGIN IMMEDIATE":
+        while "BEGIN IMMEDIATE" not in sys._current_frames()[main].f_locals.get("sql", ""):
             time.sleep(0.01)
         time.sleep(0.1)
         signal.pthread_kill(main, signal.SIGUSR1)

@@ -1,5 +1,8 @@
 //! What a statement's text says about how it treats a database.
 
+/// How the Python package begins a `with` block, whose end tells if unsaved commits are lost.
+pub const BEGIN_UNSAVED: &str = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.

@@ -222,30 +222,38 @@ def test_an_interrupt_gets_out_of_a_block_with_the_loss_as_its_cause(tip, interr
     assert type(error) is interrupt and error.__cause__.sqlite_errorname == "SQLITE_BUSY_SNAPSHOT"
 
 
-@pytest.mark.parametrize("read", ["SELECT max(id) FROM orders", "DELETE FROM orders RETURNING id"])
-def test_outside_a_block_no_row_rests_on_a_lost_commit(tip, read):
+ANSWERS = {
+    "count": (lambda db: db.execute("UPDATE orders SET id = -id WHERE id").rowcount, 2),
+    "none": (lambda db: db.executemany("INSERT OR IGNORE INTO orders SELECT ?", [[7]]).rowcount, 1),
+    "id": (lambda db: db.execute("INSERT INTO orders VALUES (8)").lastrowid, 3),
+    "row": (lambda db: one(db, "SELECT max(id) FROM orders"), 2),
+    "returned": (lambda db: len(db.execute("DELETE FROM orders RETURNING id").fetchall()), 2),
+    "script": (lambda db: db.executescript("BEGIN; DELETE FROM orders") and db.total_changes, 2),
+}
+
+
+@pytest.mark.parametrize("answer", ANSWERS)
+def test_outside_a_block_no_answer_rests_on_a_lost_commit(tip, answer):
     """The program may exit, and never end that transaction."""
-    with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
-        tip.follow(db, "INSERT INTO orders VALUES (0)")
-        tip.lose()
-        with fails("SQLITE_BUSY_SNAPSHOT"):
-            db.execute(read)
+    ask, saved = ANSWERS[answer]
+
+    def work():
+        if answer == "row":
+            db.execute("BEGIN IMMEDIATE")
+        return ask(db)
+
+    with closing(fencepost.connect("shop", tip.node, check_same_thread=False)) as db:
+        with db:
+            pass
+        assert tip.before(work) == saved
 
 
-@pytest.mark.parametrize("call", ["execute", "executemany"])
-@pytest.mark.parametrize("has_trigger", [False, True])
-def test_nor_does_a_write_that_changes_nothing(tip, call, has_trigger):
-    """Its count of 0 says that the order is there."""
+@pytest.mark.parametrize("answer", ["count", "none", "row"])
+def test_nor_does_one_during_the_block_of_another_thread(tip, answer):
     with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
-        tip.follow(db, "INSERT INTO orders VALUES (0)")
-        if has_trigger:
-            db.execute("CREATE TEMP TABLE tries(n)")
-            log = "BEGIN INSERT INTO tries VALUES (1); END"
-            db.execute(f"CREATE TEMP TRIGGER log BEFORE INSERT ON orders {log}")
-        tip.lose()
-        order = [7] if call == "execute" else [[7]]
+        tip.before(db.__enter__)
         with fails("SQLITE_BUSY_SNAPSHOT"):
-            getattr(db, call)("INSERT OR IGNORE INTO orders VALUES (?)", order)
+            ANSWERS[answer][0](db)
 
 
 @pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])
@@ -303,15 +311,3 @@ def test_django_sees_no_lost_commit(tip, monkeypatch):
         return left.value.code
 
     assert tip.before(newest_at_exit) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="only `commit()` tells of the loss")
-def test_outside_a_block_no_count_rests_on_a_lost_commit(tip):
-    with closing(
-        fencepost.connect("shop", nodes=tip.node, timeout=2, check_same_thread=False)
-    ) as db:
-        count = tip.before(lambda: db.execute("UPDATE orders SET id = -id").rowcount)
-        if count != 2:
-            with pytest.raises(sqlite3.OperationalError):
-                db.commit()
-            raise LookupError(count)

@@ -91,6 +91,10 @@ class Blocks:
         """Whether the calling thread or task has a block open."""
         return [first.caller for first in self._line[:1]] == [_caller()]
 
+    def is_another(self) -> bool:
+        """Whether some other thread or task has."""
+        return any(first.caller != _caller() for first in self._line[:1])
+
     def enter(self, block: Block) -> None:
         if self.is_caller():
             return self._line.insert(0, block)

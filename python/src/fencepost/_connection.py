@@ -24,6 +24,8 @@ _BARE_MESSAGES = ("disk I/O error", "SQL logic error")
 _COMMITTING_SETTINGS: list[tuple[str, object]] = [("isolation_level", None)]
 if sys.version_info >= (3, 12):
     _COMMITTING_SETTINGS.append(("autocommit", True))
+# By this very text, the extension lets one transaction read unsaved commits.
+_BEGIN_UNSAVED = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved"
 _COMMITS = ("COMMIT", "END", "RELEASE")
 _SAVEPOINT = "fencepost_block"
 _SERIALS = itertools.count()
@@ -50,8 +52,8 @@ class Connection(Guard):
     end of a block, `commit`, `rollback` and `close` wait for them, and raise if they are lost.
     """
 
-    # Whether rows outside a block wait for that too. Such a transaction may never be ended.
-    _confirms_rows = False
+    # Whether a block may do so without that parameter. Any other transaction may never be ended.
+    _blocks_read_unsaved = False
 
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
@@ -198,6 +200,12 @@ class Connection(Guard):
             self._confirm()
         finally:
             super().close()
+
+    def _begin(self) -> None:
+        if not (self._blocks_read_unsaved and self._owner.is_caller()):
+            return super()._begin()
+        self._catch_up()
+        self._run(_BEGIN_UNSAVED)
 
     def _begin_block(self) -> None:
         if self._was_undone():
@@ -358,13 +366,11 @@ class Connection(Guard):
         had_transaction = self.in_transaction
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
-        changes = self.total_changes
         try:
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None
             result = work()
-            # A count of 0 tells what is there, as a constraint's error does.
-            if self._confirms_rows and statement.changes_rows and self._counts_none(changes):
+            if statement.changes_rows:
                 self._confirm_rows()
             if had_transaction and not self.in_transaction:
                 if statement.verb == "ROLLBACK":
@@ -395,12 +401,6 @@ class Connection(Guard):
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=bool(self._blocks))
 
-    def _counts_none(self, total_before: int) -> bool:
-        """Whether a write outside a block changed no row of its own. The total counts triggers."""
-        if not self.in_transaction or self._owner.is_caller():
-            return False
-        return self.total_changes == total_before or self._ask("SELECT changes()") == [(0,)]
-
     def _explain(self, error: sqlite3.DatabaseError) -> None:
         """SQLite passes on only the code of the extension's failure, and not its reason."""
         if str(error) in _BARE_MESSAGES:
@@ -411,8 +411,8 @@ class Connection(Guard):
                         error.args = (f"{error} (the volume's last failure: {reason.decode()})",)
 
     def _confirm_rows(self) -> None:
-        """Waits for what the transaction sees, unless the end of the caller's block will."""
-        if self._confirms_rows and self.in_transaction and not self._owner.is_caller():
+        """Waits for what another thread's block sees, as its end tells the caller nothing."""
+        if self._blocks_read_unsaved and self.in_transaction and self._owner.is_another():
             self._confirm()
 
     def _confirm(self) -> None:

@@ -69,10 +69,10 @@ def connect(
     `nodes` and `parameters` are as for `sqlite_uri`, and the others as for `sqlite3.connect`.
 
     A `with` block may read commits that are not in the bucket yet, since its end waits for them.
-    Rows elsewhere wait first, unless `unsaved` is true. If it is false, blocks wait first too.
+    Other transactions wait first, unless `unsaved` is true. If it is false, blocks wait first too.
     """
     db = sqlite3.connect(
-        sqlite_uri(volume, nodes, unsaved=unsaved is None or unsaved, **parameters),
+        sqlite_uri(volume, nodes, unsaved=unsaved, **parameters),
         uri=True,
         factory=Connection,
         isolation_level=isolation_level,
@@ -83,5 +83,5 @@ def connect(
         db.close()
         raise Invalid(f"the SQLite extension {extension_path()} is older than this package")
     db._is_in_the_past = any(parameters.get(name) is not None for name in ("lsn", "time"))
-    db._confirms_rows = unsaved is None
+    db._blocks_read_unsaved = unsaved is None
     return db

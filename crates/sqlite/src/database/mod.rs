@@ -32,7 +32,7 @@ use crate::{
     read_ahead::ReadAhead,
     remote::Remote,
     state::{Durable, State},
-    statement::Kind,
+    statement::{BEGIN_UNSAVED, Kind},
     turn::Turn,
 };
 use indexes::Indexes;
@@ -301,7 +301,7 @@ impl Database {
         if (writes || spare_wait.is_some())
             && process.may_claim(self.connection.id(), &self.remote.options).is_ok()
         {
-            let must_be_saved = writes && !self.remote.options.shows_unsaved;
+            let must_be_saved = writes && !self.shows_unsaved();
             match self.take_turn(must_be_saved, spare_wait.filter(|_| !writes)) {
                 Ok(turn) => return self.enter(turn, !writes),
                 // A token for reading is enough if the statement writes to another database.
@@ -316,6 +316,12 @@ impl Database {
             }
         }
         self.read_head()
+    }
+
+    fn shows_unsaved(&self) -> bool {
+        let connection = &self.connection;
+        self.remote.options.shows_unsaved
+            || (connection.runs(|sql| sql == BEGIN_UNSAVED) && connection.is_main())
     }
 
     fn read_head(&mut self) -> Result<Phase> {
