@@ -14,7 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::ailments::Ailments;
 use super::flush::{Flush, Reached, Written};
-use super::hand_over::Offer;
+use super::hand_over::Offers;
 use super::jobs::{Done, Holding, Jobs, sweep_lanes};
 use super::pacers::{BACKLOG_BYTES, Pacers};
 use super::sweeps::Sweeps;
@@ -51,7 +51,7 @@ pub struct Compactor {
     pub(super) transfers: Transfers,
     pub(super) ailments: Ailments,
     pub(super) flush: Option<Flush>,
-    pub(super) offer: Option<Offer>,
+    pub(super) offers: Offers,
     pacers: Arc<Pacers>,
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
@@ -86,7 +86,7 @@ impl Compactor {
             transfers: Transfers::new(lane.clone()),
             ailments: Ailments::new(),
             flush: None,
-            offer: None,
+            offers: Offers::default(),
             lane,
             manifest,
             fences,
@@ -126,7 +126,7 @@ impl Compactor {
         loop {
             tokio::select! {
                 biased;
-                ready = Offer::answer(&mut self.offer) => self.leave_for(ready).await?,
+                Some(ready) = self.offers.first_ready() => return Err(self.leave_for(ready).await),
                 Some(order) = orders.recv() => self.obey(order).await?,
                 arrivals = self.transfers.arrivals() => self.adopt(arrivals).await?,
                 written = Flush::written(&mut self.flush) => self.save_flush(written).await?,

@@ -1,10 +1,10 @@
 //! Passes a lane to another node. That one reads the log while commits go on, and is then given a fence.
 
-use std::{future::pending, time::Duration};
+use std::time::Duration;
 
 use fencepost_core::Shard;
 use fencepost_log::{Content, Fence, FenceKind, Slot};
-use futures::future::join;
+use futures::future::{join, select_all};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
@@ -20,8 +20,9 @@ const QUICK_READ: Duration = Duration::from_secs(2);
 /// A successor has this long to read, as a full lane's log is slow to cross a thin link.
 const READ_TIME_MAX: Duration = Duration::from_secs(30);
 
-/// The lane has been offered to a node, which is reading its log.
-pub(super) struct Offer(oneshot::Receiver<Ready>);
+/// The nodes that have been offered the lane, and are reading its log.
+#[derive(Default)]
+pub(super) struct Offers(Vec<(String, oneshot::Receiver<Ready>)>);
 
 /// A node that has read it.
 pub(super) struct Ready {
@@ -30,29 +31,39 @@ pub(super) struct Ready {
     since: Instant,
 }
 
-impl Offer {
-    /// Waits for the offer's end, and leaves `None` in its place. It can be cancelled.
-    pub async fn answer(offer: &mut Option<Self>) -> Option<Ready> {
-        let Some(Self(answer)) = offer else { return pending().await };
-        let ready = answer.await.ok();
-        *offer = None;
-        ready
+impl Offers {
+    /// Waits for the first node that is ready. `None` if no offer is left. It can be cancelled.
+    pub async fn first_ready(&mut self) -> Option<Ready> {
+        while !self.0.is_empty() {
+            let (answer, index, _) = select_all(self.0.iter_mut().map(|(_, answer)| answer)).await;
+            self.0.remove(index);
+            if let Ok(ready) = answer
+                && ready.since.elapsed() < READY_FOR
+            {
+                return Some(ready);
+            }
+        }
+        None
     }
 }
 
 impl Compactor {
     /// Returns `Ok` if the successor is not ready soon. The lane then goes on here until it is.
     pub(super) async fn hand_over(&mut self, successor: String) -> Result<(), Departure> {
-        if self.offer.is_none() {
-            self.offer = Some(self.offer_to(successor));
-        } else if !self.lane.env.is_stopping() {
+        // Only a node that stops cannot wait for the end of an earlier offer.
+        if !self.offers.0.is_empty() && !self.lane.env.is_stopping() {
             return Ok(());
         }
-        let ready = timeout(QUICK_READ, Offer::answer(&mut self.offer)).await;
-        self.leave_for(ready.ok().flatten()).await
+        if self.offers.0.iter().all(|(node, _)| *node != successor) {
+            self.offers.0.push((successor.clone(), self.offer_to(successor)));
+        }
+        match timeout(QUICK_READ, self.offers.first_ready()).await {
+            Ok(Some(ready)) => Err(self.leave_for(ready).await),
+            Ok(None) | Err(_) => Ok(()),
+        }
     }
 
-    fn offer_to(&self, successor: String) -> Offer {
+    fn offer_to(&self, successor: String) -> oneshot::Receiver<Ready> {
         let (env, lane, (report, answer)) =
             (self.lane.env.clone(), self.lane.lane, oneshot::channel());
         self.lane.spawn(async move {
@@ -61,22 +72,17 @@ impl Compactor {
                 drop(report.send(Ready { successor, nonce, since: Instant::now() }));
             }
         });
-        Offer(answer)
+        answer
     }
 
-    /// Ends the lane here, if there is a successor that still waits for it.
-    pub(super) async fn leave_for(&mut self, ready: Option<Ready>) -> Result<(), Departure> {
-        let Some(Ready { successor, nonce, .. }) =
-            ready.filter(|it| it.since.elapsed() < READY_FOR)
-        else {
-            return Ok(());
-        };
+    /// Ends the lane here.
+    pub(super) async fn leave_for(&mut self, Ready { successor, nonce, .. }: Ready) -> Departure {
         self.await_unlocked(Shard::all().collect()).await;
         let slots = self.close(Shard::all(), Some(successor));
         let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });
         let fence = Slot { position: self.lane.epoch.slot(slots), content };
         let stored = fence.create(&self.lane.env.store, self.lane.lane);
         drop(join(stored, self.lane.drained(slots)).await);
-        Err(Departure::HandedOver)
+        Departure::HandedOver
     }
 }

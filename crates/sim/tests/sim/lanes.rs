@@ -82,6 +82,12 @@ fn a_move_pauses_a_shop_for_five_round_trips_and_edges_read_no_manifest_for_it()
     });
 }
 
+async fn shun(cluster: &Cluster, hub: usize) {
+    let store = cluster.operator();
+    let shun = |plan: &mut LanePlan| plan.shunned = vec![(address(hub), store.host().now())];
+    LanePlan::update(&store, shun).await.unwrap();
+}
+
 #[test]
 fn a_lane_leaves_a_shunned_hub_although_its_log_takes_seconds_to_read() {
     script(three_nodes, async |clients| {
@@ -96,12 +102,29 @@ fn a_lane_leaves_a_shunned_hub_although_its_log_takes_seconds_to_read() {
             *bulk_at = (!request.key.ends_with("/manifest")).then(|| bulk_at.unwrap_or(now()));
             (*bulk_at == Some(now())).then_some(Fate::ReplyLate(ms(2400)))
         });
-        let store = cluster.operator();
-        let shun = |plan: &mut LanePlan| plan.shunned = vec![(address(slow), store.host().now())];
-        LanePlan::update(&store, shun).await.unwrap();
+        shun(cluster, slow).await;
         let has_left = || trace::counted("left the lane: handed over") > 0;
         sell_until(&clients, others[0], "the lane was handed over", has_left).await;
         assert!(timed(sell(&clients, others[0])).await.1 < ms(1000));
         assert_ne!(sequencer(cluster).await, slow);
+    });
+}
+
+#[test]
+fn a_stopping_node_hands_over_to_its_standby_although_another_offer_is_open() {
+    script(three_nodes, async |clients| {
+        let (cluster, (slow, others)) = (&clients.cluster, open_shop(&clients).await);
+        let reads_the_log = |request: Request<'_>| request.key.starts_with("lanes/");
+        let trap = Trap::freeze(cluster, others[0], reads_the_log);
+        shun(cluster, slow).await;
+        trap.sprung().await;
+        while standby(cluster, slow) != others[1] {
+            sleep(ms(100)).await;
+        }
+        let (_, took) = timed(cluster.stop(slow)).await;
+        assert_eq!(trace::counted("left the lane: handed over"), 1, "it stopped in {took:?}");
+        assert!(timed(sell(&clients, others[1])).await.1 < ms(400));
+        trap.release().await;
+        cluster.process(others[0]).resume();
     });
 }

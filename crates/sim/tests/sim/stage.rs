@@ -105,6 +105,10 @@ pub async fn sequencer(cluster: &Cluster) -> usize {
     manifest(cluster).await.sequencer.unwrap()[1..].parse().unwrap()
 }
 
+pub fn standby(cluster: &Cluster, seen_by: usize) -> usize {
+    cluster.lanes_seen_by(seen_by)[0].1.standby.as_ref().unwrap()[1..].parse().unwrap()
+}
+
 /// Checks the bucket as it is at this instant, since `verify` is for one that nobody writes to.
 pub async fn verify(cluster: &Cluster) {
     let (copy, process) = (SimStore::default(), Process::new(0));

@@ -2,14 +2,10 @@
 
 use fencepost_service::Service;
 use fencepost_sim::world::{Kind, ms, now, trace};
-use fencepost_sim::{Cluster, Setup, script};
+use fencepost_sim::{Setup, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
-
-fn standby(cluster: &Cluster, seen_by: usize) -> usize {
-    cluster.lanes_seen_by(seen_by)[0].1.standby.as_ref().unwrap()[1..].parse().unwrap()
-}
 
 #[test]
 fn a_deputy_stands_in_for_a_standby_that_fails_with_its_sequencer() {
