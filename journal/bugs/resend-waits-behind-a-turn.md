@@ -8,6 +8,9 @@
 - **Not chosen:** To let the resend pass the turn. That fails the other till, which has done nothing wrong.
 - **Second fix:** That left out commits that list their reads, as a later commit need not conflict with those. If one was made on a tip, the sequencer now bars that attempt for its whole tenure, up to 256 for a volume.
   A rerun with the same id has another turn, and passes. The test is `so_is_one_that_lists_its_reads_although_later_commits_leave_those_alone`.
-- **What is left:** A commit in doubt that was made on a durable state is refused as `overloaded` every 6 s, and is settled only once the turn has ended. A copy of it is good at any later sequencer, so only a commit in the log could refuse it for good,
-  and that would fail the holder of the turn. `a_commit_of_no_turn_is_settled_behind_a_long_turn` is expected to fail.
+- **Third fix:** A commit on a durable state cannot be barred, as a copy of it is good at any later sequencer. But its node knows who got each copy. Once all of those have been replaced, it sends the successor
+  an only copy, whose refusal shows that the commit is not in the history. The writer then runs again or gets `overloaded`, as if no link had broken. Sequencers of 0.5 give the same answer.
+  The tests are `a_commit_that_was_lost_with_its_sequencer_is_not_in_doubt_behind_a_long_turn` and `only_a_successor_of_all_who_got_a_copy_can_end_the_doubt_without_a_conflict`.
+- **What is left:** If the client has lost its own node, or only a link broke, a copy may still be on its way. Each resend is then refused as `overloaded` after 6 s, until the turn ends, which is within 120 s.
+  A conflict would be a lie, as the model shows without `BarNeedsATip`. Only a commit in the log could end that doubt in this format, and it would fail the holder of the turn. `a_commit_of_no_turn_is_settled_behind_a_long_turn` is expected to fail.
 - **Cost:** Such a commit gets `conflict` where it got `overloaded`, and so must run again.

@@ -252,7 +252,7 @@ impl Attempt {
         let place = self.seat.filter(|_| self.turn.is_some()).and_then(|turn| {
             volumes.with(&self.volume, step, |turns, _| turns.chain(turn, &sending.proposal))
         });
-        sending.wait = Wait::Answer(step.ask(owner, sending.question(place)));
+        sending.wait = Wait::Answer(step.ask(owner, sending.question(link.sequencer, place)));
 
         // Others have committed while the link was down, so the copy will probably conflict. Asking
         // for the turn only then would cost another round trip through the bucket.

@@ -2,7 +2,9 @@
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
-use fencepost_core::{Commit, Error, Head, Lsn, PageSet, Proposal, Result, Shard, VolumeName};
+use fencepost_core::{
+    Commit, Error, Head, Lane, Lsn, PageSet, Proposal, Result, Shard, VolumeName,
+};
 use fencepost_wire::peers::Path;
 use fencepost_wire::requests::{Answer, Question, Request};
 
@@ -153,10 +155,28 @@ pub trait World {
 pub struct Link {
     /// Tells it from the node's earlier and later links.
     pub serial: u64,
+    /// Nothing that is sent on the link reaches another.
+    pub sequencer: SequencerId,
     /// How it reaches the sequencer.
     pub path: Path,
     /// A silent link takes no new questions, but may yet answer the old ones.
     pub is_trusted: bool,
+}
+
+/// One sequencer of a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SequencerId {
+    /// The lane.
+    pub lane: Lane,
+    /// The number of its epoch.
+    pub epoch: u32,
+}
+
+impl SequencerId {
+    /// Whether `other` can save no more, and this one has all that it did save.
+    pub(crate) fn succeeds(self, other: Self) -> bool {
+        self.lane == other.lane && self.epoch > other.epoch
+    }
 }
 
 /// How a replica follows its volume.

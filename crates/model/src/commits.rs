@@ -30,7 +30,7 @@ pub enum Rule {
     ResendIsNeverRefusedAtOnce,
     /// The refusal of a first send is void once the proposal has been sent again.
     ResendVoidsRefusal,
-    /// A first send is delivered at most once, whatever the route.
+    /// A first send is delivered at most once to each sequencer, whatever the route.
     FirstSendArrivesOnce,
     /// What was read at a tip keeps its tenure, so it enters no cache, and a mismatch conflicts.
     ProvisionalBaseNamesItsTenure,
@@ -42,6 +42,12 @@ pub enum Rule {
     ConflictEndsTheTurn,
     /// A refused commit keeps its place in the turn, which refuses all that was built on it.
     PlaceIsNeverReused,
+    /// A sequencer bars only a proposal on its own tip, as its successor knows of no bar.
+    BarNeedsATip,
+    /// A bar outlasts the turn that caused it, until a commit has made a conflict of it.
+    BarLastsUntilTheNextCommit,
+    /// A successor's refusal speaks for a send to its predecessor only if it has looked for the id.
+    OverloadEndsNoDoubt,
 }
 
 type Id = usize;
@@ -77,6 +83,9 @@ struct Attempt {
     first_in_flight: bool,
     refusal_in_flight: bool,
     resent: bool,
+    /// The tenure that has accepted its first send. Its node may never hear of that.
+    accepted_in: Option<u8>,
+    asked_successor: bool,
     told: Option<Told>,
 }
 
@@ -92,6 +101,8 @@ struct Sequencer {
     log: Vec<Id>,
     durable: usize,
     turn: Option<Turn>,
+    /// The attempts that it refuses for having waited too long behind a turn.
+    barred: [bool; ATTEMPTS],
 }
 
 enum Decision {
@@ -105,6 +116,9 @@ impl Sequencer {
         let found = self.log.iter().skip(proposal.lsn).position(|other| *other == id);
         if let Some(offset) = found.filter(|_| rules.keep(Rule::LooksUpIds)) {
             return Decision::Found { durable: proposal.lsn + offset < self.durable };
+        }
+        if self.barred[id] {
+            return Decision::Conflict { durable: true };
         }
         let mut seen = proposal.lsn;
         if let Some(Tip { tenure, turn, position }) = proposal.tip {
@@ -186,6 +200,10 @@ impl Commits {
         match self.sequencer.decide(id, proposal, rules) {
             Decision::Accept => {
                 self.sequencer.log.push(id);
+                self.sequencer.barred = Default::default();
+                if first && proposal.tip.is_none() {
+                    self.attempts[id].accepted_in = Some(self.sequencer.tenure);
+                }
                 if let Some(turn) = self.sequencer.turn_of(proposal)
                     && first
                     && turn.accepted == proposal.place
@@ -221,13 +239,25 @@ impl Commits {
             });
             steps.add(id, "has its first send refused as overload", |next| {
                 next.attempts[id].first_in_flight = stays;
-                next.attempts[id].refusal_in_flight = true;
+                next.attempts[id].refusal_in_flight |=
+                    !this.asked_successor || rules.lack(Rule::OverloadEndsNoDoubt);
             });
         }
         if !this.resent {
             return;
         }
         steps.add(id, "has a resend decided", |next| next.deliver(id, proposal, false, rules));
+        let is_blocked = (self.sequencer.turn)
+            .is_some_and(|held| proposal.tip.is_none_or(|tip| tip.turn != held.number));
+        if is_blocked
+            && (proposal.tip.is_some() || rules.lack(Rule::BarNeedsATip))
+            && matches!(self.sequencer.decide(id, proposal, rules), Decision::Accept)
+        {
+            steps.add(id, "has a resend barred behind a turn", |next| {
+                next.sequencer.barred[id] = true;
+                next.deliver(id, proposal, false, rules);
+            });
+        }
         let conflicts =
             |at: &Sequencer| matches!(at.decide(id, proposal, rules), Decision::Conflict { .. });
         if rules.lack(Rule::ResendIsNeverRefusedAtOnce) && conflicts(&self.sequencer) {
@@ -247,6 +277,16 @@ impl Commits {
     fn wait(&self, id: Id, proposal: Proposal, rules: Rules<Rule>, steps: &mut Steps<Self>) {
         let this = self.attempts[id];
         steps.add(id, "times out and resends", |next| next.attempts[id].resent = true);
+        if this.accepted_in.is_some_and(|tenure| tenure < self.sequencer.tenure) {
+            steps.add(id, "has its node make another first send, to the successor", |next| {
+                next.attempts[id] = Attempt {
+                    accepted_in: None,
+                    asked_successor: true,
+                    first_in_flight: true,
+                    ..this
+                };
+            });
+        }
         if rules.lack(Rule::ResendsUntilAnswered) {
             steps.add(id, "times out and gives up", |next| next.tell(id, Told::Nothing));
         }
@@ -286,7 +326,12 @@ impl Protocol for Commits {
                 self.wait(id, proposal, rules, steps);
             }
         }
-        steps.add(SEQUENCER, "lets the turn lapse", |next| next.sequencer.turn = None);
+        steps.add(SEQUENCER, "lets the turn lapse", |next| {
+            next.sequencer.turn = None;
+            if rules.lack(Rule::BarLastsUntilTheNextCommit) {
+                next.sequencer.barred = Default::default();
+            }
+        });
         if self.sequencer.durable < self.sequencer.log.len() {
             steps.add(SEQUENCER, "has a slot land", |next| next.sequencer.durable += 1);
         }
@@ -295,6 +340,7 @@ impl Protocol for Commits {
                 next.deposed = Some(Sequencer { turn: None, ..self.sequencer.clone() });
                 next.sequencer.log.truncate(self.sequencer.durable);
                 (next.sequencer.tenure, next.sequencer.turn) = (1, None);
+                next.sequencer.barred = Default::default();
             });
         }
     }

@@ -103,6 +103,9 @@ model! {
     needs_chain_needs_its_turn: ChainNeedsItsTurn,
     needs_conflict_ends_the_turn: ConflictEndsTheTurn,
     needs_place_is_never_reused: PlaceIsNeverReused,
+    needs_bar_needs_a_tip: BarNeedsATip,
+    needs_bar_lasts_until_the_next_commit: BarLastsUntilTheNextCommit,
+    needs_overload_ends_no_doubt: OverloadEndsNoDoubt,
 }
 
 model! {

@@ -5,6 +5,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bars;
 mod effort;
 mod excerpts;
 pub mod flow;

@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, CommitId, Head, Lsn, Proposal, Stretch};
+use fencepost_core::{Commit, Head, Lsn, Proposal, Stretch};
 use fencepost_outcome::Recalls;
 
-use crate::{LinkId, homes::Homes, loans::Loans, relays::Followers, turns::Turns};
+use crate::{LinkId, bars::Bars, homes::Homes, loans::Loans, relays::Followers, turns::Turns};
 
 /// Enough that the nodes which get a lost zone's clients need not copy from the same one.
 const WRITERS_KEPT: usize = 24;
-/// The barred attempts that a volume remembers in one tenure. Further ones stay in doubt for longer.
-const BARRED_MAX: usize = 256;
 /// A follower that is further behind starts afresh at the head.
 const BACKLOG_BYTES_MAX: usize = 4 << 20;
 /// Compacted commits kept for a turn. That covers a turn on the whole volume, which has only its own.
@@ -41,8 +39,7 @@ pub(crate) struct Volume {
     pub writers: Vec<LinkId>,
     pub homes: Homes,
     pub recalls: Recalls,
-    /// The attempts that list their reads and must not be accepted, by turn and id.
-    barred: Vec<(u64, CommitId)>,
+    pub bars: Bars,
     pub loans: Loans,
     pub turns: Turns,
 }
@@ -98,29 +95,9 @@ impl Volume {
         self.followers.direct().len() + 1
     }
 
-    /// Sees to it that no further copy of a proposal is accepted, and says whether it could.
-    ///
-    /// A successor would know nothing of this, so the proposal must be on a tip, which is good for one
-    /// tenure. A strict one is then remembered until the next commit, and any other for good.
-    pub fn bar(&mut self, proposal: &Proposal) -> bool {
-        match proposal.base.tip {
-            Some(_) if proposal.is_strict() => {
-                self.recalls.add(proposal.id.clone(), Lsn::EMPTY, self.tip().lsn);
-            }
-            Some(tip) if self.barred.len() < BARRED_MAX => {
-                self.barred.push((tip.turn, proposal.id.clone()));
-            }
-            _ => return false,
-        }
-        true
-    }
-
     /// Whether it has been barred or recalled.
     pub fn refuses(&self, proposal: &Proposal) -> bool {
-        let is_its = |(turn, id): &(u64, CommitId)| {
-            proposal.base.tip.is_some_and(|tip| tip.turn == *turn) && *id == proposal.id
-        };
-        self.recalls.refuses(&proposal.id) || self.barred.iter().any(is_its)
+        self.recalls.refuses(&proposal.id) || self.bars.refuses(proposal)
     }
 
     pub fn note_writer(&mut self, link: LinkId) {
@@ -144,6 +121,6 @@ impl Volume {
             && self.accepted == 0
             && self.turns.is_empty()
             && self.recalls.is_empty()
-            && self.barred.is_empty()
+            && self.bars.is_empty()
     }
 }

@@ -60,7 +60,7 @@ pub enum Question {
     Commit {
         /// It is refused unless it has passed [`Proposal::checked`].
         proposal: Arc<Proposal>,
-        /// No other copy exists, so [`Answer::Stale`] is enough to be sure that it never applies.
+        /// Its node has no other copy that could still be accepted, so [`Answer::Stale`] will do.
         only_copy: bool,
         /// How many commits its node sent in the same turn before it, if later ones may build on it.
         place: Option<u32>,

@@ -1,7 +1,7 @@
 //! Commits whose links break.
 
-use fencepost_core::{Error, Lsn};
-use fencepost_edge::Start;
+use fencepost_core::{Error, Lane, Lsn};
+use fencepost_edge::{SequencerId, Start};
 use fencepost_wire::{peers::Path, requests::Answer};
 
 use crate::rig::*;
@@ -63,4 +63,34 @@ fn a_resend_through_the_bucket_asks_for_its_turn_in_the_same_letter() {
     assert_eq!(rig.linked(Ok(())), "resend; ask for a turn");
     assert_eq!(rig.answer(Some(Err(Error::Conflict { head: Lsn(1) }))), "");
     assert_eq!(rig.answer(granted()), "0 runs on the tip and 0 more");
+}
+
+#[test]
+fn only_a_successor_of_all_who_got_a_copy_can_end_the_doubt_without_a_conflict() {
+    let copies = |sequencers: &[(u8, u32)]| {
+        let mut rig = in_doubt();
+        Vec::from_iter(sequencers.iter().map(|&(lane, epoch)| {
+            rig.node.sequencer = SequencerId { lane: Lane(lane), epoch };
+            rig.node.relink(Path::Direct);
+            let sent = rig.linked(Ok(()));
+            rig.node.link = None;
+            rig.answer(None);
+            rig.pass(ms(5));
+            sent
+        }))
+    };
+    assert_eq!(copies(&[(0, 0), (0, 1), (0, 2)]), ["resend", "resend", "commit"]);
+    assert_eq!(copies(&[(0, 3), (0, 3), (0, 2), (0, 4)]), ["commit", "resend", "resend", "commit"]);
+    assert_eq!(copies(&[(1, 2), (0, 3)]), ["resend", "resend"]);
+}
+
+#[test]
+fn a_successor_that_is_overloaded_ends_no_doubt() {
+    let mut rig = in_doubt();
+    rig.node.sequencer.epoch += 1;
+    rig.node.relink(Path::Direct);
+    assert_eq!(rig.linked(Ok(())), "commit");
+    assert_eq!(rig.answer(Some(Err(Error::Overloaded("full".into())))), "");
+    assert_eq!(rig.pass(ms(50)), "commit");
+    assert_eq!(rig.answer(Some(Ok(Answer::Stale))), "ask for a turn");
 }

@@ -3,7 +3,7 @@
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Base, Changes, Commit, CommitId, Head, PageNo, Proposal, Resize, Result, Shard, Tenure,
+    Base, Changes, Commit, CommitId, Head, Lane, PageNo, Proposal, Resize, Result, Shard, Tenure,
     VolumeName, Write,
 };
 use fencepost_edge::*;
@@ -55,19 +55,23 @@ fn sale_on(base: Base, page: PageNo) -> Proposal {
 
 pub struct Node {
     pub link: Option<Link>,
+    /// Where its next link leads.
+    pub sequencer: SequencerId,
     pub is_late: bool,
     drawn: Cell<u64>,
 }
 
 impl Node {
     pub fn new() -> Self {
-        let mut node = Self { link: None, is_late: false, drawn: 0.into() };
+        let sequencer = SequencerId { lane: Lane::FIRST, epoch: 1 };
+        let mut node = Self { link: None, sequencer, is_late: false, drawn: 0.into() };
         node.relink(Path::Direct);
         node
     }
 
     pub fn relink(&mut self, path: Path) {
-        self.link = Some(Link { serial: self.random(), path, is_trusted: true });
+        self.link =
+            Some(Link { serial: self.random(), sequencer: self.sequencer, path, is_trusted: true });
     }
 }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{Head, Proposal, Result, Shard, VolumeName};
-use fencepost_edge::{AttemptId, Call, Edge, Following, Input, Output, QuestionId, Reply, World};
+use fencepost_edge::{
+    AttemptId, Call, Edge, Following, Input, Output, QuestionId, Reply, SequencerId, World,
+};
 use fencepost_sequencer::Answer;
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -266,6 +268,7 @@ impl World for Surroundings<'_> {
     fn link(&self, shard: Shard) -> Option<fencepost_edge::Link> {
         self.on_link(shard, |link| fencepost_edge::Link {
             serial: link.serial,
+            sequencer: SequencerId { lane: link.lane, epoch: link.epoch.number },
             path: link.path,
             is_trusted: link.is_trusted(),
         })

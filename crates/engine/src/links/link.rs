@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fencepost_core::{Lane, Result, VolumeName};
+use fencepost_log::Epoch;
 use fencepost_sequencer::{Answer, Question, Request};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
@@ -16,6 +17,8 @@ pub struct Link {
     /// Tells it from the node's other links, earlier ones included.
     pub serial: u64,
     pub lane: Lane,
+    /// That of the one sequencer which it leads to.
+    pub epoch: Epoch,
     pub path: Path,
     opened_at: Instant,
     pub(super) state: Mutex<State<Asker>>,
@@ -27,8 +30,9 @@ pub struct Link {
 
 impl Link {
     pub(super) fn new(serial: u64, lane: Lane, path: Path, state: State<Asker>) -> Self {
+        let epoch = state.report.epoch;
         let (state, (doubted, is_slow)) = (Mutex::new(state), Default::default());
-        Self { serial, lane, path, opened_at: Instant::now(), state, doubted, is_slow }
+        Self { serial, lane, epoch, path, opened_at: Instant::now(), state, doubted, is_slow }
     }
 
     /// The time that its state is told.

@@ -134,6 +134,7 @@ impl Sequencer {
             volume.turns.extend_chain(tip.turn, place, lsn);
         }
         volume.recent.push(commit.clone());
+        volume.bars.note_commit();
         volume.accepted += 1;
         volume.usual_commit_bytes = volume.usual_commit_bytes.midpoint(weight_bytes);
         self.admission.spend(weight_bytes * volume.copies());

@@ -179,7 +179,6 @@ fn a_commit_of_no_turn_is_settled_behind_a_long_turn() {
 }
 
 #[test]
-#[should_panic(expected = "its id stays refused")]
 fn a_strict_commit_that_was_refused_so_keeps_its_id_in_its_next_turn() {
     let strict = |turn| Proposal { reads: None, ..sale("a", in_turn(1, turn, 0), 0) };
     let mut rig = Rig::new();
@@ -188,6 +187,18 @@ fn a_strict_commit_that_was_refused_so_keeps_its_id_in_its_next_turn() {
     let (copy, rerun) = (rig.attempt(strict(7), None), rig.attempt(strict(9), None));
     assert_eq!(rig.answers([copy]), ["Stale"]);
     assert_ne!(rig.answers([rerun]), ["Stale"], "its id stays refused");
+    rig.store();
+    assert_eq!(rig.answers([rerun]), ["saved 2"]);
+}
+
+#[test]
+fn its_copy_is_refused_also_once_the_next_commit_has_ended_the_bar() {
+    let (mut rig, late) = (Rig::new(), Proposal { reads: None, ..sale("a", in_turn(1, 7, 0), 0) });
+    assert_eq!(resend_behind_a_long_turn(&mut rig, late.clone()), "conflict");
+    rig.request(Request::Release(shop(), 8));
+    let sent = [rig.commit(sale("b", Lsn(1), 5)), rig.commit(late)];
+    rig.store();
+    assert_eq!(rig.answers(sent), ["saved 2", "conflict"]);
 }
 
 #[test]

@@ -110,3 +110,40 @@ fn a_resend_waits_for_a_turn_that_would_refuse_a_first_sending() {
         drop(turn);
     });
 }
+
+#[test]
+fn a_commit_that_was_lost_with_its_sequencer_is_not_in_doubt_behind_a_long_turn() {
+    for is_an_attempt in [false, true] {
+        script(three_nodes, async move |clients| {
+            let (cluster, (old, mut others)) = (&clients.cluster, open_shop(&clients).await);
+            others.sort_by_key(|node| *node == standby(cluster, old));
+            let (till, rival, volume) = (cluster.node(others[0]), cluster.node(others[1]), shop());
+            let attempt = till.wait(till.engine.begin(&volume, None, &[])).await.unwrap().unwrap();
+            let proposal = Proposal { base: attempt.base(), ..sale(&volume, attempt.base().lsn) };
+            let commit = async {
+                match is_an_attempt {
+                    true => till.wait(attempt.commit(proposal, None)).await.unwrap().err(),
+                    false => clients.commit(&till, &proposal).await.unwrap().err(),
+                }
+            };
+            let take_the_next_turn = async {
+                tokio::time::sleep(ms(10)).await;
+                cluster.process(others[0]).pause();
+                let turn = rival.wait(rival.engine.begin(&volume, Some(ms(20_000)), &[])).await;
+                cluster.process(others[0]).resume();
+                turn.unwrap().unwrap()
+            };
+            cluster.wires.cut(others[0], old);
+            let lose_the_lane = async {
+                tokio::time::sleep(ms(5)).await;
+                cluster.kill(old);
+            };
+            let (refusal, turn, ()) = futures::join!(commit, take_the_next_turn, lose_the_lane);
+            assert!(matches!(refusal, Some(Error::Overloaded(_))), "{refusal:?}");
+            let next = turn.base().lsn.next();
+            drop(turn);
+            cluster.wires.mend(others[0], old);
+            assert_eq!(sell(&clients, others[0]).await, next);
+        });
+    }
+}
