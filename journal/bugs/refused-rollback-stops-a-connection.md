@@ -8,4 +8,6 @@
 - **Test:** "transaction() goes on after both its COMMIT and its ROLLBACK were refused", in `serverless.test.js`.
 - **A review of the fix,** by another model, found that it could save half a sale. If that `BEGIN` was refused too, the stream was free, while the driver still believed in its transaction and sent its next batch without a `BEGIN`.
   The stream now stays failed and marked until a `BEGIN` has worked: `test_nothing_commits_by_itself_if_the_begin_after_a_rollback_is_refused_too`.
-- **Cost:** A node of 0.5 calls a marked baton invalid, and so ends that stream.
+- **Beside release 0.5:** Its nodes called the mark invalid and gave no baton back, so a driver's next statement was saved by itself. The mark is now a second `~`, which they pass over:
+  `test_its_node_takes_the_baton_of_a_rollback_that_this_release_has_refused`.
+- **Cost:** If the `BEGIN` after it is refused too, a node of 0.5 still calls the baton invalid. It knows no failed stream without a held transaction, so any form that it took would let half a sale commit.

@@ -111,7 +111,7 @@ def test_nothing_commits_by_itself_if_the_begin_after_a_rollback_is_refused_too(
 
     till.run("BEGIN", SELL)
     # A node marks the baton so when it refuses a ROLLBACK.
-    till.baton += "!"
+    till.baton = f"~~{till.baton}"
     for _ in range(2):
         assert refuse({"sql": "BEGIN"}, {"sql_id": 1}) == "INVALID"
         assert refuse({"sql": RICE}) == "STREAM_EXPIRED"

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -76,6 +77,27 @@ def test_no_sale_of_its_clients_fails_in_the_upgrade_or_on_the_way_back(start_cl
         node.stop()
     for release in OLD, binary:
         run(cluster, release, "verify")
+
+
+def test_its_node_takes_the_baton_of_a_rollback_that_this_release_has_refused(
+    start_cluster, binary
+):
+    def send(node, baton, sql, volume="shop"):
+        body = {"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]}
+        with closing(HTTPConnection("127.0.0.1", node.port)) as http:
+            http.request("POST", f"/v1/volumes/{volume}/sql/v3/pipeline", json.dumps(body))
+            return json.load(http.getresponse())
+
+    cluster = start_cluster(nodes=1, release=OLD)
+    cluster.release = binary
+    cluster.add_node()
+    old, new = cluster.nodes
+    baton = send(new, None, "BEGIN")["baton"]
+    refusal = send(new, baton, "ROLLBACK", "another-shop")
+    assert "error" in refusal
+    refusal = send(old, refusal["baton"], "CREATE TABLE half_a_sale(x)")
+    assert refusal["code"] == "STREAM_EXPIRED"
+    assert send(old, refusal["baton"], "ROLLBACK")["results"][0]["type"] == "ok"
 
 
 def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(

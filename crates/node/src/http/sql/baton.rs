@@ -13,9 +13,12 @@ use crate::access::Keys;
 const SPENT: char = '~';
 /// Starts a spent baton whose transaction may have been saved.
 const IN_DOUBT: char = '?';
-/// Ends a baton whose ROLLBACK was refused. Its client has given that transaction up, and may try no
-/// second time, so a BEGIN starts the next one.
-const GIVEN_UP: char = '!';
+/// Follows either, if a ROLLBACK was refused. The client has given that transaction up, and may try
+/// no second time, so a BEGIN starts the next one. Release 0.5 passes over this sign.
+const GIVEN_UP: char = SPENT;
+/// Ends the free baton that such a BEGIN gets. Release 0.5 refuses this sign, as it must: it would
+/// let a spent baton of that kind commit.
+const RENEWED: char = '!';
 
 /// What a refused request was meant to do.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,14 +49,14 @@ pub fn after_refusal(
     let (Refused::Ended(mut failure) | Refused::Unended(mut failure)) = refused;
     let begins = aim == Aim::Begin;
     let stays_given_up = is_given_up(&sent) && !begins;
-    let sent = String::from(sent.trim_end_matches(GIVEN_UP));
+    let sent = String::from(sent.trim_end_matches(RENEWED));
     let bare = sent.trim_start_matches([SPENT, IN_DOUBT]);
     let id = match unchecked(bare) {
         Some(Baton::Held { number, is_open: true, .. }) => number.commit_id(),
         Some(Baton::Free(_)) if keys.is_none_or(|keys| open(keys, &sent).is_ok()) => {
             // Its driver may still believe in the old transaction, and so leave out a BEGIN.
             if stays_given_up {
-                return (Some(format!("{SPENT}{bare}{GIVEN_UP}")), failure);
+                return (Some(format!("{SPENT}{bare}{RENEWED}")), failure);
             }
             return (Some(if begins { format!("{SPENT}{bare}") } else { sent }), failure);
         }
@@ -69,12 +72,14 @@ pub fn after_refusal(
     if state == BatonState::InDoubt && !is_unknown && !failure.is_expired() {
         failure = Failure::unknown(id);
     }
-    let mut next = match state.after_refusal(is_unknown, is_ended) {
-        BatonState::Live => sent,
-        BatonState::Spent => format!("{SPENT}{bare}"),
-        BatonState::InDoubt => format!("{IN_DOUBT}{bare}"),
-    };
-    next.extend((stays_given_up || aim == Aim::RollBack).then_some(GIVEN_UP));
+    let gives_up = stays_given_up || aim == Aim::RollBack;
+    let mut next = String::from_iter(match state.after_refusal(is_unknown, is_ended) {
+        BatonState::Live if !gives_up => None,
+        BatonState::Live | BatonState::Spent => Some(SPENT),
+        BatonState::InDoubt => Some(IN_DOUBT),
+    });
+    next.extend(gives_up.then_some(GIVEN_UP));
+    next.push_str(bare);
     (Some(next), failure)
 }
 
@@ -83,7 +88,7 @@ pub fn after_refusal(
 pub fn renewed_for(requests: &[StreamRequest], sent: String, keys: &Keys) -> String {
     match (is_given_up(&sent) && start_with_begin(requests)).then(|| open(keys, &sent)) {
         Some(Ok((Baton::Held { settings, .. } | Baton::Free(settings), _))) => {
-            format!("{}{GIVEN_UP}", seal(keys, Baton::Free(settings), None))
+            format!("{}{RENEWED}", seal(keys, Baton::Free(settings), None))
         }
         _ => sent,
     }
@@ -100,11 +105,11 @@ fn unchecked(text: &str) -> Option<Baton> {
 }
 
 fn unmarked(text: &str) -> &str {
-    text.trim_matches([SPENT, IN_DOUBT, GIVEN_UP])
+    text.trim_matches([SPENT, IN_DOUBT, RENEWED])
 }
 
 fn is_given_up(text: &str) -> bool {
-    text.ends_with(GIVEN_UP)
+    text.chars().nth(1) == Some(GIVEN_UP) || text.ends_with(RENEWED)
 }
 
 fn state_of(text: &str) -> BatonState {
