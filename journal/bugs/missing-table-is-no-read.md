@@ -5,6 +5,7 @@
 - **Cause:** A transaction keeps its state from its first lock on. SQLite takes none to refuse a statement that it is preparing, or for a pragma on a table that it lacks.
 - **Fix:** In an open transaction, both now count as a read. The same load then passed.
 - **Test:** `test_a_transaction_that_has_missed_a_table_stays_at_that_state`.
+- **A review of the fix** found that a syntax error counted too, so that a later write got `SQLITE_BUSY` for nothing. It no longer does: `test_a_syntax_error_is_no_read`.
 - **Cost:** None.
 - **Open:** A program's own SQLite does the same on a local file. It unlocks after such a look, and cannot then be kept at that state without failing writes that a file allows. Expected to fail: `test_a_table_stays_missing_for_a_whole_transaction`.
 

@@ -247,7 +247,8 @@ impl Pipeline<'_> {
             // A pragma such as `index_list` also has its answer by now.
             let has_looked = match &prepared {
                 Ok((Some(statement), _)) => statement.is_pragma_with_results(),
-                other => matches!(other, Err(Stop::Statement(_))),
+                Err(Stop::Statement(error)) => !is_of_syntax(&error.message),
+                _ => false,
             };
             if has_looked {
                 self.session.connection.count_as_read()?;
@@ -479,6 +480,11 @@ fn explain(mut stop: Stop, sql: &str) -> Stop {
                           in their dialect for SQLite";
     }
     stop
+}
+
+/// Whether an error tells only of the text. SQLite has no code of its own for those.
+fn is_of_syntax(message: &str) -> bool {
+    ["near \"", "unrecognized token: ", "incomplete input"].iter().any(|it| message.starts_with(it))
 }
 
 /// SQLite would take a NUL for the end.

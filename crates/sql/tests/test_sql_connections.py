@@ -151,6 +151,14 @@ def test_a_sale_that_has_read_such_a_view_meets_its_change(till, stream):
         till.run(SELL, "COMMIT")
 
 
+@pytest.mark.parametrize("typo", ["SELEC 1", "SELECT 'tea", "SELECT 1 +"])
+def test_a_syntax_error_is_no_read(till, stream, typo):
+    with pytest.raises(SqlError):
+        till.run("BEGIN", typo)
+    stream().run(SELL)
+    assert till.run(TEA, SELL, "COMMIT")[0] == [(9,)]
+
+
 def test_a_transaction_that_has_missed_a_table_stays_at_that_state(stream):
     reader, writer = stream(), stream()
     for it in reader, writer:
