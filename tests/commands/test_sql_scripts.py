@@ -68,6 +68,30 @@ def test_a_table_is_not_rebuilt_in_pieces(commands):
     assert commands.values(CENTS) == [101]
 
 
+COPY = "CREATE TABLE new(cents NOT NULL);\nINSERT INTO new SELECT * FROM prices;\n"
+SWAP = "DROP TABLE prices;\nALTER TABLE new RENAME TO prices;\n"
+
+
+@pytest.mark.parametrize("cut", [1, 2, 3])
+def test_nor_where_a_long_script_is_cut(commands, cut):
+    commands.values(SHOP)
+    lines = (COPY + SWAP).splitlines(keepends=True)
+    lines.insert(cut, "-- a remark\n" * 25_000)
+    assert run_file(commands, "".join(lines).encode()) == (0, "")
+    assert len(commands.run("log", commands.volume, "--json")[1].splitlines()) == 2
+
+
+def test_a_sale_during_a_long_pause_in_a_rebuild_is_not_lost(commands):
+    commands.values(SHOP)
+    with commands.start("sql", commands.volume) as shell:
+        print(COPY, "SELECT 1;", file=shell.stdin, flush=True)
+        shell.stdout.readline()
+        commands.values(RAISE)
+        _, errors = shell.communicate(SWAP, timeout=60)
+    assert commands.values(CENTS) == [101]
+    assert shell.returncode == 1 and "line 4" in errors and "BEGIN" in errors
+
+
 def test_the_prompt_knows_that_a_release_has_committed(commands):
     commands.values(SHOP)
     keys, terminal = pty.openpty()

@@ -52,6 +52,7 @@ mod words;
 
 pub use failure::{Failure, PAST_ONLY_READS};
 pub use libsql_hrana::proto as hrana;
+pub use mixing::{alters, table_after};
 pub use nesting::Nesting;
 pub use recovery::{Terms, only_reads};
 pub use runner::{Attach, Reply, Request, Runner};

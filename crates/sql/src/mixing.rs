@@ -91,12 +91,13 @@ impl Mixing {
     }
 }
 
-fn alters(sql: &str) -> bool {
+/// Whether it alters or drops a table.
+pub fn alters(sql: &str) -> bool {
     starts(sql, &["ALTER"]) || starts(sql, &["DROP", "TABLE"])
 }
 
 /// The name that follows a keyword, as SQLite compares it.
-fn table_after(keyword: &str, sql: &str) -> Option<String> {
+pub fn table_after(keyword: &str, sql: &str) -> Option<String> {
     let is_among = |word: &str, all: &[&str]| all.iter().any(|it| it.eq_ignore_ascii_case(word));
     let rest = tokens(sql).skip_while(|word| !is_among(word, &[keyword])).skip(1);
     let mut rest = rest.skip_while(|word| is_among(word, &["IF", "NOT", "EXISTS"]));

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
-use fencepost_sql::Nesting;
+use fencepost_sql::{Nesting, alters};
 
 use super::print::print;
+use super::rebuilds::may_start_rebuild;
 use super::stream::{Stream, may_pass};
 use crate::commands::connect::{Refusal, error_code};
 use crate::commands::output::Output;
@@ -165,22 +166,21 @@ impl Script {
 
 /// After how many statements a request may end, and whether the last leaves a transaction open.
 fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
-    let (mut cuts, mut first_of_schema, mut alters) = (Vec::new(), None, false);
+    let (mut cuts, mut first_of_schema, mut has_altered) = (Vec::new(), None, false);
     for (at, Statement { sql, .. }) in statements.iter().enumerate() {
-        let is = |words: &[&str]| starts_with(sql, words);
         nesting.follow(sql);
         // A note goes with the commit of its request.
-        if nesting.is_open() || is(&["SELECT", "fencepost_note"]) {
+        if nesting.is_open() || starts_with(sql, &["SELECT", "fencepost_note"]) {
             continue;
         }
-        alters |= is(&["ALTER"]) || is(&["DROP", "TABLE"]);
-        if alters || is(&["CREATE", "TABLE"]) {
+        has_altered |= alters(sql);
+        if may_start_rebuild(sql) {
             first_of_schema.get_or_insert(at);
         }
         cuts.push(at + 1);
     }
-    // Prisma and drizzle-kit rebuild a table without a transaction. No sale may come in between.
-    let last = first_of_schema.filter(|_| alters).unwrap_or(usize::MAX);
+    // No sale may come in the middle of a rebuild.
+    let last = first_of_schema.filter(|_| has_altered).unwrap_or(usize::MAX);
     cuts.retain(|cut| *cut <= last && *cut < statements.len());
     cuts.extend((!statements.is_empty()).then_some(statements.len()));
     (cuts, nesting.is_open())

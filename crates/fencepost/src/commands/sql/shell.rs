@@ -1,10 +1,14 @@
 //! Reads statements from a script, or from a person.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
+use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
+use tokio::time::timeout;
 
+use super::rebuilds::Rebuilds;
 use super::script::{ABORTED, Script, Statement};
 use super::stream::Stream;
 use super::text::Splitter;
@@ -13,6 +17,9 @@ use crate::commands::output::{Output, printable, remark};
 
 /// A script is read, and sent, in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
+/// One that may end inside a table's rebuild grows up to this size, and waits so long for more.
+const REBUILD_BYTES_MAX: usize = 4 * PIECE_BYTES;
+const REBUILD_WAIT: Duration = Duration::from_secs(1);
 const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema, .quit";
 const TABLES: &str = "SELECT name FROM sqlite_schema \
     WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
@@ -27,15 +34,16 @@ pub struct Shell {
     /// The start of a statement, and whole ones that are not sent yet.
     partial: Splitter,
     whole: Vec<Statement>,
+    rebuilds: Rebuilds,
 }
 
 impl Shell {
     pub fn new(stream: Stream, out: Output, is_interactive: bool) -> Self {
-        let (line, partial, whole) = Default::default();
-        Self { script: Script::new(stream, out), is_interactive, line, partial, whole }
+        let (line, partial, whole, rebuilds) = Default::default();
+        Self { script: Script::new(stream, out), is_interactive, line, partial, whole, rebuilds }
     }
 
-    pub async fn run(mut self, input: impl Read) -> Result<()> {
+    pub async fn run(mut self, input: impl AsyncRead + Unpin) -> Result<()> {
         let ran =
             self.read(input).await.and_then(|()| match self.script.stream.is_in_transaction {
                 true => Err(self
@@ -50,13 +58,13 @@ impl Shell {
         })
     }
 
-    async fn read(&mut self, input: impl Read) -> Result<()> {
+    async fn read(&mut self, input: impl AsyncRead + Unpin) -> Result<()> {
         let mut input = BufReader::with_capacity(PIECE_BYTES, input);
         if self.is_interactive {
             remark(HELP);
         }
         loop {
-            let has_more = self.read_piece(&mut input);
+            let has_more = self.read_piece(&mut input).await;
             // What came before an error in the input runs first.
             self.send().await?;
             if !has_more.map_err(|error| self.stop(error))? {
@@ -65,13 +73,13 @@ impl Shell {
         }
     }
 
-    /// Reads what is there without waiting for more, and says whether the input goes on.
-    fn read_piece(&mut self, input: &mut BufReader<impl Read>) -> Result<bool> {
+    /// Reads what is to be sent together, and says whether the input goes on.
+    async fn read_piece(&mut self, input: &mut BufReader<impl AsyncRead + Unpin>) -> Result<bool> {
         let (mut line, mut bytes) = (String::new(), 0);
         loop {
             self.prompt();
             line.clear();
-            let read = input.read_line(&mut line);
+            let read = input.read_line(&mut line).await;
             if matches!(read, Ok(0)) {
                 break;
             }
@@ -86,7 +94,13 @@ impl Shell {
                 Some(_) if self.is_interactive => remark(HELP),
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
-            if input.buffer().is_empty() || bytes > PIECE_BYTES {
+            let is_whole = if self.rebuilds.may_go_on {
+                bytes > REBUILD_BYTES_MAX || timeout(REBUILD_WAIT, input.fill_buf()).await.is_err()
+            } else {
+                bytes > PIECE_BYTES || input.buffer().is_empty()
+            };
+            if is_whole {
+                self.rebuilds.end_piece();
                 return Ok(true);
             }
         }
@@ -112,6 +126,7 @@ impl Shell {
                 "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
                  load the dump into a file, and use `fencepost import`"
             );
+            self.rebuilds.follow(&sql)?;
         }
         let start =
             tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
