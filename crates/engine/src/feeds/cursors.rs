@@ -15,6 +15,7 @@ use futures::{
 };
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
+use super::appetite::Appetite;
 use super::portions::{Brake, FETCH_BYTES, Lent};
 use super::shelf::{Counted, Lot};
 use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
@@ -78,6 +79,7 @@ struct Cursors {
     fetches: FuturesUnordered<Fetch>,
     /// By volume, fetched commits that follow its cursor.
     lots: BTreeMap<usize, Lot>,
+    appetite: Appetite,
     /// The last item, until the reader asks for the next.
     handed_out: Option<Counted>,
     allowance: Option<Arc<dyn Allowance>>,
@@ -115,6 +117,7 @@ impl Feeds {
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
             lots: BTreeMap::new(),
+            appetite: Appetite::FULL,
             handed_out: None,
             allowance: request.allowance,
             ahead: None,
@@ -369,11 +372,15 @@ impl Cursors {
 
     fn deliver_fetched(&mut self, number: usize, lot: Lot) -> Result<Option<FeedItem>> {
         let commits = lot.take(self.feeds.shelf.item_bytes_max());
+        let has_more = !lot.is_empty();
+        if !has_more {
+            self.appetite.note(lot.is_cut(), lot.commit_bytes);
+        }
         if commits.is_empty() {
             return self.look(number);
         }
         self.advance(number, &commits, false)?;
-        if !lot.is_empty() {
+        if has_more {
             self.lots.insert(number, lot);
         } else if self.has_portions_of_one() && !self.feeds.shelf.is_crowded() {
             let mut fetch = self.fetch(number);
@@ -429,10 +436,10 @@ impl Cursors {
     }
 
     fn may_fetch(&self) -> bool {
-        let (is_crowded, fetches) = (self.feeds.shelf.is_crowded(), self.fetches.len());
+        let most = if self.feeds.shelf.is_crowded() { 1 } else { self.appetite.fetches_max() };
         match &self.lent {
-            Some(lent) => lent.has_room() && (fetches == 0 || !is_crowded),
-            None => fetches + self.lots.len() < if is_crowded { 1 } else { FETCHES_MAX },
+            Some(lent) => lent.has_room() && self.fetches.len() < most,
+            None => self.fetches.len() + self.lots.len() < most.min(FETCHES_MAX),
         }
     }
 
@@ -449,15 +456,16 @@ impl Cursors {
         let Followed { replica, cursor, .. } = &self.volumes[number];
         let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
         let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
-        let doubts_before = self.doubts_before;
+        let (doubts_before, most) = (self.doubts_before, self.appetite.commits_max());
         let fetch = async move {
             let _charge = charge;
             let host = feeds.env.host.clone();
             let read = async move {
                 let Feeds { reads, shelf, .. } = &*feeds;
-                let read =
-                    reads.missed_commits(&replica, after, doubts_before, shelf.room()).await?;
-                // An empty lot would pass for one that has expired.
+                let read = reads
+                    .missed_commits(&replica, after, most, doubts_before, shelf.room())
+                    .await?;
+                // An empty lot would pass for one that has been dropped.
                 let whole =
                     read.and_then(|it| check_no_gap(&replica.volume, after, &it).map(|_| it));
                 Some(whole.map(|commits| shelf.put(commits)))

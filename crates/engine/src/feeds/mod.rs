@@ -4,6 +4,7 @@
 //! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
 //! for those of its feeds that are current. [`shelf`] bounds the commits that all of them hold.
 
+mod appetite;
 mod catalog;
 mod cursors;
 mod held;

@@ -1,7 +1,8 @@
 //! Bounds the commits that feeds hold for their readers, who may stop reading at any moment.
 //!
 //! What a feed has fetched waits on the node's *shelf*, as a [`Lot`]. It can be fetched again, so a
-//! crowded shelf drops what has lain there for a second. Further fetches wait until then.
+//! crowded shelf cuts its oldest lots down to one small item each. Only if that is not enough do
+//! further fetches wait, until those have lain there for a second, and are dropped.
 //!
 //! An item that a feed has handed to its reader cannot be taken back. So once readers hold much
 //! together, items get small.
@@ -17,17 +18,25 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 /// A feed's own budget covers an item of this size. An item has at least one commit.
-const SMALL_ITEM_BYTES: usize = 16 << 10;
+pub const SMALL_ITEM_BYTES: usize = 16 << 10;
 const SHELF_LIFE: Duration = Duration::from_secs(1);
 
 pub struct Shelf {
-    /// With when each may be dropped, the oldest first.
-    lots: Mutex<VecDeque<(Instant, Weak<Place>)>>,
+    rows: Mutex<Rows>,
     /// For each of the two tallies.
     bytes_max: usize,
     fetched: Arc<Tally>,
     handed_out: Arc<Tally>,
 }
+
+#[derive(Default)]
+struct Rows {
+    whole: Row,
+    cut: Row,
+}
+
+/// Lots, with when each may be dropped, the oldest first.
+type Row = VecDeque<(Instant, Weak<Place>)>;
 
 #[derive(Default)]
 struct Tally {
@@ -39,21 +48,25 @@ struct Tally {
 pub struct Counted(Arc<Tally>, usize);
 
 /// The commits of one fetch that are yet to be handed out.
-pub struct Lot(Arc<Place>);
+pub struct Lot {
+    place: Arc<Place>,
+    /// Their mean size.
+    pub commit_bytes: usize,
+}
 
-/// `None` once its lot has expired.
-type Place = Mutex<Option<Left>>;
+type Place = Mutex<Left>;
 
 struct Left {
     commits: VecDeque<Arc<Commit>>,
     /// All count until the last has gone, as they may share their buffers.
-    _counted: Counted,
+    counted: Counted,
+    is_cut: bool,
 }
 
 impl Shelf {
     pub fn new(bytes_max: usize) -> Self {
-        let (lots, fetched, handed_out) = Default::default();
-        Self { lots, bytes_max, fetched, handed_out }
+        let (rows, fetched, handed_out) = Default::default();
+        Self { rows, bytes_max, fetched, handed_out }
     }
 
     /// The other half is for the fetches that are under way.
@@ -65,38 +78,40 @@ impl Shelf {
     pub async fn room(&self) {
         loop {
             let fallen = self.fetched.has_fallen.notified();
-            let Some(next_at) = self.expire() else { return };
+            let Some(next_at) = self.clear() else { return };
             _ = timeout_at(next_at, fallen).await;
         }
     }
 
-    /// Drops old lots while it is crowded. If it still is, gives when the next will be old.
-    fn expire(&self) -> Option<Instant> {
-        let mut lots = self.lots.lock();
+    /// Cuts and drops lots while it is crowded. If it still is, gives when the next will be old.
+    fn clear(&self) -> Option<Instant> {
+        let Rows { whole, cut } = &mut *self.rows.lock();
         while self.is_crowded() {
-            let (old_at, place) = lots.front()?;
-            if *old_at > Instant::now() {
-                return Some(*old_at);
+            if let Some((_, place)) = cut.pop_front_if(|(old_at, _)| *old_at <= Instant::now()) {
+                place.upgrade().inspect(|place| place.lock().cut_to(None));
+            } else if let Some((old_at, place)) = whole.pop_front() {
+                place.upgrade().inspect(|place| place.lock().cut_to(Some(SMALL_ITEM_BYTES)));
+                cut.push_back((old_at, place));
+            } else {
+                return Some(cut.front()?.0);
             }
-            place.upgrade().inspect(|place| *place.lock() = None);
-            lots.pop_front();
         }
         None
     }
 
-    /// Keeps as many of the first commits as there is room for.
+    /// Keeps as many of the first commits as there is room for. There must be one.
     pub fn put(&self, mut commits: Vec<Arc<Commit>>) -> Lot {
         let (count, bytes) = fitting(&commits, self.room_in(&self.fetched));
+        let is_cut = count < commits.len();
         commits.truncate(count);
-        let left = Left { commits: commits.into(), _counted: self.fetched.count(bytes) };
-        let (place, mut lots) = (Arc::new(Mutex::new(Some(left))), self.lots.lock());
-        if lots.len() == lots.capacity() {
-            lots.retain(|(_, place)| place.strong_count() > 0);
-            let kept = lots.len();
-            lots.reserve(kept);
+        let left = Left { commits: commits.into(), counted: self.fetched.count(bytes), is_cut };
+        let (place, whole) = (Arc::new(Mutex::new(left)), &mut self.rows.lock().whole);
+        if whole.len() == whole.capacity() {
+            whole.retain(|(_, place)| place.strong_count() > 0);
+            whole.reserve(whole.len());
         }
-        lots.push_back((Instant::now() + SHELF_LIFE, Arc::downgrade(&place)));
-        Lot(place)
+        whole.push_back((Instant::now() + SHELF_LIFE, Arc::downgrade(&place)));
+        Lot { place, commit_bytes: bytes / count }
     }
 
     /// The most that the next item may have.
@@ -115,16 +130,31 @@ impl Shelf {
     }
 }
 
+impl Left {
+    fn cut_to(&mut self, item_bytes: Option<usize>) {
+        let commits = self.commits.make_contiguous();
+        let (count, bytes) = item_bytes.map(|most| fitting(commits, most)).unwrap_or_default();
+        self.is_cut |= count < commits.len();
+        self.commits = self.commits.drain(..count).collect();
+        self.counted = self.counted.0.count(bytes);
+    }
+}
+
 impl Lot {
-    /// Its next commits. There are none once it has expired.
+    /// Its next commits. There are none once it has been dropped.
     pub fn take(&self, bytes_max: usize) -> Vec<Arc<Commit>> {
-        let Some(Left { commits, .. }) = &mut *self.0.lock() else { return Vec::new() };
+        let commits = &mut self.place.lock().commits;
         let (count, _) = fitting(commits.make_contiguous(), bytes_max);
         commits.drain(..count).collect()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().as_ref().is_none_or(|left| left.commits.is_empty())
+        self.place.lock().commits.is_empty()
+    }
+
+    /// Whether some of it was fetched in vain.
+    pub fn is_cut(&self) -> bool {
+        self.place.lock().is_cut
     }
 }
 
@@ -178,7 +208,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic = "it waited for them"]
     async fn slow_readers_keep_no_quick_one_waiting() {
         let (shelf, began) = (Shelf::new(100 * commits(1)[0].weight_bytes()), Instant::now());
         let _slow = [20; 5].map(|count| shelf.put(commits(count)));
@@ -187,14 +216,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn readers_that_have_stopped_hold_a_fetch_up_for_a_second_and_make_items_small() {
-        let (shelf, began) = (Shelf::new(100 * commits(1)[0].weight_bytes()), Instant::now());
+    async fn readers_that_have_stopped_lose_their_lots_and_make_items_small() {
+        let shelf = Shelf::new(100 * commits(1)[0].weight_bytes());
         let [first, second, third] = [40, 40, 40].map(|count| shelf.put(commits(count)));
         shelf.room().await;
-        assert_eq!(began.elapsed(), SHELF_LIFE);
-        assert!(first.is_empty() && second.is_empty());
+        assert!([first, second].iter().all(|lot| lot.is_cut() && lot.take(usize::MAX).len() == 3));
         let _stopped = shelf.hand_out(&commits(100));
         assert_eq!(third.take(shelf.item_bytes_max()).len(), 3);
         assert_eq!(third.take(usize::MAX).len(), 17, "only 20 had found room");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shelf_that_is_full_of_small_items_holds_a_fetch_up_for_a_second() {
+        let (shelf, began) = (Shelf::new(100 * commits(1)[0].weight_bytes()), Instant::now());
+        let lots = [2; 40].map(|count| shelf.put(commits(count)));
+        shelf.room().await;
+        assert_eq!(began.elapsed(), SHELF_LIFE);
+        assert_eq!(lots.iter().position(|lot| !lot.is_empty()), Some(15));
     }
 }

@@ -41,11 +41,13 @@ impl Reads {
         self: &Arc<Self>,
         replica: &Replica,
         after: Lsn,
+        commits_max: u64,
         doubts_before: Timestamp,
         room: impl Future<Output = ()>,
     ) -> Option<Result<Vec<Arc<Commit>>>> {
+        let last = Lsn(after.0 + commits_max.min(MISSED_COMMITS_MAX));
         let upto = || match replica.after_for_feed(after, doubts_before, 0, 0) {
-            After::Gap(inside) => Some(inside.min(Lsn(after.0 + MISSED_COMMITS_MAX))),
+            After::Gap(inside) => Some(inside.min(last)),
             After::Commits(..) => None,
         };
         let place = FxBuildHasher.hash_one((&replica.volume, after.0 / READ_COMMITS));
