@@ -7,3 +7,4 @@
 - **Options:** Counting every read as 128 KiB a page would refuse warm reads too. A queue around the whole read would be held up by a lane that is down, and could deadlock in a fork, which reads its parent.
 - **Test:** `cold_reads_of_an_import` in `fencepost`'s `heap` tests.
 - **Cost:** In such a burst, reads wait here and not in the queue for the bucket.
+- **A regression,** found by a model's reading: large reads of one object that hung took all the room, and other shops' cold reads waited behind them. Reads that wait for one object now have half of it at most, and others pass them, in `history/src/fetch/room.rs`. The test is `large_reads_of_an_object_that_hangs_hold_up_no_other_shop`. Two such objects can still fill it.

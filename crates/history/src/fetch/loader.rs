@@ -10,9 +10,9 @@ use futures::{FutureExt, channel::oneshot};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
 
 use super::cache::{self, AnyBlock, BlockCache};
+use super::room::{Claim, Room};
 use super::source::Source;
 use super::span::{Reach, Span};
 use super::{Priority, Requester, ShardReader, shard_reader};
@@ -94,9 +94,7 @@ pub struct Loader {
     passing: BlockCache,
     cache_bytes: u64,
     flights: Mutex<Flights>,
-    /// The bytes of the blocks that live reads hold while they wait for their others.
-    gathered: Arc<Semaphore>,
-    gathered_bytes_max: usize,
+    gathered: Arc<Room>,
 }
 
 impl Loader {
@@ -108,8 +106,7 @@ impl Loader {
         let gathered_bytes_max =
             (GATHERED_TIMES * cache_bytes).clamp(GATHERED_BYTES_MIN, GATHERED_BYTES_MAX);
         Self {
-            gathered: Semaphore::new(gathered_bytes_max).into(),
-            gathered_bytes_max,
+            gathered: Room::new(gathered_bytes_max),
             source: Source::new(store, cache_bytes / 2, shard_reader),
             blocks: cache::of_bytes(cache_bytes),
             passing: cache::of_bytes(cache_bytes / PASSING_SHARE),
@@ -166,13 +163,9 @@ impl Loader {
         extents: &[Extent],
         requester: Requester,
     ) -> Result<Vec<Arc<B>>> {
-        let bytes = self.gathered_bytes::<B>(extents, requester);
-        let _room = match self.gathered.try_acquire_many(bytes) {
-            Ok(room) => room,
-            Err(_) => {
-                tracing::debug!("a read waited for room");
-                self.gathered.acquire_many(bytes).await.expect("it is never closed")
-            }
+        let _room = match self.claim::<B>(extents, requester) {
+            Some(claim) => Some(self.gathered.take(claim).await),
+            None => None,
         };
         let mut blocks = Vec::with_capacity(extents.len());
         for (extent, found) in extents.iter().zip(self.find::<B>(extents, requester)) {
@@ -190,13 +183,14 @@ impl Loader {
     }
 
     /// What a read counts as in `gathered`. Catching up has its own caps.
-    fn gathered_bytes<B: Form>(&self, extents: &[Extent], requester: Requester) -> u32 {
-        let is_cached = |at: &Extent| self.cache::<B>().contains_key(&(*at, B::FORM));
-        if requester.priority != Priority::Live
-            || extents.len() < 2
-            || extents.iter().all(is_cached)
-        {
-            return 0;
+    fn claim<B: Form>(&self, extents: &[Extent], requester: Requester) -> Option<Claim> {
+        if requester.priority != Priority::Live || extents.len() < 2 {
+            return None;
+        }
+        let missing = extents.iter().filter(|at| !self.cache::<B>().contains_key(&(**at, B::FORM)));
+        let objects = Vec::from_iter(missing.map(|at| at.object).dedup().sorted().dedup());
+        if objects.is_empty() {
+            return None;
         }
         let usual = Tuning::default();
         let bytes = extents.iter().dedup().map(|at| match at.object.role {
@@ -204,13 +198,15 @@ impl Loader {
             Role::Upload(_) => usual.long_block_bytes().max(at.len as usize),
             _ => usual.block_bytes.max(at.len as usize),
         });
-        self.gathered_bytes_max.min(bytes.sum()) as u32
+        Some(self.gathered.claim(bytes.sum(), objects))
     }
 
     /// Starts to bring blocks into the cache, if there is room for them.
     pub fn prefetch<B: Form>(self: &Arc<Self>, extents: &[Extent], requester: Requester) {
-        let bytes = self.gathered_bytes::<B>(extents, requester);
-        let Ok(room) = self.gathered.clone().try_acquire_many_owned(bytes) else { return };
+        let room = self.claim::<B>(extents, requester).map(|claim| self.gathered.try_take(claim));
+        if let Some(None) = room {
+            return;
+        }
         let coming =
             self.find::<B>(extents, requester).into_iter().filter_map(|found| match found {
                 Found::Cached(_) => None,

@@ -4,6 +4,7 @@ mod budget;
 mod cache;
 mod loader;
 mod queue;
+mod room;
 mod shard_reader;
 mod source;
 mod span;

@@ -16,6 +16,8 @@ pub struct SlowBucket {
     /// Each request takes a time drawn from this, in milliseconds.
     pub latency_ms: Mutex<Range<u64>>,
     pub down: AtomicBool,
+    /// Reads of these keys are never answered.
+    pub hanging: Mutex<Vec<String>>,
     pub body_bytes_max: AtomicU64,
     pub reads: AtomicU64,
     pub read_bytes: AtomicU64,
@@ -31,6 +33,7 @@ impl SlowBucket {
             objects,
             latency_ms,
             down,
+            hanging: Mutex::default(),
             body_bytes_max: u64::MAX.into(),
             reads,
             read_bytes,
@@ -61,6 +64,9 @@ impl Bucket for SlowBucket {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, BucketError> {
         self.request(&self.reads).await?;
+        if self.hanging.lock().iter().any(|hanging| hanging == key) {
+            return std::future::pending().await;
+        }
         let object = self.objects.get(key, range).await?;
         self.read_bytes.fetch_add(object.as_ref().map_or(0, |o| o.bytes.len() as u64), Relaxed);
         Ok(object)

@@ -379,3 +379,26 @@ async fn reads_that_their_callers_gave_up_leave_the_queue() {
     assert_eq!(world.reads(), given_up_at);
     world.assert_pages(&node, 0, Lsn(1), &all).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_reads_of_an_object_that_hangs_hold_up_no_other_shop() {
+    let mut world = World::new(1, 2, Tuning::default());
+    for shop in 0..2 {
+        *world.bucket.hanging.lock() = world.keys().await;
+        let writes = (0..2560).map(|page| world.whole(page)).collect();
+        world.commit_uploaded(shop, writes).await;
+    }
+    world.flush().await;
+    let node = fencepost_history::History::new(world.store.clone(), 2 << 20, None);
+    let pages = Vec::from_iter((0..2560).step_by(64));
+    let read = |_| node.pages(&world.state, &world.names[0], Lsn(1), &pages, Priority::Live);
+    let other = async {
+        tokio::time::sleep(10 * ROUND_TRIP).await;
+        tokio::time::timeout(5 * ROUND_TRIP, world.assert_pages(&node, 1, Lsn(1), &pages)).await
+    };
+    tokio::select! {
+        biased;
+        _ = futures::future::join_all((0..4).map(read)) => unreachable!("they hang"),
+        read = other => read.expect("it waited for them"),
+    }
+}
