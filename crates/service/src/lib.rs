@@ -217,9 +217,10 @@ pub trait Transaction: Send + Sync {
     /// The volume's size as this attempt sees it.
     fn page_count(&self) -> u32;
 
-    /// The memory of the commits that it keeps on top of its durable state. A read can add to that.
-    fn held_bytes(&self) -> usize {
-        0
+    /// The commits that it keeps on top of its durable state: those that it began with, and those that
+    /// a read has fetched since. Other attempts may have the same.
+    fn held(&self) -> [&[Arc<Commit>]; 2] {
+        [&[], &[]]
     }
 
     /// The commits that lead to the state that this attempt sees: from the one that a client has,

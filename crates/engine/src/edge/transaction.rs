@@ -222,9 +222,8 @@ impl Transaction for Attempt {
         self.view.base
     }
 
-    fn held_bytes(&self) -> usize {
-        let lists = [&self.view.provisional].into_iter().chain(self.whole.get());
-        lists.flat_map(|commits| commits.iter()).map(|commit| commit.weight_bytes()).sum()
+    fn held(&self) -> [&[Arc<Commit>]; 2] {
+        [&self.view.provisional, self.whole.get().map_or(&[], |whole| whole)]
     }
 
     fn page_count(&self) -> u32 {

@@ -1,7 +1,7 @@
 //! Transactions.
 
 use std::task::{Context, Poll, ready};
-use std::{num::NonZeroU64, pin::Pin, time::Duration};
+use std::{num::NonZeroU64, pin::Pin, sync::Arc, time::Duration};
 
 use fencepost_core::{
     Base, CommitId, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::{Caller, read_bytes, settle};
+use super::{Caller, kept::Bundle, read_bytes, settle};
 use crate::bounds::{SMALL_BYTES_MAX, Ticket};
 use crate::observe::Operation;
 
@@ -20,8 +20,6 @@ use crate::observe::Operation;
 const READER_TURN_MAX: Duration = Duration::from_millis(100);
 /// How often to ask whether the commits that an attempt sees have been saved.
 const SAVED_POLL: Duration = Duration::from_millis(5);
-/// An attempt that keeps no more of commits than this needs no ticket for them.
-const UNCOUNTED_BYTES_MAX: usize = 4 << 10;
 
 /// One attempt at a transaction.
 pub struct Attempt {
@@ -29,8 +27,8 @@ pub struct Attempt {
     transaction: Box<dyn Transaction>,
     /// Set if its client asked for a turn, and so may be unable to run it again.
     _turn: Option<TaskTrackerToken>,
-    /// Counts the commits that it keeps, which its client may do for minutes.
-    held: Mutex<Option<Ticket>>,
+    /// Counts the commits that it keeps.
+    held: Mutex<Vec<Arc<Bundle>>>,
 }
 
 /// How an attempt ended.
@@ -128,15 +126,8 @@ impl Caller {
     }
 
     fn count_held(&self, attempt: &Attempt) -> Result<()> {
-        // They are other writers' commits, so this client must never hear that they are too large.
-        let bytes = attempt.transaction.held_bytes().min(self.client().budgets().streams / 2);
-        if bytes <= UNCOUNTED_BYTES_MAX {
-            return Ok(());
-        }
-        match &mut *attempt.held.lock() {
-            Some(ticket) => ticket.resize(bytes),
-            none => self.admit_stream(bytes).map(|ticket| *none = Some(ticket)),
-        }
+        let Attempt { transaction, held, .. } = attempt;
+        self.node().kept.cover(transaction.held(), &mut held.lock(), self.client())
     }
 
     fn admit_turn(&self, volume: &VolumeName) -> Result<TaskTrackerToken> {

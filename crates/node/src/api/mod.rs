@@ -7,6 +7,7 @@ mod delivery;
 mod feed;
 pub mod imports;
 mod jobs;
+mod kept;
 mod restore;
 mod rows;
 mod shifts;
@@ -67,6 +68,7 @@ pub struct Node {
     budget: Budget,
     large_reads: Budget,
     read_sets: Budget,
+    kept: Arc<kept::KeptCommits>,
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
     decoders: rows::Decoders,
@@ -92,6 +94,7 @@ impl Node {
             budget: Budget::new(budgets.in_flight),
             large_reads: Budget::new(budgets.large_reads()),
             read_sets: Budget::new(READ_SETS_BYTES_MAX),
+            kept: Arc::default(),
             diffs: Default::default(),
             restores: Default::default(),
             decoders: rows::Decoders::new(service, budgets.decoders - budgets.shifted_pages()),

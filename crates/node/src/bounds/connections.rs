@@ -3,7 +3,8 @@
 //! A connection may stay idle for as long as there is room. When there is none, those that have been
 //! idle longest are closed. Clients' busy connections must leave a part of the room, so that other nodes
 //! and load balancers always get in, and a further client can be told why it does not. Feeds never end,
-//! so they must leave a part of the busy connections' room to sales.
+//! so they must leave a part of the busy connections' room to sales. Nor do sessions end, but one
+//! keeps its connection busy only while it has calls or attempts.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -46,12 +47,17 @@ struct State {
     hold: Option<Hold>,
     bytes: usize,
     requests: usize,
+    /// Those of them that are idle sessions.
+    resting: usize,
     /// While it has requests of a client.
     ticket: Option<Ticket>,
 }
 
 /// Keeps a connection from being idle until it is dropped.
 pub struct Busy(Arc<Seat>);
+
+/// Makes up for one [`Busy`] until it is dropped.
+pub struct Resting(Arc<Seat>);
 
 impl Connections {
     pub fn new(limit_bytes: usize) -> Self {
@@ -76,7 +82,13 @@ impl Connections {
         let hold = self.all.hold(address, &evicted);
         hold.set(CONNECTION_BYTES);
         hold.wait();
-        let state = State { hold: Some(hold), bytes: CONNECTION_BYTES, requests: 0, ticket: None };
+        let state = State {
+            hold: Some(hold),
+            bytes: CONNECTION_BYTES,
+            requests: 0,
+            resting: 0,
+            ticket: None,
+        };
         Arc::new(Seat { connections: self.clone(), address, evicted, state: state.into() })
     }
 }
@@ -123,6 +135,23 @@ impl Seat {
         Ok(())
     }
 
+    /// For a request that stays open, and has nothing to do. It must be admitted again afterwards.
+    pub fn rest(self: &Arc<Self>) -> Resting {
+        self.recount(|state| state.resting += 1);
+        Resting(self.clone())
+    }
+
+    fn recount(&self, change: impl FnOnce(&mut State)) {
+        let state = &mut *self.state.lock();
+        change(state);
+        if state.requests > state.resting {
+            state.hold.as_ref().inspect(|hold| hold.work());
+        } else {
+            state.ticket = None;
+            state.hold.as_ref().inspect(|hold| hold.wait());
+        }
+    }
+
     /// HTTP has let go of the connection.
     pub fn leave(&self) {
         self.state.lock().hold = None;
@@ -131,12 +160,13 @@ impl Seat {
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        let state = &mut *self.0.state.lock();
-        state.requests -= 1;
-        if state.requests == 0 {
-            state.ticket = None;
-            state.hold.as_ref().inspect(|hold| hold.wait());
-        }
+        self.0.recount(|state| state.requests -= 1);
+    }
+}
+
+impl Drop for Resting {
+    fn drop(&mut self) {
+        self.0.recount(|state| state.resting -= 1);
     }
 }
 

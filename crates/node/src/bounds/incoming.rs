@@ -64,12 +64,18 @@ struct Reading {
     unparsed_bytes: usize,
     /// The most that there ever was. The buffer does not shrink while the client is silent.
     peak_bytes: usize,
+    has_sent_a_body: bool,
 }
 
 impl ReadBuffer {
     pub fn new(hold: Hold) -> Self {
         hold.wait();
-        Self(Mutex::new(Some(Reading { hold, unparsed_bytes: 0, peak_bytes: 0 })))
+        Self(Mutex::new(Some(Reading {
+            hold,
+            unparsed_bytes: 0,
+            peak_bytes: 0,
+            has_sent_a_body: false,
+        })))
     }
 
     pub fn read(&self, bytes: usize) {
@@ -89,13 +95,23 @@ impl ReadBuffer {
         if std::mem::take(&mut reading.unparsed_bytes) > 0 && reading.peak_bytes > 0 {
             reading.hold.work();
             reading.hold.wait();
+            if reading.has_sent_a_body {
+                reading.hold.spare();
+            }
         }
     }
 
     /// The client has sent a whole body. Its buffer stays large while the node works on that and
     /// later requests, which is no reason to close it before the clients that stall.
     fn spare(&self) {
-        self.0.lock().as_ref().inspect(|reading| reading.hold.spare());
+        let Some(reading) = &mut *self.0.lock() else { return };
+        reading.has_sent_a_body = true;
+        reading.hold.spare();
+    }
+
+    /// The request has been answered, and the connection is idle.
+    pub fn rest(&self) {
+        self.0.lock().as_ref().inspect(|reading| reading.hold.rest());
     }
 
     /// The connection does not speak HTTP/1 any more.

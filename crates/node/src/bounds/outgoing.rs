@@ -21,6 +21,7 @@ pub struct Outgoing {
     /// In frames since the last one that was counted. The request itself goes with the first.
     uncounted_bytes: usize,
     is_first: bool,
+    client: Arc<Client>,
     _busy: Busy,
 }
 
@@ -32,9 +33,9 @@ struct Queued {
 }
 
 impl Outgoing {
-    pub fn new(body: Body, client: &Client, _busy: Busy) -> Self {
-        let hold = Arc::new(client.buffer(0));
-        Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true, _busy }
+    pub fn new(body: Body, client: &Arc<Client>, _busy: Busy) -> Self {
+        let (hold, client) = (Arc::new(client.buffer(0)), client.clone());
+        Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true, client, _busy }
     }
 
     fn count(&mut self, data: Bytes) -> Bytes {
@@ -45,6 +46,12 @@ impl Outgoing {
         let counted_bytes = mem::take(&mut self.uncounted_bytes).min(self.hold.frame_bytes_max());
         self.hold.change(|held| held + counted_bytes);
         Bytes::from_owner(Queued { data, counted_bytes, hold: self.hold.clone() })
+    }
+}
+
+impl Drop for Outgoing {
+    fn drop(&mut self) {
+        self.client.read_buffer.rest();
     }
 }
 

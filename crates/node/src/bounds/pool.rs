@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Result};
+use fencepost_core::{Error, Result, limits::REQUEST_TIME_MAX};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::time::Instant;
@@ -131,8 +131,8 @@ impl Pool {
         // in a flood it can be the oldest only because the node has not got round to it.
         slow.sort_by_cached_key(|(waited, share)| {
             let state = share.state.lock();
-            let is_ordinary =
-                state.is_spared || (*waited < self.patience && state.bytes <= ORDINARY_BYTES);
+            let is_ordinary = (state.is_spared && *waited < REQUEST_TIME_MAX)
+                || (*waited < self.patience && state.bytes <= ORDINARY_BYTES);
             (share.evicted.is_cancelled(), !is_ordinary, *waited)
         });
         let target_bytes = target_bytes.saturating_sub(self.limit_bytes / SLACK_SHARE);
@@ -210,7 +210,13 @@ impl Hold {
         self.share.state.lock().waits_since = None;
     }
 
-    /// From now on it is among the last to be evicted, whatever its size.
+    /// The client has had its answer, so a new wait begins, in which it is not spared.
+    pub fn rest(&self) {
+        let mut state = self.share.state.lock();
+        (state.waits_since, state.is_spared) = (Some(Instant::now()), false);
+    }
+
+    /// For as long as a request may take, it is among the last to be evicted, whatever its size.
     pub fn spare(&self) {
         self.share.state.lock().is_spared = true;
     }
@@ -291,7 +297,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic = "the request was cut"]
     async fn buffers_that_have_long_been_idle_go_before_a_request_that_is_arriving() {
         let pool = Pool::new(32 * MIB, SECOND);
         let idle = Vec::from_iter((0..64).map(|_| waiting(&pool, MIB)));

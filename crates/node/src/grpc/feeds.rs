@@ -44,6 +44,7 @@ pub struct Feeds {
 
 /// The feeds do work only while the stream is polled.
 pub fn start(caller: Caller, calls: Messages) -> Result<Replies<FeedBatch>> {
+    caller.client().seat.admit_feed()?;
     let mut feeds = Feeds::new(caller.clone())?;
     let mut calls = read_ahead(calls, caller.client().buffer(0)).boxed();
     let batches = stream::poll_fn(move |cx| {

@@ -11,7 +11,8 @@ use tonic::Status;
 
 use super::{Replies, messages::Messages};
 use crate::bounds::{Hold, SMALL_BYTES_MAX};
-use crate::{api::Caller, connection_task::ConnectionTask, session::Session};
+use crate::session::{Request, Session};
+use crate::{api::Caller, connection_task::ConnectionTask};
 
 /// With the largest answer on top, a message stays under gRPC's usual 4 MiB.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -39,7 +40,11 @@ async fn run(
     sender: mpsc::Sender<Result<Batch, Status>>,
 ) {
     let (mut gone, mut failure) = (pin!(sender.closed()), None);
+    let (seat, mut resting) = (&caller.client().seat, None);
     while !session.is_over() {
+        if session.is_idle() {
+            resting.get_or_insert_with(|| seat.rest());
+        }
         let (has_news, wants_calls) = (session.has_news(), session.wants_calls());
         let changed = poll_fn(|cx| {
             session.poll(cx);
@@ -56,7 +61,13 @@ async fn run(
                 permit.send(Ok((proto::Answers { answers, begun }, hold)));
             }
             message = calls.next_calls(), if wants_calls => match message {
-                Ok(Some(requests)) => requests.into_iter().for_each(|call| session.take(call)),
+                Ok(Some(requests)) => {
+                    resting = None;
+                    let seated = seat.admit();
+                    for call in requests {
+                        session.take(Request { admitted: seated.clone().and(call.admitted), ..call });
+                    }
+                }
                 end => {
                     failure = end.err();
                     session.close();

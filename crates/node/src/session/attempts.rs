@@ -56,6 +56,10 @@ impl Attempts {
         Self { entries: FxHashMap::default(), ticket, counted: 0, highest_expired: None }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// Makes room for the attempt that this call may open.
     pub fn expect(&mut self, number: u64) -> Result<()> {
         if self.entries.len() >= ATTEMPTS_MAX {

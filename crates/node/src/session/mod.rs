@@ -160,6 +160,11 @@ impl Session {
         self.attempts.abandon_all();
     }
 
+    /// Whether its client would lose nothing with it.
+    pub fn is_idle(&self) -> bool {
+        self.attempts.is_empty() && self.running.is_empty() && self.unsent.is_empty()
+    }
+
     /// Whether it is closed, and has nothing left to answer.
     pub fn is_over(&self) -> bool {
         self.ended.is_none() && self.running.is_empty() && self.unsent.is_empty()

@@ -10,6 +10,7 @@
 //! | `torn` | Its feed has one commit of 1,000 pages, of which the last cannot be read. |
 //! | `queued`, `cut-off` | As `torn`, but reads wait for [`Scripted::release`]. The second's head never comes. |
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
+//! | `crowded` | Its attempts keep one large commit together. Those of `queued` keep one each. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,6 +97,11 @@ pub fn keys(store: u8) -> (Keys, Tls) {
 
 pub fn sale() -> Vec<Write> {
     (0..3).map(|page| Write { page, offset: 64, data: Bytes::from_static(&[7; 136]) }).collect()
+}
+
+/// Of about 1 MiB.
+fn large_commit() -> Arc<Commit> {
+    commit(1, (0..254).map(|page| Write::whole(page, zero_page())).collect())
 }
 
 fn has_sales(volume: &VolumeName) -> bool {
@@ -242,8 +248,13 @@ impl Service for Scripted {
     ) -> Result<Box<dyn Transaction>> {
         behave(volume).await?;
         let warmed = (volume.as_str() == "cold").then(|| self.release.clone());
-        let held_bytes = if volume.as_str() == "queued" { 1 << 20 } else { 0 };
-        Ok(Box::new(Attempt { _open: self.attempts.clone(), warmed, held_bytes }))
+        static SHARED: LazyLock<Arc<Commit>> = LazyLock::new(large_commit);
+        let held = match volume.as_str() {
+            "queued" => vec![large_commit()],
+            "crowded" => vec![SHARED.clone()],
+            _ => Vec::new(),
+        };
+        Ok(Box::new(Attempt { _open: self.attempts.clone(), warmed, held }))
     }
 
     async fn preview(
@@ -285,7 +296,7 @@ struct Attempt {
     _open: Arc<()>,
     /// What its reads wait for.
     warmed: Option<CancellationToken>,
-    held_bytes: usize,
+    held: Vec<Arc<Commit>>,
 }
 
 #[async_trait]
@@ -294,8 +305,8 @@ impl Transaction for Attempt {
         Base::default()
     }
 
-    fn held_bytes(&self) -> usize {
-        self.held_bytes
+    fn held(&self) -> [&[Arc<Commit>]; 2] {
+        [&self.held, &self.held]
     }
 
     fn page_count(&self) -> u32 {

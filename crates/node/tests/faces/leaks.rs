@@ -5,6 +5,8 @@ use std::{sync::Arc, time::Duration};
 use fencepost_node::Budgets;
 use fencepost_proto::{self as proto, answer, call::Kind, fencepost_client::FencepostClient};
 use futures::channel::mpsc;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tonic::{Streaming, transport::Channel};
 
 use crate::{Node, eventually};
@@ -118,6 +120,23 @@ async fn the_commits_that_open_attempts_keep_are_counted() {
 }
 
 #[tokio::test]
+async fn commits_that_attempts_share_are_counted_once() {
+    let (node, mut tills) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
+    let begin = Kind::Begin(proto::Begin { volume: "crowded".into(), ..Default::default() });
+    for _ in 0..100 {
+        let mut till = Session::open(node.grpc().await).await.unwrap();
+        assert_eq!(till.failures(1, begin.clone()).await, [""; 0]);
+        tills.push(till);
+    }
+    tills.drain(..99);
+    eventually("the others end", async || open_attempts(&node) == 1).await;
+    eventually("their room comes back", async || node.server.counted_bytes() < 1200 << 10).await;
+    assert!(node.server.counted_bytes() > 1 << 20, "the last till still keeps the commits");
+    drop(tills);
+    eventually("all room comes back", async || node.server.counted_bytes() == 0).await;
+}
+
+#[tokio::test]
 async fn leaked_feeds_give_way_to_another_client() {
     let (node, mut leaks) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
     let cursor = |n| proto::Cursor { volume: format!("v{n}"), ..Default::default() };
@@ -187,4 +206,48 @@ async fn a_crowd_of_begins_starts_in_rounds_and_counts_as_reached_only_then() {
         reached.push(message.begun);
     }
     assert!(reached[0] < BEGINS && reached.last() == Some(&BEGINS), "{reached:?}");
+}
+
+#[tokio::test]
+async fn idle_connections_buffers_give_way_to_a_request_that_is_arriving() {
+    let (node, mut tills) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
+    let body = format!(r#"{{"base": 0}}{}"#, " ".repeat(240_000));
+    let head = format!("HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+    let request = format!("POST /v1/volumes/v/commits {head}\r\n\r\n{body}");
+    for till in 0..400 {
+        let (mut socket, mut start) = (TcpStream::connect(&node.address).await.unwrap(), [0; 12]);
+        _ = socket.write_all(request.as_bytes()).await;
+        _ = socket.read_exact(&mut start).await;
+        assert_eq!(&start, b"HTTP/1.1 200", "till {till}");
+        tills.push(socket);
+    }
+}
+
+/// As many as the node takes, each on a connection of its own. They leave room for 307 busy ones.
+async fn quiet_feeds(node: &Node) -> Vec<impl Sized + use<>> {
+    fencepost_bucket::raise_open_file_limit();
+    let cursors = vec![proto::Cursor { volume: "quiet".into(), ..Default::default() }];
+    let (request, mut feeds) = (proto::FollowRequest { cursors, ..Default::default() }, Vec::new());
+    while let Ok(feed) = node.grpc().await.follow(request.clone()).await {
+        feeds.push(feed);
+    }
+    feeds
+}
+
+#[tokio::test]
+async fn idle_sessions_and_streams_without_feeds_leave_room_for_sales() {
+    let (node, mut sessions, mut streams) =
+        (Node::within(Budgets::LEAST, None, ""), vec![], vec![]);
+    let _feeds = quiet_feeds(&node).await;
+    for _ in 0..310 {
+        streams.extend(node.grpc().await.follow_many(futures::stream::pending()).await);
+    }
+    for _ in 0..310 {
+        sessions.push(Session::open(node.grpc().await).await.expect("it was refused"));
+    }
+    let mut failures = Vec::new();
+    for session in &mut sessions {
+        failures.extend(session.failures(1, begin()).await);
+    }
+    assert_eq!(failures, ["overloaded"; 3], "an open attempt keeps a connection busy");
 }
