@@ -22,7 +22,9 @@ def hook() -> Iterator[ScriptedHook]:
 def spawn(binary: Path, cluster: Any) -> Iterator[Start]:
     """Starts the binary, and kills it after the test."""
 
-    def start(*args: str, cluster: Any = cluster, **variables: str) -> subprocess.Popen[str]:
+    def start(
+        *args: str, cluster: Any = cluster, binary: Path = binary, **variables: str
+    ) -> subprocess.Popen[str]:
         env = cluster.env | {"FENCEPOST_NODE": ",".join(cluster.urls), "NO_PROXY": "*"} | variables
         process = subprocess.Popen([binary, *args], env=env, stderr=subprocess.PIPE, text=True)
         stack.enter_context(process)

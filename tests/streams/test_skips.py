@@ -1,10 +1,16 @@
 """A sink whose target does not take a row goes on once that row is skipped."""
 
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
 import pytest
 
 import fencepost
 
 from .support import until
+
+OLD = Path(__file__).parents[2] / ".tools/release-0.5/fencepost"
 
 
 @pytest.mark.parametrize(("options", "skipped"), [([], "2-3"), (["--snapshot"], "1-3")])
@@ -19,3 +25,18 @@ def test_a_sink_that_retries_a_row_notices_its_skip(cluster, hook, post, volume,
     cluster.run("skip", volume, skipped, "--consumer", volume)
     cluster.run("sql", volume, "INSERT INTO t VALUES (7)")
     until(lambda: {it["value"]["after"]["n"] for it in hook.messages} == {1, 7}, 60)
+
+
+@pytest.mark.skipif(not OLD.exists(), reason="needs scripts/build-last-release")
+def test_a_sink_of_0_5_gets_the_snapshot_that_a_skip_has_moved(
+    cluster, hook, spawn, volume, tmp_path
+):
+    with closing(sqlite3.connect(tmp_path / "large.db")) as db:
+        db.executescript("CREATE TABLE t AS SELECT zeroblob(17000000) n")
+    cluster.run("import", volume, tmp_path / "large.db")
+    options = ["--prefix", volume, "--consumer", volume, "--snapshot", "--worker"]
+    assert any("waits" in line for line in spawn("sink", hook.url, *options, binary=OLD).stderr)
+    cluster.run("sql", volume, "UPDATE t SET n = 1")
+    cluster.run("skip", volume, "1-2", "--consumer", volume)
+    cluster.run("sql", volume, "INSERT INTO t VALUES (7)")
+    until(lambda: [it["value"]["after"]["n"] for it in hook.messages] == [1, 7], 60)

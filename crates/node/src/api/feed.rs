@@ -206,7 +206,8 @@ impl Caller {
                 snapshots = take_snapshots(cursors, has_snapshot);
                 fixed_snapshots = options.snapshots.fixed_for(cursors);
             }
-            Ok((first, Either::Right(Box::new(Merge::new(self.clone(), feed, options, snapshots)))))
+            let merge = Merge::new(self.clone(), consumer, feed, options, snapshots);
+            Ok((first, Either::Right(Box::new(merge))))
         };
         let address = self.client().address;
         let name = consumer.map_or(address.to_string(), |name| format!("{name} at {address}"));

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
+use super::skips::SkipWatch;
 use super::{Bulk, Caller, Database, Item, LARGE_COMMIT_BYTES, RowOptions, is_old, naming};
 use crate::api::delivery::HEARTBEAT_GAP;
 
@@ -48,6 +49,8 @@ pub struct Merge {
     speaking: Option<Items>,
     /// The volumes whose snapshots are still to come, each with the portion that follows.
     snapshots: FxHashMap<VolumeName, Option<Portion>>,
+    /// If those are fixed for a consumer.
+    skips: Option<SkipWatch>,
     catching_up: Arc<Semaphore>,
     bulk: Arc<Bulk>,
     heartbeats: Interval,
@@ -57,6 +60,7 @@ impl Merge {
     /// `snapshots` are the states that come whole, before the commits that the feed has after them.
     pub fn new(
         caller: Caller,
+        consumer: Option<&str>,
         feed: Feed,
         options: RowOptions,
         snapshots: Vec<(VolumeName, Lsn)>,
@@ -66,6 +70,7 @@ impl Merge {
         let large = if options.interleaves { INTERLEAVED_MAX } else { 1 };
         let mut merge = Self {
             caller,
+            skips: consumer.filter(|_| options.snapshots.are_fixed).map(SkipWatch::new),
             options,
             feed: Some(feed),
             strands: FuturesUnordered::new(),
@@ -120,6 +125,12 @@ impl Merge {
                 Ok(Item::Rows(volume, _, part)) if part.is_last => {
                     self.snapshots.remove(volume).flatten().into_iter().for_each(|p| self.start(p));
                 }
+                Ok(Item::Trouble(volume, _)) if self.snapshots.contains_key(volume) => {
+                    let fixed_at = self.options.snapshots.named.get(volume);
+                    if let Some((skips, lsn)) = self.skips.as_mut().zip(fixed_at) {
+                        skips.add(volume.clone(), *lsn);
+                    }
+                }
                 _ => {}
             }
             self.strands.extend(strand.map(StreamExt::into_future));
@@ -139,6 +150,11 @@ impl Stream for Merge {
                 Some(other) => return Poll::Ready(Some(other.map(Item::Plain))),
                 None => self.feed = None,
             }
+        }
+        if let Self { skips: Some(skips), caller, .. } = &mut *self
+            && let Poll::Ready(moved) = skips.poll_skip(caller, cx)
+        {
+            return Poll::Ready(Some(Err(moved)));
         }
         if let Poll::Ready(item) = self.poll_strands(cx) {
             return Poll::Ready(Some(item));

@@ -5,6 +5,7 @@ mod attaching;
 mod backlog;
 mod merge;
 mod shared;
+mod skips;
 mod snapshot;
 
 use std::sync::{Arc, OnceLock, Weak};
