@@ -59,6 +59,8 @@ class Broker(ThreadingTCPServer):
         self.refusals: list[int] = []
         # With 0, it refuses a password only in SCRAM's own words.
         self.wrong_password_code = 0
+        # It hangs up on a larger request, as Kafka does past `socket.request.max.bytes`.
+        self.request_bytes_max = 100 << 20
         self.records = Counter[int]()
         self.produced_at: list[float] = []
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
@@ -82,6 +84,8 @@ class Connection(BaseRequestHandler):
             with line, line.makefile("rb") as source:
                 while True:
                     request = Fields(read_whole(source, Fields(read_whole(source, 4)).number(4)))
+                    if len(request.getvalue()) > self.server.request_bytes_max:
+                        return
                     kind, _, number = request.number(2), request.number(2), request.read(4)
                     request.sized(2)
                     answer = number + answers[kind](request)

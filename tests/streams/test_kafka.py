@@ -69,6 +69,13 @@ def test_it_goes_on_without_the_broker_that_its_url_names(cluster, broker, sink,
         first.shutdown()
 
 
+def test_a_broker_that_hangs_up_on_a_request_gets_smaller_ones(cluster, broker, sink, volume):
+    broker.request_bytes_max = 100_000
+    cluster.run("sql", volume, f"INSERT INTO t SELECT randomblob(1000) FROM ({numbers(300)})")
+    ends(sink("--once"))
+    assert broker.records[0] == 301
+
+
 def test_a_lasting_refusal_ends_the_sink(broker, sink):
     broker.refusals = [CLUSTER_AUTHORIZATION_FAILED]
     assert "ClusterAuthorizationFailed" in ends(sink("--once"), 1)

@@ -221,7 +221,11 @@ impl Kafka {
         };
         let count = count_within(share, bytes_max);
         let request = self.request(&share[..count]).map_err(Refusal::ForGood)?;
-        let answer = connection.call(&request, PRODUCE_VERSION).await?;
+        let answer = match connection.call(&request, PRODUCE_VERSION).await {
+            // A broker hangs up on a request that is past its limit.
+            Err(Refusal::ForNow(error)) => return Err(Refusal::Unclear(error)),
+            answer => answer?,
+        };
         let partitions = answer.responses.iter().flat_map(|it| &it.partition_responses);
         let codes = BTreeMap::from_iter(partitions.map(|it| (it.index, it.error_code)));
         let code = |it: &Message| {
