@@ -14,6 +14,8 @@ const LAST_TRY_TIME: Duration = Duration::from_secs(1);
 const TURN_MIN: Duration = Duration::from_millis(100);
 /// The time of this many runs does not count against the timeout, so a slow closure gets its turns.
 const FREE_RUNS_MAX: u32 = 6;
+/// Nor does that of this many broken transfers, so that one which takes longer than it outlives a node.
+pub const FREE_TRANSFERS_MAX: u32 = 2;
 /// The slowest link that a commit is given time for.
 const LINK_BYTES_PER_S_MIN: usize = 16 << 10;
 const FOREVER: Duration = Duration::from_secs(1 << 32);

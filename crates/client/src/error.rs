@@ -182,6 +182,8 @@ pub(crate) enum Fault {
     Unsent(String),
     /// The request may have arrived, and no answer did.
     Lost(String),
+    /// A proxy cannot pass the request on, so only another node is worth a try.
+    Blocked { why: String, may_have_arrived: bool },
     /// The node ran out of time to answer in, and goes on with the work.
     Working(ErrorKind),
     /// A start was still waiting behind others when its try ended.
@@ -199,6 +201,7 @@ impl Fault {
             }
             Self::Unsent(_) | Self::Queued | Self::Shed => false,
             Self::Lost(_) => true,
+            Self::Blocked { may_have_arrived, .. } => *may_have_arrived,
         }
     }
 
@@ -206,6 +209,7 @@ impl Fault {
     pub fn before_sending(self) -> Self {
         match self {
             Self::Lost(why) => Self::Unsent(why),
+            Self::Blocked { why, .. } => Self::Blocked { why, may_have_arrived: false },
             Self::Answered(ErrorKind::OutcomeUnknown { .. }) => {
                 Self::Unsent("the node stopped taking the commit".into())
             }
@@ -221,7 +225,9 @@ impl Fault {
     pub fn into_kind(self) -> ErrorKind {
         match self {
             Self::Answered(kind) | Self::Working(kind) => kind,
-            Self::Unsent(why) | Self::Lost(why) => ErrorKind::Unavailable(why),
+            Self::Unsent(why) | Self::Lost(why) | Self::Blocked { why, .. } => {
+                ErrorKind::Unavailable(why)
+            }
             Self::Queued => ErrorKind::Unavailable(
                 "this transaction has not begun, as earlier ones still wait for the node".into(),
             ),

@@ -5,13 +5,10 @@ use fencepost_proto as proto;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
 
+use crate::deadline::FREE_TRANSFERS_MAX;
 use crate::rewind::Rewind;
 use crate::settle::{PART_BYTES, Unsaved, send_streamed};
 use crate::{Client, Commit, Error, ErrorKind, Head, Lsn, Origin, PAGE_BYTES, PageNo, Result};
-
-/// The time of this many failed sendings does not count against the timeout, so that an import which
-/// takes longer than that outlives a node.
-const FREE_SENDS_MAX: u32 = 2;
 
 impl Client {
     /// Makes the first `page_count` pages of `from` the volume's whole content, in one commit and
@@ -90,7 +87,7 @@ impl Client {
             };
             in_doubt |= fault.leaves_doubt();
             sends += 1;
-            if sends <= FREE_SENDS_MAX {
+            if sends <= FREE_TRANSFERS_MAX {
                 tries.deadline = tries.deadline.extended(began.elapsed());
             }
             if !rewind(&mut from) {

@@ -290,7 +290,24 @@ pub fn silence(url: &str) -> Fault {
 
 /// Tells the node's own answer from a failure of the network.
 pub fn fault_of(url: &str, status: &Status) -> Fault {
-    error_of(status).map_or_else(|| no_answer(url, cause(status)), Fault::Answered)
+    error_of(status).map_or_else(|| fault_of_path(url, cause(status)), Fault::Answered)
+}
+
+/// `tonic` gives these causes no code of their own.
+fn fault_of_path(url: &str, cause: String) -> Fault {
+    if cause.contains("status: 413") || cause.contains("status code 413") {
+        let why = format!("a proxy at {url} limits the size of requests (413); lift its limit");
+        Fault::Blocked { why, may_have_arrived: false }
+    } else if cause.contains("frame with invalid size") || cause.contains("NoApplicationProtocol") {
+        let why = format!(
+            "what answers at {url} speaks only HTTP/1.1 ({cause}); give a Fencepost node's own \
+             address, or that of a proxy which passes gRPC or TCP"
+        );
+        // Such bytes could also come in the middle of a connection that has worked.
+        Fault::Blocked { why, may_have_arrived: !cause.contains("NoApplicationProtocol") }
+    } else {
+        no_answer(url, cause)
+    }
 }
 
 pub fn no_answer(url: &str, cause: impl std::fmt::Display) -> Fault {

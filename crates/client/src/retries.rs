@@ -13,7 +13,7 @@
 //! No sale is risked to learn that things have mended. A probe does that, for a shard that is down and
 //! for a first node that the client has left.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 
 use fencepost_core::Shard;
 use parking_lot::Mutex;
@@ -89,6 +89,8 @@ pub struct Tries {
     pub is_transaction: bool,
     failures: usize,
     pub(crate) waits_for_work: u32,
+    /// The nodes whose proxies cannot pass the call on.
+    pub(crate) blocked: BTreeSet<usize>,
     /// Why a node last said that it cannot serve the call.
     pub(crate) cause: Option<String>,
 }
@@ -112,6 +114,7 @@ impl Tries {
             is_transaction: false,
             failures: 0,
             waits_for_work: 0,
+            blocked: BTreeSet::new(),
             cause: None,
         }
     }

@@ -3,12 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
-use fencepost_proto::{HeadRequest, call};
+use fencepost_proto::{HeadRequest, ReadRequest, call};
 use tokio::time::Instant;
 
+use crate::deadline::{Deadline, FREE_TRANSFERS_MAX};
 use crate::node::{ANSWER_TIME_MAX, Node};
 use crate::retries::{Probe, Retries, Tries};
-use crate::{ErrorKind, Result, VolumeName, deadline::Deadline, error::Fault};
+use crate::snapshot::checked_reply;
+use crate::{ErrorKind, Head, Page, Result, VolumeName, error::Fault};
 
 /// About three minutes for a restore or a diff of a whole volume, on top of the timeout.
 const WAITS_FOR_WORK_MAX: u32 = 20;
@@ -92,6 +94,34 @@ impl Nodes {
         }
     }
 
+    /// The same for a large read. It may outlast its timeout while its bytes arrive, and a break
+    /// must not then be its end.
+    pub async fn read_large(
+        self: &Arc<Self>,
+        mut tries: Tries,
+        request: ReadRequest,
+    ) -> Result<(Head, Vec<Page>)> {
+        let (link, mut free_tries) = (&self.large_reads.link, FREE_TRANSFERS_MAX);
+        loop {
+            let (this, before) = (self.next_reachable(&tries).await, link.busy_time());
+            let reply = this.node.large_read(this.by, link, request.clone()).await;
+            let fault = match reply.and_then(|reply| checked_reply(reply, request.pages.len())) {
+                Ok(answer) => {
+                    self.retries.answered();
+                    return Ok(answer);
+                }
+                Err(fault) => fault,
+            };
+            let arrived_for = link.busy_time().saturating_sub(before);
+            if free_tries > 0 && !arrived_for.is_zero() {
+                self.retries.answered();
+                (tries.deadline, free_tries) =
+                    (tries.deadline.extended(arrived_for), free_tries - 1);
+            }
+            self.failed(&mut tries, this.index, fault).await?;
+        }
+    }
+
     pub fn next(&self, tries: &Tries) -> Try<'_> {
         self.try_at(self.retries.node_for(tries.volume.as_ref()), tries)
     }
@@ -125,6 +155,7 @@ impl Nodes {
             (Fault::Answered(ErrorKind::Unavailable(cause)), _) => {
                 tries.cause = Some(cause.clone())
             }
+            (Fault::Blocked { .. }, _) => _ = tries.blocked.insert(index),
             // The deadline often cuts the last try short, and its silence would hide the cause.
             (Fault::Lost(why), Some(cause)) => *why += &format!("; the last answer was: {cause}"),
             _ => {}
@@ -150,6 +181,9 @@ impl Nodes {
 
     /// Its second half.
     pub async fn pause(&self, tries: &mut Tries, error: ErrorKind) -> Result<(), ErrorKind> {
+        if tries.blocked.len() == self.all.len() {
+            return Err(error);
+        }
         self.retries.pause(tries, error, rand::random()).await
     }
 

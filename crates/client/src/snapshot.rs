@@ -82,25 +82,19 @@ impl Client {
     ) -> Result<(Head, Vec<Page>)> {
         let lsn = lsn.map(|lsn| lsn.0);
         let (name, deadline) = (volume.parse()?, self.nodes.deadline());
-        let read = |deadline| {
-            self.nodes.ask_within(Tries::new(deadline, Some(&name)), move |this| async move {
-                let request = ReadRequest { volume: volume.into(), lsn, pages: pages.to_vec() };
-                let reply = if pages.len() > SESSION_READ_PAGES_MAX {
-                    this.node.large_read(this.by, &self.nodes.large_reads.link, request).await?
-                } else if let Reply::Read(reply) =
-                    this.session_call(call::Kind::Read(request)).await?
-                {
-                    reply
-                } else {
-                    return Err(Fault::misfit());
-                };
-                Ok((proto::state(reply.state)?, check_pages(reply.pages, pages.len())?))
-            })
-        };
-        match pages.len() > SESSION_READ_PAGES_MAX {
-            true => Box::pin(self.nodes.large_reads.admit(deadline, read)).await,
-            false => read(deadline).await,
+        let request = || ReadRequest { volume: volume.into(), lsn, pages: pages.to_vec() };
+        let tries = |deadline| Tries::new(deadline, Some(&name));
+        if pages.len() > SESSION_READ_PAGES_MAX {
+            let read = |deadline| self.nodes.read_large(tries(deadline), request());
+            return Box::pin(self.nodes.large_reads.admit(deadline, read)).await;
         }
+        let read = self.nodes.ask_within(tries(deadline), |this| async move {
+            match this.session_call(call::Kind::Read(request())).await? {
+                Reply::Read(reply) => checked_reply(reply, pages.len()),
+                _ => Err(Fault::misfit()),
+            }
+        });
+        read.await
     }
 }
 
@@ -167,6 +161,11 @@ impl Snapshot {
         Cursor::from(self.head).check(&self.volume, &state)?;
         Ok(pages)
     }
+}
+
+/// The state and the pages in the answer to a read of so many.
+pub fn checked_reply(reply: proto::ReadReply, count: usize) -> Result<(Head, Vec<Page>), Fault> {
+    Ok((proto::state(reply.state)?, check_pages(reply.pages, count)?))
 }
 
 /// Checks that an answer holds as many whole pages as were asked for.

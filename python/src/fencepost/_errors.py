@@ -127,6 +127,14 @@ class Unreachable(Unavailable):
     """The node gave no answer. A commit that meets this has an unknown outcome."""
 
 
+class Blocked(Unavailable):
+    """A proxy cannot pass the call on, so only another node is worth a try."""
+
+
+class NoGrpc(Blocked, Unreachable):
+    """What answers at the node's address speaks only HTTP/1.1."""
+
+
 class OutcomeUnknown(Error):
     """The commit `id` may yet appear, whole. Do not run its transaction again before you know.
 
@@ -165,4 +173,13 @@ def from_status(url: str, status: grpc.RpcError) -> Error:
     trailers = dict(cast(Iterable[tuple[str, bytes]], status.trailing_metadata() or ()))
     if _FAILURE_TRAILER in trailers:
         return from_failure(pb.Failure.FromString(trailers[_FAILURE_TRAILER]))
-    return Unreachable(f"no answer from {url}: {status.details()}")
+    # gRPC gives these causes no code of their own.
+    cause = status.details() or ""
+    if "header with status: 413" in cause:
+        return Blocked(f"a proxy at {url} limits the size of requests (413); lift its limit")
+    if "an http1.x server" in cause or "NO_APPLICATION_PROTOCOL" in cause:
+        return NoGrpc(
+            f"what answers at {url} speaks only HTTP/1.1; give a Fencepost node's own address, or "
+            "that of a proxy which passes gRPC or TCP"
+        )
+    return Unreachable(f"no answer from {url}: {cause}")

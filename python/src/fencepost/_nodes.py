@@ -12,7 +12,7 @@ from typing import TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import Error, Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
+from ._errors import Blocked, Error, Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
 from ._stream import Stream
 from ._values import MESSAGE_PAGES_MAX, PAGE_BYTES
 from .v1 import fencepost_pb2 as pb
@@ -219,7 +219,7 @@ class Nodes:
         `stay` is for long work that goes on in a node after its answer is due, and that a second
         request joins. It keeps to a node for as long as that answers only at its deadline.
         """
-        patience = Patience(self.timeout_s)
+        patience, blocked = Patience(self.timeout_s), set[Node]()
         while True:
             node, began = self.current, time.monotonic()
             try:
@@ -228,6 +228,10 @@ class Nodes:
                 is_working = stay and time.monotonic() - began > _REQUEST_TIME_MAX_S
                 if isinstance(error, Unreachable) or not is_working:
                     self.leave(node, error)
+                if isinstance(error, Blocked):
+                    blocked.add(node)
+                    if len(blocked) == len(self._all):
+                        raise
                 patience.wait(error)
 
     def call(self, method: str, request: Message, reply: type[M]) -> M:

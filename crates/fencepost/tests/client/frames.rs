@@ -64,3 +64,23 @@ async fn an_export_asks_for_no_more_than_its_link_carries_in_time() {
     assert_eq!(pages.len(), count);
     assert!(wire.answered_bytes() < content.len() * 5 / 4);
 }
+
+#[tokio::test]
+async fn a_large_read_that_breaks_after_its_timeout_is_sent_again() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    client(&cluster, 0).import("shop", 100, &vec![7; 100 * PAGE_BYTES][..]).await.unwrap();
+    let wire = Wire::to(cluster.node(0)).await;
+    let far = impatient(&format!("{},{}", wire.url, cluster.node(0).url()));
+    wire.set(wire::State::Slow);
+    // That takes at least 2.5 s.
+    let break_it = async {
+        until(async || wire.answered_bytes() > 100 << 10).await;
+        wire.set(wire::State::Cut);
+        std::future::pending().await
+    };
+    let pages = Vec::from_iter(0..100);
+    tokio::select! {
+        read = far.read("shop", At::Lsn(Lsn(1)), &pages) => assert_eq!(read.unwrap().1.len(), 100),
+        () = break_it => {}
+    }
+}

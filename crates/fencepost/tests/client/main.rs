@@ -6,6 +6,7 @@ mod feeds;
 mod frames;
 mod history;
 mod overloads;
+mod proxies;
 mod put_back;
 mod restores;
 mod rows;

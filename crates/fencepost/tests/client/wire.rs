@@ -40,9 +40,18 @@ impl Wire {
 
     /// With a `refusal`, it answers each request to upgrade with that, as a proxy might.
     pub async fn refusing(node: &Node, refusal: Option<&'static [u8]>) -> Self {
+        Self::start(&node.url(), &node.url(), refusal).await
+    }
+
+    /// It passes frames to the node, and gRPC to another server.
+    pub async fn with_grpc_at(node: &Node, server: &str) -> Self {
+        Self::start(&node.url(), server, None).await
+    }
+
+    async fn start(frames_at: &str, grpc_at: &str, refusal: Option<&'static [u8]>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let target = node.url().replace("http://", "");
+        let targets = [frames_at, grpc_at].map(|url| url.replace("http://", ""));
         let (state, states) = watch::channel(State::Open);
         let connections = Arc::<AtomicUsize>::default();
         let answered = Arc::<AtomicUsize>::default();
@@ -53,12 +62,13 @@ impl Wire {
             let mut relays = JoinSet::new();
             while let Ok((mut client, _)) = listener.accept().await {
                 count.fetch_add(1, Relaxed);
-                let (target, states) = (target.clone(), states.clone());
+                let ([frames_at, grpc_at], states) = (targets.clone(), states.clone());
                 let (asked, bytes) = (asked.clone(), bytes.clone());
                 relays.spawn(async move {
                     let mut method = [0; 3];
                     client.peek(&mut method).await?;
                     asked.fetch_add(usize::from(method == *b"GET"), Relaxed);
+                    let target = if method == *b"GET" { frames_at } else { grpc_at };
                     match refusal.filter(|_| method == *b"GET") {
                         Some([]) => {}
                         Some(refusal) => {

@@ -1,0 +1,51 @@
+//! A proxy that cannot pass a call on is named, and is not tried until the timeout.
+
+use axum::http::StatusCode;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{wire::Wire, *};
+
+async fn is_named<F>(cause: &str, serve: impl FnOnce(TcpListener) -> F) -> fencepost::Error
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let cluster = start(StoreKind::Memory, 1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let _server = AbortOnDropHandle::new(tokio::spawn(serve(listener)));
+    let wire = Wire::with_grpc_at(cluster.node(0), &address).await;
+    let import = async |nodes: &str| {
+        let options = fencepost::Options { timeout: Duration::MAX, ..Default::default() };
+        let (client, page) = (Client::with_options(nodes, options).unwrap(), filled(1));
+        let import = client.import("shop", 1, &page[..]);
+        tokio::time::timeout(Duration::from_secs(30), import).await.expect("it keeps trying")
+    };
+    let error = import(&wire.url).await.unwrap_err();
+    assert!(error.to_string().contains(cause), "{error:?}");
+    assert_eq!(import(&format!("{},{}", wire.url, cluster.node(0).url())).await.unwrap(), Lsn(1));
+    error
+}
+
+#[tokio::test]
+async fn a_proxy_that_speaks_only_http_1_is_named() {
+    is_named("speaks only HTTP/1.1", async |listener| {
+        while let Ok((mut client, _)) = listener.accept().await {
+            // The preface, and a part of the call that follows it.
+            drop(client.read_exact(&mut [0; 100]).await);
+            drop(client.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").await);
+            drop(client.read_to_end(&mut Vec::new()).await);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_proxy_that_limits_requests_is_named() {
+    let refuse = async |_: Bytes| (StatusCode::PAYLOAD_TOO_LARGE, "<html>too large</html>");
+    let named = is_named("limits the size", async move |listener| {
+        axum::serve(listener, axum::Router::new().fallback(refuse)).await.unwrap();
+    });
+    assert_eq!(named.await.code(), "unavailable");
+}

@@ -1,0 +1,74 @@
+"""A proxy that cannot pass a call on is named, and is not tried until the timeout."""
+
+import socketserver
+import threading
+from contextlib import contextmanager, suppress
+
+import pytest
+
+import fencepost
+
+HTTP_1 = b"HTTP/1.1 400 Bad Request\r\ncontent-length: 0\r\n\r\n"
+DATA, HEADERS, SETTINGS = 0, 1, 4
+END_STREAM = ACK = 1
+END_HEADERS = 4
+
+
+def frame(kind, flags, stream=bytes(4), body=b""):
+    return len(body).to_bytes(3, "big") + bytes([kind, flags]) + stream + body
+
+
+def header(name, value):
+    return bytes([0, len(name)]) + name + bytes([len(value)]) + value
+
+
+class SpeaksOnlyHttp1(socketserver.StreamRequestHandler):
+    def handle(self):
+        with suppress(OSError):
+            self.wfile.write(HTTP_1)
+            self.rfile.read()
+
+
+class TakesOnlySmallRequests(socketserver.StreamRequestHandler):
+    """It answers those with an empty message."""
+
+    def handle(self):
+        self.rfile.read(24)
+        self.wfile.write(frame(SETTINGS, 0) + frame(SETTINGS, ACK))
+        answered = set()
+        with suppress(OSError):
+            while head := self.rfile.read(9):
+                body, stream = self.rfile.read(int.from_bytes(head[:3], "big")), head[5:]
+                if head[3] == DATA and stream not in answered:
+                    answered.add(stream)
+                    self.wfile.write(self.answer(stream, len(body)))
+
+    def answer(self, stream, size):
+        if size > 1000:
+            return frame(HEADERS, END_HEADERS | END_STREAM, stream, header(b":status", b"413"))
+        start = header(b":status", b"200") + header(b"content-type", b"application/grpc")
+        end = frame(HEADERS, END_HEADERS | END_STREAM, stream, header(b"grpc-status", b"0"))
+        return frame(HEADERS, END_HEADERS, stream, start) + frame(DATA, 0, stream, bytes(5)) + end
+
+
+@contextmanager
+def proxy(kind):
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), kind) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_address[1]}"
+        server.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("kind", "cause"),
+    [(SpeaksOnlyHttp1, "speaks only HTTP/1.1"), (TakesOnlySmallRequests, "limits the size")],
+)
+def test_it_is_named_at_once_unless_another_node_serves(cluster, volume, caplog, kind, cause):
+    caplog.set_level("INFO", "fencepost")
+    with proxy(kind) as url:
+        with fencepost.Client(url) as client, pytest.raises(fencepost.Unavailable, match=cause):
+            client.commit(volume, 0, [fencepost.Write(0, bytes(4096))])
+        assert caplog.text.count(cause) == 1
+        with fencepost.Client([url, cluster.urls[0]]) as client:
+            assert client.commit(volume, 0, [fencepost.Write(0, bytes(4096))]) == 1
