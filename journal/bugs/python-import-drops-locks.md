@@ -13,5 +13,5 @@
 **Cost.** One descriptor may stay open for each such file. A thread that opens and locks the file just between the look and the close still loses its lock.
 
 **Second fix.** A test that locks the file at that moment showed the loss. Now `dd` reads each block, so the process never opens the file itself, and keeps no descriptor.
-The test is `test_so_does_one_that_begins_just_as_the_import_closes_a_file`. It costs two short processes for each 2 MiB, and `import_file` needs `dd`.
+The test is `test_so_does_one_that_begins_just_as_the_import_closes_a_file`. It costs two short processes for each 2 MiB, which are [now Python's own](python-import-needs-dd-on-the-path.md).
 A write lock of its own around the close would also do. But that opens the file for writing, which wakes any program that watches the folder for files to import.

@@ -7,4 +7,6 @@
 - **Test:** `test_python_imports_with_a_path_that_has_no_tools`.
 - **Cost:** None for this fix. With `dd`, an import of 100 MB took 1.9 s against 0.8 s, in one run with unlike builds.
 - **Second fix:** A bare container has no `dd` at all. There Python's own interpreter does the reading. The test is `test_python_imports_on_a_system_that_has_no_tools`.
-  `dd` stays the first choice, since a frozen program has no interpreter to start. Reading in the process itself would drop its locks again.
+  Reading in the process itself would drop its locks again.
+- **Third fix:** Two ways to read needed a search and a fallback, so now only the interpreter reads. An import of 100 MB took 1.8 s against 0.6 s with `dd`, in one run.
+  A frozen program that ships no interpreter gets `FileNotFoundError`, and must use `fencepost import`.

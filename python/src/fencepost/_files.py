@@ -5,7 +5,6 @@ an open SQLite transaction. So another process does the reading.
 """
 
 import os
-import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -24,18 +23,11 @@ def read_block(path: Path, size: int, number: int = 0) -> bytes:
         with path.open("rb") as file:
             file.seek(number * size)
             return file.read(size)
-    command = _reader(path.resolve(), size, number)
+    # Where Python is embedded, `sys.executable` is the program that embeds it.
+    name = f"python{sys.version_info.major}.{sys.version_info.minor}{sys.abiflags}"
+    python = str(Path(sys.base_exec_prefix, "bin", name))
+    command = [python, "-I", "-S", "-c", _READ, str(path.resolve()), str(number * size), str(size)]
     done = subprocess.run(command, capture_output=True, start_new_session=True)
     if done.returncode != 0:
         raise OSError(f"{path} cannot be read: {os.fsdecode(done.stderr).strip()}")
     return done.stdout
-
-
-def _reader(path: Path, size: int, number: int) -> list[str]:
-    """A bare container has no `dd`, which starts sooner, and a frozen program no interpreter."""
-    if dd := shutil.which("dd") or shutil.which("dd", path=os.defpath):
-        return [dd, f"if={path}", f"bs={size}", f"skip={number}", "count=1"]
-    # Where Python is embedded, `sys.executable` is the program that embeds it.
-    name = f"python{sys.version_info.major}.{sys.version_info.minor}{sys.abiflags}"
-    python = str(Path(sys.base_exec_prefix, "bin", name))
-    return [python, "-I", "-S", "-c", _READ, str(path), str(number * size), str(size)]
