@@ -16,7 +16,8 @@
   `test_nor_on_the_connection_that_loaded_the_extension` failed without that.
 - **Third fix:** A load from within SQL comes without Python's lock, so it made no such walk. It now leaves that to Python's main thread, as a pending call. That test's case `SQL` failed before.
   Taking the lock there was rejected: SQLite holds the connection's mutex, for which a thread that has the lock may be waiting.
-- **Left:** Older connections after a load from within SQL in another thread, while the main one waits. That case is expected to fail. Also programs that allow no audit hook, and releases after 3.15. And plain `sqlite3` [does not go on by itself](traps-of-a-file.md).
+- **Fourth fix:** The main thread runs no pending call while it waits for the thread that loads. A thread of the extension now takes Python's lock and makes the walk, and the load waits up to 2 s for it. The case `SQL in a thread` failed before.
+- **Left:** Programs that allow no audit hook, and releases after 3.15. And plain `sqlite3` [does not go on by itself](traps-of-a-file.md).
 - **Attempts and wrong guesses:** A lost `COMMIT` was made to give plain `SQLITE_BUSY`, the only code after which SQLite keeps the transaction. It did stay open. But the manual promises `SQLITE_BUSY_SNAPSHOT`, and says that
   a statement may be tried again after the plain code: this one never succeeded. A program that does not roll back also runs its next lone statements inside the dead transaction. That was undone.
   Beginning a transaction in the driver's place was not tried, since a second `commit()` would then succeed with nothing saved.

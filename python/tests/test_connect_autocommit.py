@@ -165,14 +165,9 @@ if "thread" in sys.argv[3]:
 else:
     main()
 """
-UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the main thread can look, and it waits"
-)
 
 
-@pytest.mark.parametrize(
-    "load", ["call", "call in a thread", "SQL", pytest.param("SQL in a thread", marks=UNSEEN)]
-)
+@pytest.mark.parametrize("load", ["call", "call in a thread", "SQL", "SQL in a thread"])
 def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume, load):
     uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
     command = [sys.executable, "-c", LOADER, fencepost.extension_path(), uri, load]

@@ -11,7 +11,9 @@ use std::{
     mem::transmute,
     ops::RangeInclusive,
     ptr::null_mut,
-    sync::{Mutex, Once, OnceLock},
+    sync::{Mutex, Once, OnceLock, mpsc},
+    thread,
+    time::Duration,
 };
 
 use libsqlite3_sys as sys;
@@ -22,6 +24,8 @@ use super::{api, callers::symbol};
 const VERSIONS: RangeInclusive<c_ulong> = 0x030C..=0x030F;
 /// The longest header of an object, in words: that of a build without the global lock.
 const HEADER_MAX: usize = 4;
+/// How long a load waits for Python's lock.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// How `pysqlite_Connection` goes on after its header.
 #[repr(C)]
@@ -38,7 +42,8 @@ type AddHook = unsafe extern "C" fn(Hook, *mut c_void) -> c_int;
 type Clear = unsafe extern "C" fn();
 type State = unsafe extern "C" fn() -> *mut c_void;
 type Run = unsafe extern "C" fn(*const c_char) -> c_int;
-type Defer = unsafe extern "C" fn(unsafe extern "C" fn(*mut c_void) -> c_int, *mut c_void) -> c_int;
+type Lock = unsafe extern "C" fn() -> c_int;
+type Unlock = unsafe extern "C" fn(c_int);
 type Address = unsafe extern "C" fn(*mut c_void) -> *const Fields;
 type GetItem = unsafe extern "C" fn(*mut c_void, isize) -> *mut c_void;
 
@@ -79,19 +84,28 @@ unsafe fn find_older() {
             transmute::<*mut c_void, Option<State>>(symbol(name)).is_some_and(|it| !it().is_null())
         };
         if names.into_iter().any(has_state) {
-            show_connections(null_mut());
+            show_connections();
         } else if has_state(c"PyGILState_GetThisThreadState")
-            && let Some(defer) =
-                transmute::<*mut c_void, Option<Defer>>(symbol(c"Py_AddPendingCall"))
+            && let Some(lock) = transmute::<*mut c_void, Option<Lock>>(symbol(c"PyGILState_Ensure"))
+            && let Some(unlock) =
+                transmute::<*mut c_void, Option<Unlock>>(symbol(c"PyGILState_Release"))
         {
-            // A load from within SQL comes without Python's lock. The main thread runs this next.
-            defer(show_connections, null_mut());
+            // A load from within SQL comes without Python's lock, whose holder may be waiting for
+            // this connection. So another thread takes it, and finishes later if need be.
+            let (is_working, ended) = mpsc::channel::<()>();
+            _ = thread::Builder::new().spawn(move || {
+                let state = lock();
+                show_connections();
+                unlock(state);
+                drop(is_working);
+            });
+            _ = ended.recv_timeout(LOCK_WAIT);
         }
     }
 }
 
 /// Has Python show the hook every open connection. It needs Python's lock.
-unsafe extern "C" fn show_connections(_: *mut c_void) -> c_int {
+unsafe fn show_connections() {
     // With globals of its own, since the program may have given `id` or `type` another meaning.
     const SCRIPT: &CStr = c"__import__('builtins').exec(\"import gc, sys; [sys.audit(\
         'fencepost.older', id(it) + object.__basicsize__) \
@@ -102,7 +116,6 @@ unsafe extern "C" fn show_connections(_: *mut c_void) -> c_int {
             run(SCRIPT.as_ptr());
         }
     }
-    0
 }
 
 /// SQLite is opening a connection, for any driver.
