@@ -1,4 +1,4 @@
-# A transaction was told "no such table", and then read that table (open in the extension)
+# A transaction was told "no such table", and then read that table
 
 - **Found by:** a check of a record under faults, by a model. It came once, on a fork in a cluster of 0.5 and 0.6, so the upgrade was suspected.
 - **How it showed:** With the same load, but forks deleted and made thirty times as often, it came in 2 of 978 readers, on new nodes and with no fault, and on 0.5 alone too. Each had missed a table of a deleted fork, and got its rows in its next request. A writer could likewise commit after it had missed a table that was there by then.
@@ -7,7 +7,15 @@
 - **Test:** `test_a_transaction_that_has_missed_a_table_stays_at_that_state`.
 - **A review of the fix** found that a syntax error counted too, so that a later write got `SQLITE_BUSY` for nothing. It no longer does: `test_a_syntax_error_is_no_read`.
 - **Cost:** None.
-- **Open:** A program's own SQLite does the same on a local file. It unlocks after such a look, and cannot then be kept at that state without failing writes that a file allows. Expected to fail: `test_a_table_stays_missing_for_a_whole_transaction`.
+
+## In the extension
+
+- **Cause:** A program's SQLite locks to check its schema before it reports the error, and then unlocks even inside a transaction. The volume hears nothing of that transaction's end.
+- **Fix:** The extension marks the transaction by raising `temp.application_id`, which tells a commit and a rollback from going on. While the mark holds, a lock moves only to a state with the same schema.
+  So a sale in between fails no write. After a new schema the transaction reads its old state, and a commit of its writes fails. A connection with `query_only` cannot be marked, and is as on a file.
+- **The same elsewhere:** `PRAGMA index_list`, `index_info`, `index_xinfo` and `foreign_key_list` did not even check the schema, and so gave no rows for another's new table. They now read it first, which costs a round trip.
+- **Attempt:** My first version refused the write lock. SQLite then calls its busy handler, whose count each of the extension's own statements resets, so it tried for ever.
+- **Tests:** `tests/sqlites/test_schema_reads.py`.
 
 ## The other lead of that run
 

@@ -184,23 +184,3 @@ def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(
             db.execute("CREATE TABLE stock(count)")
         [(cause,)] = db.execute(question)
         assert cluster.urls[0] in cause
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite asks no file for it")
-def test_a_kept_query_follows_a_view_of_no_table(extension, cluster, volume):
-    view = "CREATE VIEW vat AS WITH rates(percent) AS (VALUES ({})) SELECT * FROM rates"
-    cluster.run("sql", volume, view.format(20))
-    with closing(fencepost.connect(volume, cluster.urls)) as db:
-        before = db.execute("SELECT * FROM vat").fetchall()
-        cluster.run("sql", volume, f"DROP VIEW vat; {view.format(25)}")
-        assert before + db.execute("SELECT * FROM vat").fetchall() == [(20,), (25,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite keeps no lock for it")
-def test_a_table_stays_missing_for_a_whole_transaction(extension, cluster, volume):
-    with closing(sqlite3.connect(fencepost.sqlite_uri(volume, cluster.urls), uri=True)) as db:
-        db.execute("BEGIN")
-        with pytest.raises(sqlite3.OperationalError, match="no such table"):
-            db.execute("SELECT * FROM stock")
-        cluster.run("sql", volume, "CREATE TABLE stock(count)")
-        assert db.execute("SELECT name FROM sqlite_schema").fetchall() == []

@@ -3,6 +3,7 @@
 mod autocommit;
 mod indexes;
 mod mapped;
+mod misses;
 mod others;
 mod pages;
 mod rare;
@@ -22,7 +23,7 @@ use libsqlite3_sys as sys;
 
 use crate::{
     fault::{Fault, Result},
-    ffi::Connection,
+    ffi::{Connection, Mark},
     lens::{self, Lens},
     note::Note,
     options::Options,
@@ -89,7 +90,12 @@ pub struct Database {
     sqlite_is_mistaken: bool,
     /// Whether statements may be left that were prepared under cookie 0, before the schema was made.
     /// An emptied volume has that cookie again, and they would let SQLite keep its schema.
+    /// The same goes for those that were prepared before a view of no table was committed.
     has_early_statements: bool,
+    /// The transaction that was last told of something that the schema lacks.
+    miss: Option<Mark>,
+    /// Whether that keeps this lock at an earlier state.
+    is_held_back: bool,
     /// How many transactions in a row have read, and then found that it was too late to write.
     lost_races: u32,
     /// Whether the last one was among them.
@@ -140,6 +146,8 @@ impl Database {
             sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,
             has_early_statements: false,
+            miss: None,
+            is_held_back: false,
             lost_races: 0,
             lost_race: false,
             backup_lost_race: false,
@@ -228,8 +236,11 @@ impl Database {
             self.connection.keep_authorizer();
         }
         self.phase = self.begin()?;
-        let shown = self.lock_to_serialize().and_then(|()| self.show());
+        let last_cookie = self.lens.cookie(&self.shown);
+        let shown =
+            self.heed_miss().and_then(|()| self.lock_to_serialize()).and_then(|()| self.show());
         shown.inspect_err(|_| self.phase = Phase::Unlocked)?;
+        self.note_miss(last_cookie);
         self.committed.take_if(|_| !self.connection.is_idle());
         self.roots = None;
         let connection = &self.connection;
@@ -365,6 +376,8 @@ impl Database {
         match &self.phase {
             Phase::Failed(fault) => return Err(fault.clone()),
             Phase::Turn(_) => {}
+            // Its commit fails. A busy code here could have SQLite try this lock again for ever.
+            Phase::Reading if self.is_held_back => {}
             Phase::Unlocked | Phase::Reading => {
                 // Only the state that it has read will do, and that one is saved.
                 let turn = self.take_turn(false, None)?;
@@ -549,6 +562,9 @@ impl Database {
         let result = match std::mem::replace(&mut self.phase, Phase::Reading) {
             Phase::Turn(turn) => end(self, *turn),
             Phase::Failed(fault) => Err(fault),
+            Phase::Reading if self.is_held_back => {
+                Err(Fault::lost("the schema has changed since the transaction missed a name in it"))
+            }
             Phase::Unlocked | Phase::Reading => Err(pragma::exclusive_locking()),
         };
         self.durable = result.map_err(|fault| self.fail(fault))?;

@@ -148,7 +148,7 @@ impl File for Database {
             let message = format!("a volume has at most {PAGES_MAX} pages, which is 2 GiB");
             return Err(self.fail(Fault::new(sys::SQLITE_FULL, message)));
         }
-        if matches!(self.phase, Phase::Unlocked | Phase::Reading) {
+        if matches!(self.phase, Phase::Unlocked | Phase::Reading) && !self.is_held_back {
             return Err(self.fail(pragma::exclusive_locking()));
         }
         if self.draft.is_empty() && self.connection.lacks_journal() {

@@ -178,7 +178,7 @@ impl Connection {
 
     /// `None` also if the statement is refused or meets damage. Other errors may have ended the
     /// transaction, so the application must hear of them.
-    fn try_column(&self, sql: &str) -> Result<Option<String>> {
+    pub(super) fn try_column(&self, sql: &str) -> Result<Option<String>> {
         const HARMLESS: [c_int; 4] =
             [sys::SQLITE_ERROR, sys::SQLITE_AUTH, sys::SQLITE_READONLY, sys::SQLITE_CORRUPT];
         self.column(sql).or_else(|code| match HARMLESS.contains(&(code & 0xff)) {
@@ -192,7 +192,7 @@ impl Connection {
         })
     }
 
-    fn state(&self, name: &CStr) -> c_int {
+    pub(super) fn state(&self, name: &CStr) -> c_int {
         unsafe { (api().sqlite3_txn_state)(self.db(), name.as_ptr()) }
     }
 
@@ -212,7 +212,7 @@ impl Connection {
     }
 
     /// In the order in which they commit.
-    fn names(&self) -> Vec<CString> {
+    pub(super) fn names(&self) -> Vec<CString> {
         let names = (0..).map(|index| unsafe {
             let old = self.db().cast::<OldConnection>();
             match api().sqlite3_db_name {
@@ -242,7 +242,7 @@ impl Connection {
         path.is_some_and(|first| *first != 0)
     }
 
-    fn pointer(&self, name: &CStr, which: c_int) -> *mut sys::sqlite3_file {
+    pub(super) fn pointer(&self, name: &CStr, which: c_int) -> *mut sys::sqlite3_file {
         let mut file: *mut sys::sqlite3_file = null_mut();
         let out = (&raw mut file).cast();
         unsafe { (api().sqlite3_file_control)(self.db(), name.as_ptr(), which, out) };

@@ -174,6 +174,11 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
                 file::<Database>(handle).connection.clone().refresh_full_text().map(|()| None)
             }
+            ("index_list" | "index_info" | "index_xinfo" | "foreign_key_list", Some(_))
+                if !effects::is_explaining() =>
+            {
+                file::<Database>(handle).connection.clone().read_schemas().map(|()| None)
+            }
             (_, None) => Ok(None),
             (_, Some(value)) => {
                 if name == "busy_timeout" {

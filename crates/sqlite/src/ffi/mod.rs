@@ -15,6 +15,7 @@ mod methods;
 mod one_pool;
 mod python;
 mod routines;
+mod schema;
 pub mod signals;
 mod vfs;
 
@@ -28,6 +29,7 @@ pub use connection::{Connection, Progress};
 pub use decimals::{Probe, decimals};
 use libsqlite3_sys as sys;
 use routines::api;
+pub use schema::Mark;
 
 use crate::fault::Fault;
 

@@ -1,0 +1,66 @@
+//! For the answers that SQLite gives from its copy of the schema, with no lock on the volume.
+
+use std::ffi::{c_int, c_uint};
+
+use libsqlite3_sys as sys;
+
+use super::{Connection, api, methods};
+use crate::fault::Result;
+
+/// A number in the temporary database that no program has a use for.
+const NUMBER: &str = "PRAGMA temp.application_id";
+
+/// Tells a transaction from the next, of which a volume without a lock hears nothing. It is a change
+/// of [`NUMBER`], which a rollback undoes. A commit changes the version.
+#[derive(Clone)]
+pub struct Mark {
+    number: String,
+    version: c_uint,
+}
+
+impl Connection {
+    /// `None` if the connection may not write, as with `query_only`.
+    pub fn mark_transaction(&self) -> Option<Mark> {
+        let last: c_int = self.column(NUMBER).ok()??.parse().ok()?;
+        let number = last.wrapping_add(1).to_string();
+        self.column(&format!("{NUMBER} = {number}")).ok()?;
+        Some(Mark { number, version: self.temporary_version() })
+    }
+
+    /// Whether that transaction is still open. SQLite takes no schema's name while it loads one, but
+    /// then locks again before it answers.
+    pub fn has_mark(&self, mark: &Mark) -> bool {
+        self.state(c"temp") == sys::SQLITE_TXN_WRITE
+            && self.temporary_version() == mark.version
+            && (self.is_loading_schema() || self.column(NUMBER) == Ok(Some(mark.number.clone())))
+    }
+
+    fn temporary_version(&self) -> c_uint {
+        let (mut version, which): (c_uint, _) = (0, sys::SQLITE_FCNTL_DATA_VERSION);
+        let out = (&raw mut version).cast();
+        unsafe { (api().sqlite3_file_control)(self.db(), c"temp".as_ptr(), which, out) };
+        version
+    }
+
+    /// Keeps each view in the plans of later statements, which therefore lock its database.
+    pub fn stop_merging_views(&self) {
+        const FLATTENER: c_uint = 1;
+        let disable = sys::SQLITE_TESTCTRL_OPTIMIZATIONS;
+        unsafe { (api().sqlite3_test_control)(disable, self.db(), FLATTENER) };
+    }
+
+    /// Brings SQLite's copy of each volume's schema up to date. No volume may be borrowed.
+    pub(super) fn read_schemas(&self) -> Result<()> {
+        for name in self.names() {
+            let file = self.pointer(&name, sys::SQLITE_FCNTL_FILE_POINTER);
+            if unsafe { methods::is_database(file) }
+                && self.state(&name) == sys::SQLITE_TXN_NONE
+                && self.is_idle()
+            {
+                let name = name.to_string_lossy().replace('"', "\"\"");
+                self.try_column(&format!("SELECT 1 FROM \"{name}\".sqlite_master LIMIT 1"))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+"""What SQLite answers from its copy of the schema, with no lock, is a read like any other."""
+
+import sqlite3
+
+import pytest
+
+from .test_conversions import build, on_till
+
+__all__ = ["build", "on_till"]
+
+VIEWS = {
+    "with": "WITH rates(percent) AS (VALUES ({})) SELECT * FROM rates",
+    "values": "SELECT column1 AS percent FROM (VALUES ({}))",
+    "namesake": "WITH stock AS (SELECT {} AS percent) SELECT * FROM stock",
+    "unused": "SELECT percent, (SELECT count(*) FROM stock) FROM (SELECT {} AS percent)",
+    "joined": "SELECT * FROM (SELECT {} AS percent) LEFT JOIN stock ON id = percent",
+}
+STOCK, VAT = "CREATE TABLE stock(id INTEGER PRIMARY KEY)", "SELECT percent FROM vat"
+TABLES = "SELECT name FROM sqlite_schema"
+
+
+@pytest.mark.parametrize("view", VIEWS.values(), ids=VIEWS)
+@pytest.mark.parametrize("maker", ["node", "till"])
+def test_a_kept_query_follows_a_view_of_no_table(commands, till, view, maker):
+    make = commands.values if maker == "node" else till.executescript
+    make(f"{STOCK}; BEGIN; CREATE VIEW vat AS {view.format(20)}" + "; END" * (maker == "node"))
+    assert till.execute(VAT).fetchall() == [(20,)]
+    till.commit()
+    commands.values(f"DROP VIEW vat; CREATE VIEW vat AS {view.format(25)}")
+    assert till.execute(VAT).fetchall() == [(25,)]
+
+
+def test_so_it_does_with_any_build(on_till):
+    view = f"CREATE VIEW vat AS {VIEWS['with']}"
+    steps = [view.format(20), VAT, "DROP VIEW vat", view.format(25), VAT]
+    assert on_till(*zip(steps)) == [[], [(20,)], [], [], [(25,)]]
+
+
+@pytest.mark.parametrize(
+    "pragma", ["index_list(sales)", "index_info(i)", "index_xinfo(i)", "foreign_key_list(sales)"]
+)
+def test_a_pragma_knows_of_a_new_table(commands, till, pragma):
+    till.execute(STOCK)
+    commands.values("CREATE TABLE sales(item REFERENCES stock); CREATE INDEX i ON sales(item)")
+    assert till.execute(f"PRAGMA {pragma}").fetchall()
+
+
+def miss(till):
+    with pytest.raises(sqlite3.OperationalError, match="no such table"):
+        till.execute("SELECT * FROM stock")
+
+
+@pytest.mark.parametrize("before", [[], [("sales",)]], ids=["empty", "made"])
+def test_a_table_stays_missing_for_a_whole_transaction(commands, till, before):
+    for (table,) in before:
+        commands.values(f"CREATE TABLE {table}(item)")
+    till.execute("BEGIN")
+    miss(till)
+    commands.values(STOCK)
+    miss(till)
+    assert till.execute(TABLES).fetchall() == before
+    till.commit()
+    assert till.execute("SELECT * FROM stock").fetchall() == []
+
+
+def test_its_write_meets_a_new_table_but_no_sale(commands, till):
+    sale = "INSERT INTO sales VALUES ('tea')"
+    till.executescript("CREATE TABLE sales(item); BEGIN")
+    miss(till)
+    commands.values(sale)
+    till.execute(sale)
+    till.executescript("BEGIN")
+    miss(till)
+    commands.values(STOCK)
+    till.execute(sale)
+    with pytest.raises(sqlite3.OperationalError, match="locked"):
+        till.commit()
+    till.execute(sale)
+    assert commands.values("SELECT count(*) FROM sales") == [3]
+
+
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+@pytest.mark.parametrize("first", ["", "SELECT * FROM notes", "INSERT INTO notes VALUES (1)"])
+def test_the_next_transaction_finds_the_table(commands, till, end, first):
+    till.executescript("CREATE TABLE sales(item); CREATE TEMP TABLE notes(text); BEGIN")
+    miss(till)
+    till.execute(end)
+    commands.values(STOCK)
+    till.execute("BEGIN")
+    till.execute(first).fetchall()
+    assert till.execute(TABLES).fetchall() == [("sales",), ("stock",)]
