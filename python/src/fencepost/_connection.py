@@ -14,6 +14,7 @@ from ._blobs import Blob, ReadBlob
 from ._blocks import Block, Blocks, Exit
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
+from ._foreign_keys import ForeignKeys
 from ._guard import Guard, StaleError
 from ._statements import quoted, split
 
@@ -68,6 +69,7 @@ class Connection(Guard):
         self._failed_commit: sqlite3.Error | None = None
         # The script that began with that commit.
         self._failed_script: str | None = None
+        self._keys = ForeignKeys()
 
     def __setattr__(self, name: str, value: Any) -> None:
         if (name, value) not in _COMMITTING_SETTINGS or not self.in_transaction:
@@ -98,6 +100,9 @@ class Connection(Guard):
     @Exit
     def __exit__(self, *exception: Any, own: Block) -> Literal[False]:
         self._end_left_blocks()
+        # A wrapper's generator is closed at any later time, even during another block.
+        if own.is_cut_short and isinstance(exception[1], GeneratorExit):
+            return False
         block = self._owner.ending(own)
         if block is None:
             self._end("rollback")
@@ -214,9 +219,23 @@ class Connection(Guard):
         if is_inner:
             self._run(f"SAVEPOINT {_SAVEPOINT}")
         elif not self.in_transaction:
-            self._call(self._begin)
+            self._begin_early()
         self._blocks.append(is_inner)
         self._hold()
+
+    def _begin_early(self) -> None:
+        self._call(self._begin)
+        self._keys.is_early = getattr(self, "autocommit", None) is not False
+
+    def _run_between(self, pragma: str) -> None:
+        """Ends the blocks' transaction, which has written nothing, and begins it again."""
+        blocks = self._blocks[:]
+        self._call(lambda: self._run("COMMIT"), Statement(self, "COMMIT"))
+        self._run(pragma)
+        self._begin_early()
+        for _ in filter(None, blocks):
+            self._run(f"SAVEPOINT {_SAVEPOINT}")
+        self._blocks[:] = blocks
 
     def _end_block(self, failure: BaseException | None) -> None:
         is_undone, is_inner = self._was_undone(), self._blocks.pop()
@@ -247,6 +266,7 @@ class Connection(Guard):
     def _end_left_blocks(self) -> None:
         """Rolls back if an exception has cut a block's start or end short, at whichever step."""
         for block in self._owner.left():
+            block.is_cut_short = True
             with self._lock:
                 if (others := self._owner.open_beside(block)) is not None:
                     self._end("rollback")
@@ -261,9 +281,13 @@ class Connection(Guard):
                 block.is_cut_short = True
             self._end_left_blocks()
             raise _aborted(
-                "the ExitStack of an open `with connection:` block was dropped, so that block is "
-                "rolled back; keep what `pop_all()` returns until the block has ended"
+                "the ExitStack or wrapper of an open `with connection:` block was dropped, so it "
+                "is rolled back; keep what `pop_all()` returns until the block has ended"
             )
+
+    def _end_reads(self, *, goes_on: bool) -> None:
+        super()._end_reads(goes_on=goes_on)
+        self._keys = ForeignKeys()
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction
@@ -367,6 +391,8 @@ class Connection(Guard):
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
         try:
+            if had_transaction and self._keys.needs_new_transaction(self, statement):
+                self._run_between(statement.sql)
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None
             result = work()

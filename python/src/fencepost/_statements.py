@@ -32,6 +32,13 @@ def drops_table(sql: str) -> bool:
     return list(islice(_tokens(sql), 2)) == ["DROP", "TABLE"]
 
 
+def foreign_keys_setting(pragma: str) -> str:
+    """What follows the name in a `PRAGMA foreign_keys`, such as `= OFF`. Empty for any other."""
+    words = list(_tokens(pragma))[1:]
+    name, *rest = (words[2:] if words[1:2] == ["."] else words) or [""]
+    return " ".join(rest) if name.strip("'\"`[]") == "FOREIGN_KEYS" else ""
+
+
 def _tokens(sql: str) -> Iterator[str]:
     return (match[1].upper() for match in _TOKEN.finditer(sql) if match[1])
 

@@ -1,0 +1,77 @@
+"""SQLite ignores `PRAGMA foreign_keys` in a transaction, which a file's block is not at first."""
+
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+
+import fencepost
+
+SHOP = """BEGIN; CREATE TABLE stock(item PRIMARY KEY); INSERT INTO stock VALUES ('tea');
+    CREATE TABLE sales(item REFERENCES stock ON DELETE CASCADE); INSERT INTO sales VALUES ('tea');
+    COMMIT; PRAGMA foreign_keys = ON"""
+OFF, DROP, SALE = "PRAGMA foreign_keys = OFF", "DROP TABLE stock", "INSERT INTO sales SELECT 'tea'"
+
+
+@pytest.fixture
+def db(extension, cluster, volume):
+    with closing(fencepost.connect(volume, cluster.urls)) as db:
+        db.executescript(SHOP)
+        yield db
+
+
+def sales(db):
+    return len(db.execute("SELECT * FROM sales").fetchall())
+
+
+@pytest.mark.parametrize("off", [OFF, 'pragma main."Foreign_Keys"(0);'])
+@pytest.mark.parametrize("isolation_level", ["IMMEDIATE", None])
+def test_a_block_may_start_by_turning_keys_off(db, off, isolation_level):
+    db.isolation_level = isolation_level
+    with db:
+        for sql in off, SALE, DROP:
+            db.execute(sql)
+    assert sales(db) == 2
+
+
+def test_or_on_and_is_still_a_transaction(db):
+    db.execute(OFF)
+    with db:
+        with suppress(KeyError), db:
+            db.execute("PRAGMA foreign_keys = ON")
+            db.execute(DROP)
+            assert sales(db) == 0
+            raise KeyError
+        db.execute(SALE)
+    assert sales(db) == 2
+
+
+def test_a_read_before_it_loses_no_update(db, cluster, volume):
+    def sell_once(sql):
+        if sql.startswith("BEGIN") and not sold:
+            sold.append(cluster.run("sql", volume, SALE))
+
+    sold = []
+    with pytest.raises(sqlite3.OperationalError, match="changed since"), db:
+        sales(db)
+        db.set_trace_callback(sell_once)
+        db.execute(OFF)
+        db.execute("DELETE FROM sales")
+
+
+def test_after_a_definition_it_may_only_keep_the_setting(db):
+    with db:
+        db.execute("CREATE TABLE new_stock(item)")
+        db.execute("PRAGMA foreign_keys = yes")
+        with pytest.raises(sqlite3.OperationalError, match="before the"):
+            db.execute(OFF)
+
+
+@pytest.mark.parametrize("begin", ["BEGIN IMMEDIATE", SALE])
+def test_where_a_file_ignores_it_too_no_table_is_dropped(db, begin):
+    db.execute(begin)
+    db.execute(OFF)
+    with pytest.raises(sqlite3.OperationalError, match="still on"):
+        db.execute(DROP)
+    db.rollback()
+    db.execute(DROP)
