@@ -18,6 +18,8 @@ so after an outage a till's lone writes failed for good. A lone `BEGIN` that fai
 It also fell short: any `BEGIN` ended the guard, and Python's drivers send one unasked before a write. Having `get_autocommit` show a transaction did not cure that, as they do not ask again.
 Now a lone `BEGIN` succeeds and the write fails, after which the driver does send its `ROLLBACK`. `test_a_drivers_own_begin_does_not_save_the_rest_of_a_refused_script` has both real drivers.
 
+A later check of clients' records found that a `ROLLBACK` with a condition, and stored SQL, passed it by. Such a `ROLLBACK` now ends nothing, and a request with stored SQL counts as open if any of its texts begins a transaction.
+
 **Left.** Of a body that is too large to read, only the first statement is looked at. If it is a stream's first, it gets no baton.
 
 **Cost.** If a driver's `rollback()` sent nothing after such a refusal, the program's next write fails too. Requests that succeed pay nothing.

@@ -233,9 +233,16 @@ impl Failure {
 
     /// A statement would run by itself, which its client may mean as part of a transaction.
     pub(crate) fn never_began() -> Self {
-        let message = "the request that began this transaction has failed; send ROLLBACK, and run \
+        let message = "an earlier request of this transaction has failed; send ROLLBACK, and run \
                        the transaction again from its BEGIN";
         Self::new(&Self::expired().code, Error::Invalid, message)
+    }
+
+    pub(crate) fn begin_lost() -> Self {
+        let message = "this request opens a transaction and at once closes its stream, so later \
+                       statements would each commit alone; nothing was saved, so start with your \
+                       driver's transaction(), or with BEGIN in Python";
+        Error::Invalid(message.into()).into()
     }
 
     /// With `false`, no run of the request has saved anything, or ever will.

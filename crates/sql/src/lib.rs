@@ -57,4 +57,6 @@ pub use nesting::Nesting;
 pub use recovery::{Terms, only_reads};
 pub use runner::{Attach, Reply, Request, Runner};
 pub use streams::{Baton, Number, Settings};
-pub use words::{is_complete, only_roll_back, plainly_writes, start_with_begin, will_write};
+pub use words::{
+    is_complete, is_rollback, only_roll_back, plainly_writes, start_with_begin, will_write,
+};

@@ -14,11 +14,11 @@ use crate::costs;
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
 use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
-use crate::session::Session;
+use crate::session::{LeftOpen, Session};
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::transcript::Step;
-use crate::words::{after_read_only_begin, changes_rows, is_rollback, starts};
+use crate::words::{after_read_only_begin, changes_rows, is_commit, is_rollback, starts};
 use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -143,13 +143,31 @@ impl Pipeline<'_> {
                 StreamResponse::GetAutocommit(hrana::GetAutocommitStreamResp { is_autocommit })
             }
             StreamRequest::Close(_) | StreamRequest::None => {
-                if !self.session.connection.is_autocommit() {
-                    self.session.connection.roll_back()?;
-                }
-                self.stream.is_closed = true;
+                self.close()?;
                 StreamResponse::Close(hrana::CloseStreamResp {})
             }
         })
+    }
+
+    /// libSQL's clients close streams unasked. Where their user counts on a transaction to go on, its
+    /// rest would then commit by itself.
+    fn close(&mut self) -> Result<(), Stop> {
+        if !self.session.connection.is_autocommit() {
+            self.session.connection.roll_back()?;
+        }
+        match self.session.left_open.take() {
+            Some(LeftOpen::ByItsBegin) => Err(Failure::begin_lost().into()),
+            // Only after an error do they keep the baton. The node holds nothing for it.
+            Some(LeftOpen::ByFailedCommit(error)) => {
+                (self.stream.texts, self.stream.text_bytes) = Default::default();
+                self.stream.settings.lacks_begin = true;
+                Err(Stop::Statement(error))
+            }
+            None => {
+                self.stream.is_closed = true;
+                Ok(())
+            }
+        }
     }
 
     fn store(&mut self, id: i32, sql: &str) -> Result<(), Stop> {
@@ -379,7 +397,7 @@ impl Pipeline<'_> {
     fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Failure> {
         let (sql, is_open) = (statement.sql(), !self.session.connection.is_autocommit());
         if !is_rollback(&sql) && (!is_open || self.session.goes_on) {
-            let frames = ["COMMIT", "END", "SAVEPOINT"].iter().any(|word| starts(&sql, &[word]));
+            let frames = is_commit(&sql) || starts(&sql, &["SAVEPOINT"]);
             return if frames || (statement.writes() && !starts(&sql, &["BEGIN"])) {
                 Err(Failure::never_began())
             } else {

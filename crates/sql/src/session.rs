@@ -56,6 +56,7 @@ pub struct Session {
     /// Whether the running request began inside a transaction, and whether it has run a statement.
     was_open: bool,
     pub has_run: bool,
+    pub left_open: Option<LeftOpen>,
     /// Whether no statement of that request has begun outside the transaction that it came with.
     pub goes_on: bool,
     /// That of the open transaction, unless it cannot run again.
@@ -66,6 +67,12 @@ pub struct Session {
     gave_way: Option<Instant>,
     /// A turn that the running request has for its first write. Until then it reads its snapshot.
     offered: Option<Source>,
+}
+
+/// The last statement of the running request, if a program counts on its transaction to go on.
+pub enum LeftOpen {
+    ByItsBegin,
+    ByFailedCommit(crate::hrana::Error),
 }
 
 enum Note {
@@ -126,6 +133,7 @@ impl Session {
             note: None,
             was_open: false,
             has_run: false,
+            left_open: None,
             goes_on: false,
             transcript: None,
             owed: None,
@@ -189,7 +197,7 @@ impl Session {
         let turn_ends_at = self.turn_ends_at();
         self.keep_within(turn_ends_at);
         (self.was_open, self.has_run) = (!self.connection.is_autocommit(), false);
-        self.goes_on = self.was_open;
+        (self.goes_on, self.left_open) = (self.was_open, None);
         let Some(mut source) = source else { return Ok(()) };
         let is_locked = self.connection.is_locked();
         if let Some(turn) = &mut source.turn

@@ -104,6 +104,14 @@ pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
     }
 }
 
+pub fn changes_schema(sql: &str) -> bool {
+    ["ALTER", "CREATE", "DROP"].iter().any(|word| starts(sql, &[word]))
+}
+
+pub fn is_commit(sql: &str) -> bool {
+    starts(sql, &["COMMIT"]) || starts(sql, &["END"])
+}
+
 /// Whether it is a statement of the kinds whose rows SQLite counts.
 pub fn changes_rows(sql: &str) -> bool {
     ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"].iter().any(|word| starts(sql, &[word]))

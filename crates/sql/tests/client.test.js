@@ -107,3 +107,16 @@ test("no statement is saved after its transaction's request was refused", async 
   }
   assert.equal(await tea(db), before);
 });
+
+test("a BEGIN whose stream is closed at once is refused", async () => {
+  await assert.rejects(db.execute("BEGIN"), /closes its stream/);
+});
+
+test("the client goes on after a deferred key has failed a commit", async () => {
+  const transaction = await db.transaction("write");
+  await transaction.executeMultiple("PRAGMA defer_foreign_keys = ON; INSERT INTO sales(item) VALUES ('none')");
+  await assert.rejects(transaction.commit(), { code: "SQLITE_CONSTRAINT_FOREIGNKEY" });
+  await transaction.rollback();
+  await db.execute(sell);
+  assert.equal((await db.execute("SELECT * FROM sales WHERE item = 'none'")).rows.length, 0);
+});

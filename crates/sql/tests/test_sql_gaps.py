@@ -18,6 +18,17 @@ def execute(sql, **more):
     return {"type": "execute", "stmt": {"sql": sql, **more}}
 
 
+def store(sql):
+    return {"type": "store_sql", "sql_id": 1, "sql": sql}
+
+
+def guarded_batch(*statements):
+    """It rolls back if its last statement fails."""
+    steps = [{"stmt": {"sql": sql}} for sql in (*statements, "ROLLBACK")]
+    steps[-1]["condition"] = {"type": "error", "step": len(statements) - 1}
+    return {"type": "batch", "batch": {"steps": steps}}
+
+
 def refuse(till, *requests, match=None):
     """Sends a request that fails as a whole, and goes on with the baton of its refusal."""
     with pytest.raises(SqlError, match=match) as refusal:
@@ -60,8 +71,11 @@ def test_a_baton_whose_lsn_is_past_the_head_is_not_called_expired(till):
         [{"type": "sequence", "sql": f"{TEA}; SAVEPOINT a; {SELL}; SELECT fencepost_id(1)"}],
         [execute("BEGIN"), execute("SELECT ?", args=[{"type": "float", "value": None}])],
         [execute("BEGIN"), execute(SELL + " " * (17 << 20))],
+        [store(INFINITE), execute("BEGIN"), execute(None, sql_id=1)],
+        [execute("BEGIN"), execute(INFINITE), store("COMMIT")],
+        [guarded_batch("BEGIN", INFINITE)],
     ],
-    ids=["run", "script", "undecoded", "unread"],
+    ids=["run", "script", "undecoded", "unread", "stored", "stored commit", "conditional"],
 )
 def test_nothing_commits_by_itself_after_a_refused_begin(till, first, way_out):
     refuse(till, *first)
@@ -153,3 +167,30 @@ def test_a_drivers_own_begin_does_not_save_the_rest_of_a_refused_script(cluster,
     db.execute(SELL)
     db.commit()
     assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]
+
+
+def test_a_stream_goes_on_after_a_refused_batch_that_has_its_commit(till):
+    refuse(till, guarded_batch("BEGIN", INFINITE, "COMMIT"))
+    assert till.run(SELL, TEA) == [[], [(9,)]]
+
+
+def test_a_savepoint_whose_stream_the_python_client_closes_is_refused(till):
+    db = libsql.connect(f"{till.node}/v1/volumes/{till.volume}/sql/", isolation_level=None)
+    with pytest.raises(ValueError, match="closes its stream"):
+        db.execute("SAVEPOINT sale")
+
+
+def test_the_python_client_saves_no_rest_of_a_transaction_whose_commit_failed(till):
+    till.run("CREATE TABLE sales(item REFERENCES stock DEFERRABLE INITIALLY DEFERRED)")
+    db = libsql.connect(f"{till.node}/v1/volumes/{till.volume}/sql/")
+    sale = "INSERT INTO sales VALUES ('rice')"
+    db.execute(sale)
+    with pytest.raises(ValueError, match="FOREIGN KEY"):
+        db.commit()
+    with pytest.raises(ValueError, match="STREAM_EXPIRED"):
+        db.execute(RICE)
+    db.rollback()
+    db.execute(RICE)
+    db.execute(sale)
+    db.commit()
+    assert till.run(ITEMS, "SELECT * FROM sales") == [[("tea",), ("rice",)], [("rice",)]]

@@ -211,3 +211,9 @@ def test_transactions_on_a_busy_volume_match_a_serial_run(stream, seed):
             assert [(sql, model.execute(sql).fetchall()) for sql, _ in told] == told
         end = ["SELECT * FROM cells", "SELECT x FROM visits WHERE x NOT NULL ORDER BY rowid"]
         assert first.run(*end) == [model.execute(sql).fetchall() for sql in end]
+
+
+def test_the_count_of_changes_is_that_of_the_run_that_commits(till, stream):
+    till.script(f"BEGIN; {RICE}; {SELL} AND count = 10")
+    stream(1).run(SELL)
+    assert till.one("SELECT changes()") == 0

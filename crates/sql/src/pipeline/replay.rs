@@ -4,7 +4,9 @@ use super::Pipeline;
 use crate::failure::{Failure, Stop};
 use crate::meters::METERS;
 use crate::mixing::Counts;
+use crate::session::LeftOpen;
 use crate::transcript::{Step, Told, Transcript};
+use crate::words::is_commit;
 
 /// How things stood before a statement.
 pub struct Before {
@@ -43,6 +45,12 @@ impl Pipeline<'_> {
             let has_triggered = changed > connection.changes().0;
             session.mixing.note_end(sql, has_triggered, before.counts, connection.disk().counts());
         }
+        session.left_open = match told {
+            _ if connection.is_autocommit() => None,
+            Ok(_) if before.is_autocommit => Some(LeftOpen::ByItsBegin),
+            Err(error) if is_commit(sql) => Some(LeftOpen::ByFailedCommit(error.clone())),
+            _ => None,
+        };
         let is_first = !std::mem::replace(&mut session.has_run, true);
         let transcript = match session.transcript.take() {
             _ if session.connection.is_autocommit() || session.is_read_only => None,
@@ -97,7 +105,7 @@ impl Pipeline<'_> {
     /// Runs the open transaction again, if it was rolled back in order to move to a later state.
     pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
         let Some(transcript) = self.session.owed.take() else { return Ok(()) };
-        let (changes, has_told) = (self.session.connection.changes(), self.session.has_told);
+        let has_told = self.session.has_told;
         self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
         self.session.connection.set_changes(transcript.changes);
         if transcript.defers_keys {
@@ -119,7 +127,6 @@ impl Pipeline<'_> {
             }
             self.track_functions()?;
         }
-        self.session.connection.set_changes(changes);
         self.session.has_told = has_told;
         METERS.count_replay("same");
         self.session.transcript = Some(transcript);

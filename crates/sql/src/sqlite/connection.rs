@@ -18,7 +18,7 @@ use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
 use crate::limits::{VALUE_BYTES_MAX, cache_bytes_max, connection_bytes_max, node_bytes_max};
-use crate::words::starts;
+use crate::words::{changes_schema, starts};
 
 /// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
 const SETUP: &CStr = c"PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;
@@ -47,6 +47,8 @@ pub struct Connection {
     guard: Rc<Guard>,
     watchdog: Watchdog,
     kept: FxHashMap<String, Statement>,
+    /// Whether SQLite may have forgotten that the open transaction changed the schema.
+    doubts_schema: bool,
 }
 
 // SAFETY: SQLite lets a connection and its statements move between threads, and they move together.
@@ -56,8 +58,9 @@ impl Connection {
     pub fn open(disk: Disk) -> Result<Self, Failure> {
         let watchdog = Watchdog::new();
         vfs::OPENING.set(Some(disk));
-        let (guard, kept) = (Rc::new(Guard::new()), FxHashMap::default());
-        let mut this = Self { db: null_mut(), handle: null_mut(), guard, watchdog, kept };
+        let (guard, kept, doubts_schema) = (Rc::new(Guard::new()), FxHashMap::default(), false);
+        let mut this =
+            Self { db: null_mut(), handle: null_mut(), guard, watchdog, kept, doubts_schema };
         let flags = sys::SQLITE_OPEN_READWRITE | sys::SQLITE_OPEN_NOMUTEX;
         unsafe {
             let code =
@@ -222,7 +225,21 @@ impl Connection {
     }
 
     pub fn roll_back(&mut self) -> Result<(), Failure> {
-        self.run_own(c"ROLLBACK")
+        self.run_own(c"ROLLBACK")?;
+        self.mend_schema(true)
+    }
+
+    /// SQLite keeps what it has parsed of a change of the schema that fails inside a transaction. Or
+    /// it parses all again, and then keeps the transaction's earlier changes through a rollback.
+    fn mend_schema(&mut self, has_undone: bool) -> Result<(), Failure> {
+        let is_due = self.doubts_schema && (has_undone || self.is_autocommit());
+        if is_due { self.forget_schema() } else { Ok(()) }
+    }
+
+    fn forget_schema(&mut self) -> Result<(), Failure> {
+        self.kept.clear();
+        self.doubts_schema = self.is_writing();
+        self.run_own(c"PRAGMA writable_schema = RESET")
     }
 
     /// Has SQLite read the header now, and parse the schema again whatever its cookie says.
@@ -230,8 +247,7 @@ impl Connection {
     /// A transaction takes the database for empty if it was so at the connection's last look. If
     /// that is out of date, `ROLLBACK TO` its outermost savepoint empties the database.
     pub fn look_afresh(&mut self) -> Result<(), Failure> {
-        self.kept.clear();
-        self.run_own(c"PRAGMA writable_schema = RESET")?;
+        self.forget_schema()?;
         // A damaged header is for the client's own statement to report.
         if !self.keeping_deferral(|this| this.try_own(c"PRAGMA schema_version"))?? {
             self.disk().distrust_schema();
@@ -379,6 +395,14 @@ impl Connection {
             && !statement.is_explain()
         {
             change.apply(&self.guard.naming);
+        }
+        match ended {
+            Err(Stop::Request(_)) => {}
+            Err(_) if changes_schema(&statement.sql()) => self.forget_schema()?,
+            _ if self.doubts_schema => {
+                self.mend_schema(ended.is_ok() && starts(&statement.sql(), &["ROLLBACK"]))?;
+            }
+            _ => {}
         }
         ended.map(|()| false)
     }

@@ -11,7 +11,7 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_core::Error;
-use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest, only_roll_back};
+use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest, is_rollback, only_roll_back};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -153,9 +153,18 @@ pub async fn aim(endpoint: Endpoint, body: &Bytes) -> Aim {
 async fn begins(body: &Bytes) -> bool {
     let (body, mut nesting) = (body.clone(), Nesting::default());
     off_thread_if(body.len() > SMALL_BYTES_MAX, move || {
-        // Turso's drivers add that query to each cursor.
-        let texts = fields(&body, SQL_KEY).flatten().filter(|sql| sql != "SELECT 1");
-        texts.for_each(|sql| nesting.follow(&sql));
+        let has = |word| memchr::memmem::find(&body, word).is_some();
+        let (has_conditions, has_stored) = (has(b"\"condition\""), has(b"\"store_sql\""));
+        for sql in fields(&body, SQL_KEY).flatten() {
+            // Turso's drivers add that query to each cursor. A batch rolls back only after an error.
+            if sql != "SELECT 1" && !(has_conditions && is_rollback(&sql)) {
+                nesting.follow(&sql);
+            }
+            // Stored texts can run in any order, or never.
+            if has_stored && nesting.is_open() {
+                return true;
+            }
+        }
         nesting.has_work()
     })
     .await
