@@ -6,3 +6,4 @@
 - **Fix:** A take-over starts with only what must never go back: the secrets, the revoked tokens and the bans.
 - **Test:** `a_take_over_brings_back_no_setting_that_a_recovery_has_undone`.
 - **Cost:** A take-over reads the source's lineage twice.
+- **A lead that was wrong:** By reading, this seemed to drop the last good copy of a setting that is damaged in the new cluster. But a take-over stores nothing after any fault. `a_take_over_drops_no_last_good_copy_of_a_damaged_setting` passed with no change.

@@ -15,7 +15,7 @@ use crate::generation::{Entry, Generation};
 use crate::keep::{self, KEEP_DEFAULT};
 use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Settings, Versions, another_cluster};
 use crate::shard::{Copied, Ends, Heads, of_backup};
-use crate::{Progress, copier::Copier, origin::Origin, recover, sweep::Sweep};
+use crate::{Progress, copier::Copier, marker::MARKER, origin::Origin, spares, sweep::Sweep};
 
 const SOURCE_CACHE_BYTES: usize = 256 << 20;
 const BACKUP_CACHE_BYTES: usize = 32 << 20;
@@ -78,15 +78,14 @@ impl Backup {
         progress: Arc<Progress>,
         warn: impl Fn(&Error) + Send + Sync + 'static,
     ) -> Result<Self> {
-        let (lanes, keys) = try_join(
-            target.list("lanes/"),
-            try_join(target.get(IDENTITY), target.get(recover::MARKER)),
-        )
-        .await?;
+        let (lanes, keys) =
+            try_join(target.list("lanes/"), try_join(target.get(IDENTITY), target.get(MARKER)))
+                .await?;
         if !lanes.is_empty() || keys != (None, None) {
             let why = "the target holds a cluster; a backup needs a prefix of its own";
             return Err(Error::Invalid(why.into()));
         }
+        let target = spares::standing_in(&target);
         let ends = Ends {
             source: History::new(source.clone(), SOURCE_CACHE_BYTES, None),
             backup: History::new(target.clone(), BACKUP_CACHE_BYTES, None),
@@ -303,9 +302,21 @@ impl Backup {
         let (origin, takes_over) = self.origin(&draft.generation).await?;
         let (earlier, was_changed) = (draft.generation.shards.clone(), draft.is_changed);
         let is_wary = takes_over || draft.generation.making.0.is_ahead;
-        let lacks = self.copy_shards(draft, shards, (depth, began, is_wary), faults).await;
+        let next = draft.generation.number + 1;
+        let taken_over_in = if takes_over { next } else { draft.generation.taken_over_in.0 };
+        let manner = (depth, began, is_wary, taken_over_in);
+        let lacks = self.copy_shards(draft, shards, manner, faults).await;
         let is_ahead = lacks || (is_wary && !faults.is_empty());
-        if is_ahead {
+        if !is_ahead {
+            faults.extend(self.wait_for_parents(draft, earlier.clone()).await);
+        }
+        if takes_over && faults.is_empty() {
+            // A draft that is changed at its start does not show what the newest generation needs.
+            let safe = if was_changed { &Entries::new() } else { &earlier };
+            let stored = spares::store(&self.ends, (&draft.generation.shards, safe), next).await;
+            faults.extend(stored.map_err(of_backup).err());
+        }
+        if is_ahead || (takes_over && !faults.is_empty()) {
             (draft.generation.shards, draft.is_changed) = (earlier, was_changed);
             draft.heads.clear();
             if takes_over {
@@ -313,9 +324,8 @@ impl Backup {
             }
             settings = draft.generation.settings.clone().with_lasting(&settings);
             versions.clone_from(&draft.versions);
-        } else {
-            faults.extend(self.wait_for_parents(draft, earlier).await);
         }
+        draft.generation.taken_over_in.0 = taken_over_in;
         let making = &mut draft.generation.making.0;
         let origin = if is_ahead { making.origin.clone() } else { Some(origin) };
         draft.is_changed |= making.is_ahead != is_ahead || making.origin != origin;
@@ -333,7 +343,7 @@ impl Backup {
         &self,
         draft: &mut Draft,
         shards: BTreeMap<Shard, Result<ShardState>>,
-        (depth, as_of, is_wary): (Depth, Timestamp, bool),
+        (depth, as_of, is_wary, taken_over_in): (Depth, Timestamp, bool, u64),
         faults: &mut Vec<Error>,
     ) -> bool {
         let (entries, mut copies, mut lacks) = (&mut draft.generation.shards, vec![], false);
@@ -346,7 +356,12 @@ impl Backup {
                     let earlier = entry.map(|entry| entry.history.clone()).unwrap_or_default();
                     let (earlier, moves) =
                         ((earlier, draft.heads.get(&shard).cloned()), state.moves);
-                    let copy = self.ends.clone().copy_shard(shard, state, earlier, is_wary);
+                    let copy = self.ends.clone().copy_shard(
+                        (shard, taken_over_in),
+                        state,
+                        earlier,
+                        is_wary,
+                    );
                     copies.push(async move { (shard, moves, self.source.host().run(copy).await) });
                 }
             }

@@ -26,6 +26,8 @@ pub struct Generation {
     pub shards: BTreeMap<Shard, Entry>,
     pub settings: Settings,
     pub making: Added<Making>,
+    /// The number of the last take-over's generation, or 0.
+    pub taken_over_in: Added<u64>,
 }
 
 /// How a generation came to be. Those from before 0.6 do not say.

@@ -23,11 +23,13 @@ mod copier;
 mod forks;
 mod generation;
 mod keep;
+mod marker;
 mod origin;
 mod progress;
 mod recover;
 mod settings;
 mod shard;
+mod spares;
 mod sweep;
 #[cfg(test)]
 mod tests;

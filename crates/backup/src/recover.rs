@@ -2,30 +2,26 @@
 //!
 //! The prefix first gets a *marker* that names the generation, so that a recovery which was killed
 //! is known from a prefix in use, and goes on from the same backup. The identity comes last, and no node
-//! starts on data without it. Changing the marker decides which generation is finished. Only then
-//! are the objects of others deleted, since a delete may land late, and generations share objects.
+//! starts on data without it. Only then are the objects of other generations deleted, since a delete
+//! may land late, and generations share objects.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_consumers::mark_copied;
 use fencepost_core::{Error, Lane, Result, Timestamp};
-use fencepost_history::{History, Part};
+use fencepost_history::{History, NOT_RECOVERED, Part};
 use fencepost_log::Manifest;
-use fencepost_node::access::merge_revoked;
 use fencepost_wire::encoding::Added;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use serde::{Deserialize, Serialize};
 
 use crate::copier::{self, Copier, SEAL_BYTES};
 use crate::forks::{check_parents, unless_damaged};
-use crate::settings::{IDENTITY, REVOKED, Settings};
-use crate::{Progress, choice::choose, generation::Generation, shard::of_backup};
+use crate::marker::{MARKER, Marker, Stage, Traces, Writer, check_unused, in_use, overtaken};
+use crate::settings::{IDENTITY, Settings};
+use crate::{Progress, choice::choose, generation::Generation, shard::of_backup, spares};
 
-/// In this folder it counts as data, so no node sets the prefix up meanwhile.
-pub const MARKER: &str = "shards/recovering";
 const CACHE_BYTES: usize = 64 << 20;
 const AT_ONCE: usize = 16;
 
@@ -44,32 +40,8 @@ pub struct Source {
     time: Option<Timestamp>,
     copier: Copier,
     chosen: Generation,
-    /// The lasting ones of the newest generation.
+    /// Its settings, with the lasting ones of the newest generation.
     settings: Settings,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Marker {
-    cluster: u128,
-    time: Option<Timestamp>,
-    generation: u64,
-    stage: Stage,
-    nonce: u64,
-    /// The generation's nonce. Another backup of the cluster has the same numbers.
-    generation_nonce: Added<Option<u64>>,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Stage {
-    Copying,
-    /// All under `shards/` is there.
-    Finishing,
-    /// The backup was damaged, and any other recovery may take the prefix.
-    Abandoned,
-}
-
-impl Stored for Marker {
-    const KIND: [u8; 4] = *b"FPBR";
 }
 
 impl Source {
@@ -81,7 +53,9 @@ impl Source {
         progress: Arc<Progress>,
         warn: impl Fn(&Error),
     ) -> Result<Self> {
-        let (chosen, settings) = choose(&backup, time, &warn).await?;
+        let backup = spares::standing_in(&backup);
+        let (mut chosen, newest) = choose(&backup, time, &warn).await?;
+        let settings = std::mem::take(&mut chosen.settings).with_lasting(&newest);
         Ok(Self { backup, time, copier: Copier::new(progress), chosen, settings })
     }
 
@@ -99,11 +73,24 @@ impl Source {
     }
 
     /// Recovers to `store`, which must be empty, or hold what the same recovery has left.
-    pub async fn recover(mut self, store: &Store) -> Result<Recovery> {
-        let (mut marker, version) = match store.load::<Marker>(MARKER).await? {
+    pub async fn recover(self, store: &Store) -> Result<Recovery> {
+        let (marker, version) = match store.load::<Marker>(MARKER).await? {
             Some(found) => self.resume(store, found).await?,
             None => self.begin(store).await?,
         };
+        match check_unused(store).await {
+            Ok(_) => self.fill(store, marker, version).await?,
+            Err(Error::Invalid(_)) if marker.stage == Stage::Finishing => {
+                self.check_finished(store).await?
+            }
+            Err(error) => return Err(error),
+        }
+        store.delete(&[MARKER.into()]).await?;
+        Ok(self.recovery())
+    }
+
+    async fn fill(&self, store: &Store, mut marker: Marker, version: Version) -> Result<()> {
+        let writer = marker.writer(store).await?;
         if marker.stage == Stage::Copying {
             match self.copy(store).await {
                 Err(damage @ Error::Damaged { .. }) => {
@@ -113,20 +100,29 @@ impl Source {
                 copied => copied?,
             }
             if !marker.enter(store, version, Stage::Finishing).await? {
-                let why = "another recovery has taken the store over, or found the backup damaged";
-                return Err(Error::Unavailable(why.into()));
+                return Err(overtaken());
             }
         }
-        if store.get(IDENTITY).await?.is_none() {
-            self.tidy(store).await?;
-            self.finish(store).await?;
+        let Traces { parts, replaces, .. } = marker.traces.0;
+        let strays = self.strays(store, parts).await?;
+        // Neither a node nor a later recovery had written anything before the listing.
+        writer.check().await?;
+        let list = String::from_iter(strays.iter().map(|key| format!("{key}\n")));
+        if replaces || !strays.is_empty() {
+            writer.put(NOT_RECOVERED.into(), list.clone().into()).await?;
         }
+        self.finish(store, writer, &strays).await?;
+        // A later recovery stores the same identity, but its own list before that.
+        if store.get(NOT_RECOVERED).await?.is_some_and(|found| found.bytes == list) {
+            store.delete(&Vec::from_iter(strays)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_finished(&self, store: &Store) -> Result<()> {
         let identity = store.get(IDENTITY).await?.map(|object| object.bytes);
-        if identity.as_ref() != self.settings.0.get(IDENTITY) {
-            return Err(in_use(IDENTITY));
-        }
-        store.delete(&[MARKER.into()]).await?;
-        Ok(self.recovery())
+        let is_ours = identity.as_ref() == self.settings.0.get(IDENTITY);
+        is_ours.then_some(()).ok_or_else(|| in_use(IDENTITY))
     }
 
     async fn begin(&self, store: &Store) -> Result<(Marker, Version)> {
@@ -135,13 +131,13 @@ impl Source {
         if let Some(object) = store.list("").await?.into_iter().find(is_foreign) {
             return Err(in_use(&object.key));
         }
-        self.mark(store, Condition::Absent).await
+        self.mark(store, Condition::Absent, Traces::default()).await
     }
 
     /// Takes up a recovery that was cut short. If the backup has gone on since, so does the recovery,
     /// since a key stands for the same object in every generation.
     async fn resume(
-        &mut self,
+        &self,
         store: &Store,
         (marker, version): (Marker, Version),
     ) -> Result<(Marker, Version)> {
@@ -159,39 +155,34 @@ impl Source {
         let is_another = (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
             || (marker.generation_nonce.0.is_some()
                 && namesake.as_ref().is_some_and(|it| !names(it)));
+        let mut traces = marker.traces.0;
+        traces.replaces |= marker.stage == Stage::Finishing;
+        // A setting that an earlier try has stored, or may yet, can be replaced but not deleted.
+        let is_later = self.chosen.number >= marker.generation
+            && !traces.settings.is_empty()
+            && traces.settings.is_subset(&self.settings.keys());
         let refusal = if is_another && !is_abandoned {
             "a recovery from another backup or to another time has begun in the store; run that \
              one again, or recover to a new prefix"
-        } else if marker.stage == Stage::Finishing {
-            if let Some(begun) = namesake.filter(names)
-                && self.is_as_good(&begun).await?
-            {
-                self.chosen = begun;
-                return Ok((marker, version));
-            }
-            "the store has most of a recovery of another generation, and this backup may have \
-             newer commits; recover to a new prefix"
+        } else if traces.replaces && (is_another || !is_later) {
+            "the store has settings of another generation, which this one cannot replace; recover \
+             to a new prefix"
         } else {
-            return self.mark(store, Condition::Is(version)).await;
+            return self.mark(store, Condition::Is(version), traces).await;
         };
         Err(Error::Invalid(refusal.into()))
     }
 
-    /// Whether it has the chosen generation's heads and settings.
-    async fn is_as_good(&self, other: &Generation) -> Result<bool> {
-        let history = History::new(self.backup.clone(), CACHE_BYTES, None);
-        let [own, others] = [&self.chosen, other].map(|generation| {
-            try_join_all(Vec::from_iter(
-                generation.shards.values().map(|it| history.catalog(&it.history)),
-            ))
-        });
-        Ok(other.settings == self.chosen.settings && own.await? == others.await?)
-    }
-
     /// Stores a marker that names the chosen generation, if that has its objects.
-    async fn mark(&self, store: &Store, condition: Condition) -> Result<(Marker, Version)> {
-        if let Err(error) = self.objects().await {
-            return Err(self.explained(self.chosen.number, error).await);
+    async fn mark(
+        &self,
+        store: &Store,
+        condition: Condition,
+        mut traces: Traces,
+    ) -> Result<(Marker, Version)> {
+        match self.objects().await {
+            Ok(objects) => traces.parts.extend(objects.map(|(key, _)| key)),
+            Err(error) => return Err(self.explained(self.chosen.number, error).await),
         }
         let marker = Marker {
             cluster: self.chosen.cluster,
@@ -200,6 +191,7 @@ impl Source {
             stage: Stage::Copying,
             nonce: store.host().random(),
             generation_nonce: Added(Some(self.chosen.nonce)),
+            traces: Added(Traces { settings: self.settings.keys(), ..traces }),
         };
         match store.put(MARKER, marker.seal(), condition).await? {
             Race::Won(version) => Ok((marker, version)),
@@ -232,11 +224,11 @@ impl Source {
     async fn objects(&self) -> Result<impl Iterator<Item = (String, usize)>> {
         let history = History::new(self.backup.clone(), CACHE_BYTES, None);
         let (parts, listed) =
-            futures::try_join!(self.parts(&history), self.backup.list("shards/"))?;
+            futures::try_join!(self.parts(&history), spares::readable(&self.backup))?;
         check_parents(&history, &self.chosen).await?;
-        let sized = |key: String| match listed.binary_search_by(|object| object.key.cmp(&key)) {
-            Ok(at) => Ok((key, (listed[at].size_bytes as usize).saturating_sub(SEAL_BYTES))),
-            Err(_) => Err(Error::damaged(key, "it is missing")),
+        let sized = |key: String| match listed.get(&key) {
+            Some(size_bytes) => Ok((key, (*size_bytes as usize).saturating_sub(SEAL_BYTES))),
+            None => Err(Error::damaged(key, "it is missing")),
         };
         let objects = parts.iter().map(|part| sized(part.key()));
         let mut objects = Vec::from_iter(objects.collect::<Result<BTreeMap<_, _>>>()?);
@@ -245,7 +237,6 @@ impl Source {
     }
 
     async fn copy(&self, store: &Store) -> Result<()> {
-        check_unused(store).await?;
         let (objects, there) = futures::try_join!(self.objects(), store.list("shards/"))?;
         let there = HashSet::<_>::from_iter(there.into_iter().map(|object| object.key));
         let copy = |(key, size_bytes): (String, usize)| {
@@ -259,35 +250,40 @@ impl Source {
         self.copier.run(objects.filter(|(key, _)| !there.contains(key)).map(copy).collect()).await
     }
 
-    /// Deletes what earlier tries have copied for other generations.
-    async fn tidy(&self, store: &Store) -> Result<()> {
+    /// What tries of other generations have copied, or may yet.
+    async fn strays(&self, store: &Store, mut keys: BTreeSet<String>) -> Result<BTreeSet<String>> {
         // The store has all of the generation by now, while the backup may have dropped it.
         let history = History::new(store.clone(), CACHE_BYTES, None);
         let (needed, there) = futures::try_join!(self.parts(&history), store.list("shards/"))?;
-        // No node had written anything before the listing.
-        check_unused(store).await?;
-        let needed = HashSet::<_>::from_iter(needed.iter().map(Part::key));
-        let keys = there.into_iter().map(|object| object.key);
-        store
-            .delete(&Vec::from_iter(keys.filter(|key| Part::is_key(key) && !needed.contains(key))))
-            .await
+        keys.extend(there.into_iter().map(|object| object.key).filter(|key| Part::is_key(key)));
+        needed.iter().for_each(|part| _ = keys.remove(&part.key()));
+        Ok(keys)
     }
 
-    /// Nothing here replaces an object, since nodes may run once another recovery has finished.
-    async fn finish(&self, store: &Store) -> Result<()> {
-        let Settings(mut objects) = self.chosen.settings.clone().with_lasting(&self.settings);
-        let shards = self.chosen.shards.iter();
+    async fn finish(
+        &self,
+        store: &Store,
+        writer: Writer<'_>,
+        strays: &BTreeSet<String>,
+    ) -> Result<()> {
+        let (Settings(mut objects), mut shards) =
+            (self.settings.clone(), self.chosen.shards.clone());
+        // Nodes delete no object of a later tenure than their own.
+        for stray in strays.iter().filter_map(|key| Part::parse(key)) {
+            shards.entry(stray.shard).and_modify(|it| it.moves = it.moves.max(stray.tenure.moves));
+        }
         let manifest =
-            Manifest::recovered(shards.map(|(n, it)| (*n, it.moves, it.history.clone())));
+            Manifest::recovered(shards.into_iter().map(|(n, it)| (n, it.moves, it.history)));
         objects.insert(Manifest::key(Lane::FIRST), manifest.seal());
         let identity = objects.remove(IDENTITY).ok_or_else(|| {
             of_backup(Error::damaged(Generation::key(self.chosen.number), "it has no identity"))
         })?;
-        let puts = Vec::from_iter(objects.into_iter().map(|(key, bytes)| add(store, key, bytes)));
+        let puts = Vec::from_iter(objects.into_iter().map(|(key, bytes)| writer.put(key, bytes)));
         stream::iter(puts).buffer_unordered(4 * AT_ONCE).try_collect::<()>().await?;
         self.pin_forks(store).await?;
         mark_copied(store).await?;
-        store.create(IDENTITY, identity).await.map(drop)
+        writer.open(identity).await?;
+        self.check_finished(store).await
     }
 
     /// The source's pins were of another moment than its shards, so the forks themselves decide.
@@ -302,36 +298,4 @@ impl Source {
     fn recovery(&self) -> Recovery {
         Recovery { generation: self.chosen.number, as_of: self.chosen.as_of() }
     }
-}
-
-impl Marker {
-    /// Says whether the marker is then at that stage, by this call or by another.
-    async fn enter(&mut self, store: &Store, version: Version, stage: Stage) -> Result<bool> {
-        // Another recovery may have ended, and MinIO takes `If-Match` on a key that is gone.
-        check_unused(store).await?;
-        self.stage = stage;
-        Ok(matches!(store.put(MARKER, self.seal(), Condition::Is(version)).await?, Race::Won(_)))
-    }
-}
-
-/// Tokens may have been revoked since an earlier try stored the list.
-async fn add(store: &Store, key: String, mut bytes: Bytes) -> Result<()> {
-    let mut condition = Condition::Absent;
-    while let Race::Lost(found) = store.put(&key, bytes.clone(), condition).await?
-        && key == REVOKED
-    {
-        (bytes, condition) = (merge_revoked(&bytes, found.bytes)?, Condition::Is(found.version));
-    }
-    Ok(())
-}
-
-/// A node that started at the same moment as the recovery may have missed the marker.
-async fn check_unused(store: &Store) -> Result<()> {
-    store.get(IDENTITY).await?.map_or(Ok(()), |_| Err(in_use(IDENTITY)))
-}
-
-fn in_use(key: &str) -> Error {
-    Error::Invalid(format!(
-        "the store's prefix is in use, as it has {key:?}; recover to an empty one"
-    ))
 }

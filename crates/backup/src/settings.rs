@@ -1,6 +1,6 @@
 //! A cluster's small objects, which each generation holds byte for byte.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fencepost_bucket::{Identity, Listed, Store, Version, envelope, envelope::Stored};
@@ -87,6 +87,11 @@ impl Settings {
         let lasts = |(key, _): &(String, Bytes)| LASTING.iter().any(|name| key.starts_with(name));
         self.0.extend(newest.0.clone().into_iter().filter(lasts));
         self
+    }
+
+    /// All but those of bans, which do no harm where they are not needed.
+    pub fn keys(&self) -> BTreeSet<String> {
+        self.0.keys().filter(|key| !key.starts_with(BANS)).cloned().collect()
     }
 
     fn checked(&self, key: &str, bytes: Bytes, cluster: u128) -> Result<Bytes> {

@@ -38,10 +38,11 @@ pub enum Copied {
 
 impl Ends {
     /// Copies what the backup lacks of a shard. The backup has the `earlier` history, whose heads may
-    /// be known. See [`History::first_lost`] for `is_wary`.
+    /// be known. See [`History::first_lost`] for `is_wary`. With `taken_over_in`, no tail gets the key of
+    /// another copy's.
     pub async fn copy_shard(
         self,
-        shard: Shard,
+        (shard, taken_over_in): (Shard, u64),
         ShardState { moves, history, logged }: ShardState,
         (earlier, earlier_heads): (Arc<ShardHistory>, Option<Heads>),
         is_wary: bool,
@@ -60,7 +61,8 @@ impl Ends {
         }
         self.source.measure_uploads(&history, &mut old).await?;
         let heads = tail.heads();
-        let (history, tail) = self.source.seal_tail((shard, moves), &history, tail).await?;
+        let (history, tail) =
+            self.source.seal_tail((shard, moves, taken_over_in), &history, tail).await?;
         if let Some(tail) = tail {
             old.extend(self.lacking(tail.uploads));
             if !self.held.lock().contains(&tail.part.key()) {

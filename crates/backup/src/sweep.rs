@@ -4,7 +4,7 @@
 //! objects that were in the backup *before* its round read the source, and that the round's own
 //! generation lacks. The source had dropped those by then, and never takes an object back. A backup
 //! that read the source earlier cannot store its generation, since this round has taken the number.
-//! A source that is put back does take objects back, and is refused as another copy.
+//! A source that is put back does take objects back. It counts as another copy, and needs [`spares`].
 
 use std::{collections::HashSet, time::Duration};
 
@@ -13,8 +13,8 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use crate::forks::{Entries, unless_damaged};
 use crate::generation::{Generation, Listing};
-use crate::keep;
 use crate::shard::{Ends, of_backup};
+use crate::{keep, spares};
 
 /// Each generation is kept for this long. Older ones would hold every tier of every commit.
 const ALL_FOR: Duration = Duration::from_secs(3600);
@@ -82,14 +82,8 @@ impl Sweep {
         // In this order, a generation that is there is whole.
         target.delete(&expired).await?;
         whole.map_err(of_backup)?;
-        // A copy that has taken the backup over meanwhile may need older objects again.
-        if let Some(later) =
-            Generation::list(target).await?.pop().filter(|it| it.number > self.newest)
-        {
-            let read = async { need(ends, &later.load(target).await?.shards, &mut needed).await };
-            read.await.map_err(of_backup)?;
-        }
-        let garbage = Vec::from_iter(self.listed.difference(&needed).cloned());
+        let mut garbage = spares::needless(target, self.newest, &needed).await?;
+        garbage.extend(self.listed.difference(&needed).cloned());
         ends.held.lock().retain(|key| needed.contains(key) || !self.listed.contains(key));
         target.delete(&garbage).await
     }
@@ -102,7 +96,12 @@ impl Sweep {
         }
         let mut needed = HashSet::new();
         let read = unless_damaged(need(ends, &found.shards, &mut needed).await)?;
-        Ok(read.is_none() || !needed.is_subset(&self.listed))
+        needed.retain(|key| !self.listed.contains(key));
+        if !needed.is_empty() {
+            let readable = spares::readable(&ends.target).await?;
+            needed.retain(|key| !readable.contains_key(key));
+        }
+        Ok(read.is_none() || !needed.is_empty())
     }
 
     /// `None` if it is gone.

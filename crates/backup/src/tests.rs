@@ -1,5 +1,7 @@
 //! What a backup keeps over days and months, in virtual time.
 
+mod recoveries;
+
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -12,7 +14,7 @@ use fencepost_bucket::{
 use fencepost_core::{
     Changes, CommitId, Head, Lane, Proposal, Resize, Result, Shard, Timestamp, VolumeName, Write,
 };
-use fencepost_history::{History, ShardHistory};
+use fencepost_history::{History, Part, ShardHistory};
 use fencepost_log::Manifest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -82,24 +84,38 @@ impl Site {
 
     /// Leaves the cluster one commit, which is always the same, in the segment with this number.
     async fn store_the_sale(&self, segment: u32) {
+        self.store_sales(1, segment).await;
+    }
+
+    /// The same for several commits, which are a microsecond apart.
+    async fn store_sales(&self, count: u32, segment: u32) {
         let (volume, empty) = ("shop".parse::<VolumeName>().unwrap(), ShardHistory::default());
-        let sale = Proposal {
-            volume: volume.clone(),
-            id: CommitId::from_random(1),
-            base: Head::default().into(),
-            reads: None,
-            changes: Changes::of(vec![Write { page: 0, offset: 0, data: "sold".into() }]).unwrap(),
-            resize: Resize::Fit,
-            attributes: Default::default(),
-        };
-        let commit = sale.into_commit(&Head::default(), VirtualHost::START);
+        let (mut head, mut sales) = (Head::default(), Vec::new());
+        for number in 0..count {
+            let write = Write { page: 0, offset: 0, data: "sold".into() };
+            let sale = Proposal {
+                volume: volume.clone(),
+                id: CommitId::from_random(number.into()),
+                base: head.into(),
+                reads: None,
+                changes: Changes::of(vec![write]).unwrap(),
+                resize: Resize::Fit,
+                attributes: Default::default(),
+            };
+            let time = Timestamp(VirtualHost::START.0 + u64::from(number));
+            let commit = sale.into_commit(&head, time);
+            head = commit.head;
+            sales.push((String::new(), (volume.clone(), commit.into())));
+        }
         let (history, home) = (History::new(self.cluster.clone(), 1 << 20, None), volume.shard());
-        let tail = history.tail(&empty, vec![(String::new(), (volume, commit.into()))]).await;
-        let (sold, tail) = history.seal_tail((home, segment), &empty, tail.unwrap()).await.unwrap();
+        let tail = history.tail(&empty, sales).await;
+        let (sold, tail) =
+            history.seal_tail((home, segment, 0), &empty, tail.unwrap()).await.unwrap();
         let tail = tail.unwrap();
         self.cluster.create(&tail.part.key(), tail.bytes).await.unwrap();
         let of = |shard| Arc::new(if shard == home { sold.clone() } else { empty.clone() });
-        let manifest = Manifest::recovered(Shard::all().map(|shard| (shard, 1, of(shard))));
+        let manifest =
+            Manifest::recovered(Shard::all().map(|shard| (shard, segment.max(1), of(shard))));
         self.cluster.delete(&[Manifest::key(Lane::FIRST)]).await.unwrap();
         self.cluster.create(&Manifest::key(Lane::FIRST), manifest.seal()).await.unwrap();
     }
@@ -216,7 +232,6 @@ async fn one_that_came_back_whole_can_be_recovered_and_expires_when_it_would_hav
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the newest generation lacks an object")]
 async fn a_sweeps_late_delete_takes_nothing_from_a_copy_that_has_taken_over() {
     let (mut site, bucket) = (Site::new().await, Arc::new(Watched::default()));
     site.vault = Store::new(bucket.clone(), site.cluster.host().clone());
@@ -235,6 +250,14 @@ async fn a_sweeps_late_delete_takes_nothing_from_a_copy_that_has_taken_over() {
     site.back_up(false).await.unwrap();
     site.check(None).await.expect("the next backup mends it");
     checked.expect("the newest generation lacks an object");
+
+    bucket.objects.delete(&late).await.unwrap();
+    site.nights(3, BRIEFLY).await;
+    bucket.objects.delete(&late).await.unwrap();
+    site.check(None).await.expect("a spare outlasts the take-over's generation");
+    site.store_the_sale(2).await;
+    site.nights(2, BRIEFLY).await;
+    assert_eq!(site.vault.list("spares/").await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -245,6 +268,20 @@ async fn a_setting_that_has_lost_all_its_bytes_is_damaged() {
         let refusal = site.back_up(false).await.unwrap_err().to_string();
         assert!(refusal.contains(&format!("{key} is damaged")), "{refusal}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_take_over_drops_no_last_good_copy_of_a_damaged_setting() {
+    let site = Site::new().await;
+    fencepost_consumers::set_retention(&site.cluster, Some(DAY)).await.unwrap();
+    site.back_up(false).await.unwrap();
+    let good = site.cluster.get("retention").await.unwrap().unwrap();
+    site.cluster.put("retention", "rubbish".into(), Condition::Is(good.version)).await.unwrap();
+    fencepost_consumers::mark_copied(&site.cluster).await.unwrap();
+    let refusal = site.back_up(true).await.unwrap_err().to_string();
+    assert!(refusal.contains("retention is damaged"), "{refusal}");
+    let (newest, _) = choose(&site.vault, None, &|_| ()).await.unwrap();
+    assert_eq!(newest.settings.0["retention"], good.bytes);
 }
 
 /// A whole generation takes a second to read.

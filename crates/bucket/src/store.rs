@@ -199,6 +199,11 @@ impl Store {
         Self { is_wanted: Some(Arc::new(is_wanted)), ..self.clone() }
     }
 
+    /// The same store, whose requests go to what `wrap` makes of its bucket.
+    pub fn through(&self, wrap: impl FnOnce(Arc<dyn Bucket>) -> Arc<dyn Bucket>) -> Self {
+        Self { bucket: wrap(self.bucket.clone()), ..self.clone() }
+    }
+
     /// Has `observe` told the time of each request that succeeds. A store keeps its first observer.
     pub fn observe(&self, observe: impl Fn(RequestKind, Duration) + Send + Sync + 'static) {
         self.shared.observer.get_or_init(|| Box::new(observe));

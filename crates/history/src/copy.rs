@@ -37,11 +37,14 @@ impl Part {
         self.object.key()
     }
 
-    /// Whether Fencepost could have made this key under `shards/`.
+    /// `None` unless Fencepost could have made this key under `shards/`.
+    pub fn parse(key: &str) -> Option<ObjectId> {
+        ObjectId::parse(Shard::all().nth(key.split('/').nth(1)?.parse().ok()?)?, key)
+    }
+
+    /// Whether it could.
     pub fn is_key(key: &str) -> bool {
-        let shard = key.split('/').nth(1).and_then(|number| number.parse().ok());
-        let shard = shard.and_then(|number: usize| Shard::all().nth(number));
-        shard.is_some_and(|shard| ObjectId::parse(shard, key).is_some())
+        Self::parse(key).is_some()
     }
 
     /// Its size, or a guess.
@@ -300,10 +303,10 @@ impl History {
     }
 
     /// Gives a history that has the tail's commits as its last segment, and neither a quarantine
-    /// nor a doubt. Equal segments get equal keys, in a tenure that no sequencer has.
+    /// nor a doubt. Equal segments with one `salt` get equal keys, in a tenure that no sequencer has.
     pub async fn seal_tail(
         &self,
-        (shard, moves): (Shard, u32),
+        (shard, moves, salt): (Shard, u32, u64),
         history: &ShardHistory,
         tail: Tail,
     ) -> Result<(ShardHistory, Option<SealedTail>)> {
@@ -318,7 +321,7 @@ impl History {
             }
         }
         let tenure = Tenure { moves, epoch: 0 };
-        let unnamed = ObjectId { shard, tenure, nonce: 0, role: Role::Young };
+        let unnamed = ObjectId { shard, tenure, nonce: salt, role: Role::Young };
         let (time, runs, tuning) = (history.time(), Vec::from_iter(tail.runs), self.tuning);
         let build = move || {
             let (blocks, mut draft) = build_segment(time, &runs, tuning)?;

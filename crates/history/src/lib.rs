@@ -43,7 +43,7 @@ pub use format::zstandard;
 pub use pins::Pin;
 pub use read::{Parents, Wanted, is_damage_of_a_parent, upload_stretches};
 pub use tuning::Tuning;
-pub use unlisted::{MIXED_TIMES, Reach, doubt_after_sweep};
+pub use unlisted::{MIXED_TIMES, NOT_RECOVERED, Reach, doubt_after_sweep};
 pub use verify::Verified;
 pub use write::{Horizon, Period, Periods};
 

@@ -17,6 +17,10 @@ use crate::{Edit, History, ShardHistory};
 /// How the reason ends for damage that no single object can mend.
 pub const MIXED_TIMES: &str = "so the bucket mixes objects of different times";
 
+/// Has a line with the key of each object that recoveries of other generations may have stored, or may
+/// yet. The commits in those were left out on purpose.
+pub const NOT_RECOVERED: &str = "not-recovered";
+
 /// The highest LSN that each volume is known to have.
 #[derive(Clone, Debug, Default)]
 pub struct Reach(BTreeMap<VolumeName, Lsn>);
@@ -126,6 +130,9 @@ impl History {
             for (volume, lsn) in unless_damaged(self.lsns_in(object).await)?.unwrap_or_default() {
                 let head = reach.0.get(&volume).copied().unwrap_or_default();
                 if lsn > head {
+                    if self.is_of_another_recovery(object).await? {
+                        break;
+                    }
                     return Err(object.damaged(format!(
                         "it has LSN {lsn} of {volume}, but the manifests lead only to LSN {head}, \
                          {MIXED_TIMES}"
@@ -136,6 +143,12 @@ impl History {
         };
         let checks = objects.iter().copied().filter(has_commits).map(check);
         few_at_once(checks.collect()).await.map(drop)
+    }
+
+    async fn is_of_another_recovery(&self, object: ObjectId) -> Result<bool> {
+        let (list, key) = (self.store().get(NOT_RECOVERED).await?, object.key());
+        let mut lines = list.iter().flat_map(|it| it.bytes.split(|byte| *byte == b'\n'));
+        Ok(lines.any(|line| line == key.as_bytes()))
     }
 
     /// The LSNs that an object has of its volumes.

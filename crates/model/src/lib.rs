@@ -4,6 +4,7 @@
 //! interleaving; without any one of them it has a counterexample. A pause and a crash need no step
 //! of their own, since any process may simply not be scheduled.
 
+pub mod backups;
 pub mod bases;
 pub mod cancelled;
 pub mod commits;

@@ -144,6 +144,14 @@ model! {
 }
 
 model! {
+    backups::Backups,
+    needs_lists_before_reading: ListsBeforeReading,
+    needs_wins_its_number: WinsItsNumber,
+    needs_take_over_stores_spares: TakeOverStoresSpares,
+    needs_leaves_later_spares: LeavesLaterSpares,
+}
+
+model! {
     moves::Moves,
     needs_stops_answering: StopsAnswering,
     needs_drains: Drains,

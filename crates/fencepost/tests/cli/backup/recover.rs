@@ -224,14 +224,15 @@ async fn a_recovery_that_is_run_again_takes_no_older_generation_and_no_other_bac
     cut_short(&spare, "identity").await;
     back_up_twice();
     spare.0.fails(&from_far, "from another backup");
-    spare.0.fails(RECOVER, "newer commits");
+    assert_eq!(spare.0.succeeds(RECOVER)["generation"], 3);
+    assert_eq!(spare.0.volumes(), shell.volumes());
 
     spare.0.remove("").await;
     cut_short(&spare, "identity").await;
     shell.cluster.control().heal().await.unwrap();
     shell.await_flush().await;
     assert_eq!(shell.succeeds(&spare.backup())["generation"], 4);
-    assert_eq!(spare.0.succeeds(RECOVER)["generation"], 3);
+    assert_eq!(spare.0.succeeds(RECOVER)["generation"], 4);
     assert_eq!(spare.0.volumes(), shell.volumes());
 }
 
