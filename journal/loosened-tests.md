@@ -6,7 +6,7 @@ A model that wrote none of these changes judged each one. A test came back, unle
 
 | commit | change | verdict |
 |---|---|---|
-| 2f9673a0 | The planner's tests of thin hubs tell it their bandwidth, and one test went. | **It hid two failures.** Without that setting, the relief is taken back after each shrink delay, and links that are full only at times get none. `weak_hubs_keep_their_relief_although_the_bandwidth_is_not_set` and `links_that_are_full_only_at_times_get_relief_too` are expected to fail. No fix was tried. The tests of the learned figure itself stay out, as it no longer exists. |
+| 2f9673a0 | The planner's tests of thin hubs tell it their bandwidth, and one test went. | **It hid two failures.** Without that setting, the relief is taken back after each shrink delay, and links that are full only at times get none. `weak_hubs_keep_their_relief_although_the_bandwidth_is_not_set` and `links_that_are_full_only_at_times_get_relief_too` show them. [The first is fixed](bugs/thin-hubs-lose-their-lanes.md). The tests of the learned figure itself stay out, as it no longer exists. |
 | e96b2245 | A slow commit's put hangs, where it was refused. | Right. A node may give a refused put up, and the test is about a commit that is saved in the end. Its assertions and times are the same. |
 | 7f58dbb3 | A readiness test's outage spares the manifest. | Right. With all of `lanes/` out, the node waits for its store and never serves, so the test cannot ask it. That was tried again. |
 | fde8c49a | The random SQL writes no empty blobs. | **Narrower than it had to be.** Only an index on `substr` refuses them, as the manual says and `test_rare_values.py` checks. Each seed now also runs with empty blobs and a plain index. |

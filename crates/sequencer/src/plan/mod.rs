@@ -116,6 +116,9 @@ pub struct Planner {
     pub shunned: Vec<String>,
     weights: Weights,
     count: LaneCount,
+    /// The lanes that a load was given because fewer were full, for each that its aims call for. They
+    /// would otherwise look needless once they had helped. It adds none, as a fault may have been the cause.
+    relief_per_load: f64,
     suspects: Suspects,
     /// The hubs that have taken a shunned one's lane since shards last moved.
     second_homes: Vec<String>,
@@ -161,7 +164,8 @@ impl Planner {
         let can_spare = |load| count > fewest && !is_short(load, count - 1);
         let grown = self.count.growth(count, usable).unwrap_or(0).clamp(fewest, Shard::COUNT);
         let enough = lanes_for(needed.max(offered)).max(fewest);
-        let shrunk = self.count.shrinkage(now, aims.shrink_delay, count, enough);
+        let kept = enough.max(lanes_for(load * self.relief_per_load).min(usable));
+        let shrunk = self.count.shrinkage(now, aims.shrink_delay, count, kept);
         let misplaced = Vec::from_iter(lanes.iter().filter(|lane| self.is_shunned(&lane.node)));
         let lacks_hubs = !misplaced.is_empty() && count > enough.max(usable);
         let skew_at = if self.count.is_rising() { SKEW_RISING_AT } else { SKEW_AT };
@@ -197,6 +201,11 @@ impl Planner {
         if plan.is_some() {
             self.count.shards_moved(wanted == count);
             self.second_homes.clear();
+            if wanted > count.max(fewest) && relief.is_some() && !counts_refusals {
+                self.relief_per_load = (wanted as f64 / load).min(RELIEF_MAX);
+            } else if shrunk.is_some_and(|lanes| lanes <= enough) {
+                self.relief_per_load = 0.0;
+            }
         }
         plan
     }

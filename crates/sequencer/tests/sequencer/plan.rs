@@ -290,7 +290,6 @@ fn lanes_that_refuse_commits_get_relief_although_the_bandwidth_is_not_set() {
 }
 
 #[test]
-#[should_panic(expected = "the lanes do not rest")]
 fn weak_hubs_keep_their_relief_although_the_bandwidth_is_not_set() {
     for capacity in [3000.0, 1200.0] {
         let mut cluster = Cluster::thin(capacity);
@@ -298,6 +297,10 @@ fn weak_hubs_keep_their_relief_although_the_bandwidth_is_not_set() {
         (0..20).for_each(|_| _ = cluster.look(&trade(15_000.0)));
         assert!(!cluster.is_any_full(&trade(15_000.0)));
         assert_eq!(cluster.changes(&trade(15_000.0)), 0, "the lanes do not rest");
+        cluster.changes(&trade(5000.0));
+        assert!(!cluster.is_any_full(&trade(5000.0)));
+        cluster.changes(&trade(0.0));
+        assert_eq!(cluster.homes.len(), 1);
     }
 }
 
