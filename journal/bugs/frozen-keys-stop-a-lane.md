@@ -6,5 +6,9 @@
 - **Cause:** Only eight slots can hold a batch. A successor cannot go round them, since any may hold a batch that was acknowledged. Only the manifest says where the log begins,
   and only its replacement takes the old sequencer's right to delete slots. So in this format, no takeover is safe without those keys.
 - **Tests:** `a_lane_sells_past_eight_frozen_slots_in_a_row` and `a_lane_is_taken_while_its_manifest_is_frozen` are expected to fail. They fail outright if the stall outlasts the freeze by 3 s.
+- **By chance:** The simulator's `frozen-store --warmup 9` freezes a quarter of the keys for 10 s. It stalled its lane until the thaw on 3 of 400 seeds of 009230e7: 128, 253 and 305, for 2 to 5 s.
+  In each, the epoch's keys had a run of eight or nine on the frozen machine. No sale failed. Any change that draws other random numbers so has about one chance in a hundred of failing the test `frozen_store`.
 - **Attempt:** Sixteen slots may hold a batch. The first stall then took under 1 s on seven seeds, and still 20.5 s on one, which was not traced. The second did not change. It was not kept, as it changes the stored format and only moves the limit.
 - **Not built:** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.
+  If it died before that write, the next audit, 0.5's too, would find a segment that is ahead of the log, and take that for damage. It could instead drop the stuck batches by raising the floor, and store them again.
+  But a backup may have read their slots by then. Either way the manifest is frozen one time in four, and a flush on such a store takes longer than the test's 0.5 s.
