@@ -14,3 +14,17 @@ It does not after other statements that fail, since a full-text table may then h
 **Cost.** One test of a flag for each statement.
 
 **Test.** `crates/sql/tests/test_sql_failed_schemas.py`. All six cases failed before.
+
+## In the extension
+
+**How it showed.** A program caught a failed `ALTER` inside `with db:`. After another connection had changed the schema, its writes went into the wrong columns.
+
+**Cause.** SQLite keeps the unsaved schema under the next cookie, which the other's change then made the real one.
+
+**Fix.** Before it shows a new cookie, the extension reads the one that SQLite has parsed from an `EXPLAIN`, and shows a higher one.
+
+**Attempt.** A large step after any write also worked, but `PRAGMA schema_version` then differed from a file's in plain use.
+
+**Cost.** One more statement at each foreign change of the schema.
+
+**Test.** `test_no_row_is_written_by_the_schema_of_a_failed_alter`.

@@ -89,3 +89,18 @@ def test_the_next_transaction_finds_the_table(commands, till, end, first):
     till.execute("BEGIN")
     till.execute(first).fetchall()
     assert till.execute(TABLES).fetchall() == [("sales",), ("stock",)]
+
+
+@pytest.mark.parametrize("change", [STOCK, "VACUUM"])
+@pytest.mark.parametrize("first", ["", "BEGIN IMMEDIATE", "PRAGMA data_version"])
+def test_no_row_is_written_by_the_schema_of_a_failed_alter(commands, till, change, first):
+    commands.values("CREATE TABLE sales(till, pence); CREATE VIEW tills AS SELECT till FROM sales")
+    till.execute("BEGIN IMMEDIATE")
+    with pytest.raises(sqlite3.OperationalError, match="view"):
+        till.execute("ALTER TABLE sales DROP till")
+    till.commit()
+    commands.values(change)
+    till.execute(first).fetchall()
+    till.execute("INSERT INTO sales(pence) VALUES (250)")
+    till.commit()
+    assert commands.values("SELECT pence FROM sales") == [250]

@@ -240,6 +240,7 @@ impl Session {
         if memory::is_late() {
             return Err(Failure::too_slow());
         }
+        self.connection.end_leftover_lock()?;
         let is_autocommit = self.connection.is_autocommit();
         self.is_read_only &= !is_autocommit;
         self.goes_on &= !is_autocommit;
@@ -439,6 +440,7 @@ impl Session {
     /// Ends a request. All that it has committed becomes one proposal.
     pub fn finish(&mut self, id: &CommitId) -> Result<Ending, Failure> {
         self.offered = None;
+        self.connection.end_leftover_lock()?;
         let source = self.connection.disk().source.as_ref();
         self.mixing.finish(source.is_some_and(|source| source.head.exists()))?;
         if self.connection.is_autocommit() {

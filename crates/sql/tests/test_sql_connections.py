@@ -173,3 +173,13 @@ def test_a_transaction_that_has_missed_a_table_stays_at_that_state(stream):
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
         writer.run("CREATE TABLE first_opening(day)", "COMMIT")
     assert reader.run("COMMIT", TEA)[1] == [(10,)]
+
+
+def test_a_failed_write_to_an_r_tree_makes_no_read_stale(till, stream):
+    till.run("CREATE VIRTUAL TABLE areas USING rtree(id, a, b)", "INSERT INTO areas SELECT 1, 1, 2")
+    # This writer's connection then moves the other's to those of the readers.
+    till.run("BEGIN IMMEDIATE")
+    with pytest.raises(SqlError, match="CONSTRAINT"):
+        stream().run("UPDATE areas SET a = 9")
+    till.run(SELL, "COMMIT")
+    assert [stream().one(TEA) for _ in range(3)] == [9] * 3

@@ -81,6 +81,16 @@ impl Lens {
         self.accept(state, schema);
     }
 
+    /// Has the cookie pass the one under which SQLite has parsed its schema. After a failed `ALTER`
+    /// that may be one which no state had, with a schema that was never saved.
+    pub fn distrust(&mut self, parsed: Option<u32>) {
+        self.old_cookie = self.old_cookie.max(parsed);
+    }
+
+    pub fn is_about_to_pass(&self) -> bool {
+        self.old_cookie.is_some()
+    }
+
     /// Notes that SQLite has committed a first page of its own, whose cookie began again at 0.
     pub fn start_again(&mut self) {
         self.old_cookie = self.last.as_ref().map(|(shown, _)| *shown).filter(|shown| *shown > 0);

@@ -255,6 +255,14 @@ impl Connection {
         Ok(())
     }
 
+    /// SQLite keeps its read lock when it rolls back a write to an R-tree, until the next read ends.
+    pub fn end_leftover_lock(&mut self) -> Result<(), Failure> {
+        if self.is_autocommit() && self.transaction_state() == sys::SQLITE_TXN_READ {
+            self.run_own(c"PRAGMA schema_version")?;
+        }
+        Ok(())
+    }
+
     /// Ties an open transaction to its state. SQLite takes no lock to say "no such table", though that
     /// tells of the state too.
     pub fn count_as_read(&mut self) -> Result<(), Failure> {

@@ -2,6 +2,7 @@
 
 mod autocommit;
 mod indexes;
+mod leftover;
 mod mapped;
 mod misses;
 mod others;
@@ -23,7 +24,7 @@ use libsqlite3_sys as sys;
 
 use crate::{
     fault::{Fault, Result},
-    ffi::{Connection, Mark},
+    ffi::{Connection, Leftover, Mark},
     lens::{self, Lens},
     note::Note,
     options::Options,
@@ -70,6 +71,8 @@ pub struct Database {
     phase: Phase,
     /// Held while SQLite has its write lock.
     claim: Option<Bound<Claim>>,
+    /// Set while the read lock may have outlived its transaction.
+    leftover: Option<Leftover>,
     draft: Draft,
     lens: Lens,
     indexes: Indexes,
@@ -134,6 +137,7 @@ impl Database {
             read_only,
             phase: Phase::Unlocked,
             claim: None,
+            leftover: None,
             draft: Draft::default(),
             lens: Lens::default(),
             indexes: Indexes::default(),
@@ -260,7 +264,7 @@ impl Database {
     /// SQLite keeps its cache only for the very state that it last saw, and its schema for as long
     /// as [`Schema::survives`].
     fn show(&mut self) -> Result<()> {
-        let state = self.state().clone();
+        let (state, last_cookie) = (self.state().clone(), self.lens.cookie(&self.shown));
         if !state.is(&self.shown.head) || !self.has_locked {
             let schema = Schema::read(|page| self.stored_page(page))?;
             self.warn_of_encoding(&state);
@@ -271,6 +275,9 @@ impl Database {
         }
         self.start_guarding();
         self.lens.renew_for_check(|| self.connection.checks_virtual_tables());
+        if self.lens.is_about_to_pass() || self.lens.cookie(&self.shown) != last_cookie {
+            self.lens.distrust(self.connection.parsed_cookie(last_cookie));
+        }
         self.sqlite_is_stale |= self.lens.pass_old_cookies(&self.shown);
         let has_pages = self.shown.first.as_deref().is_some_and(header::is_sqlite);
         self.sqlite_is_mistaken = self.sqlite_has_pages.replace(has_pages) != Some(has_pages);
@@ -494,6 +501,7 @@ impl Database {
     pub fn unlock_writing(&mut self) {
         if self.claim.take().is_some() {
             self.note.end();
+            self.watch_for_leftover();
             self.indexes.has_reindexed = false;
             if matches!(self.phase, Phase::Turn(_))
                 && let Err(fault) = self.confirm()
@@ -510,7 +518,7 @@ impl Database {
 
     pub fn unlock(&mut self) {
         self.unlock_writing();
-        self.phase = Phase::Unlocked;
+        (self.phase, self.leftover) = (Phase::Unlocked, None);
         self.durable.end_read_ahead();
         self.mapped.forget();
         if std::mem::take(&mut self.serialized).is_blank {

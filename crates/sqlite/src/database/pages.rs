@@ -22,6 +22,7 @@ impl Database {
     /// In exclusive locking mode nothing else is heard of a new statement, which starts at a root.
     pub fn will_use(&mut self, offset: u64) -> Result<()> {
         let checked = self.end_guess().and_then(|()| {
+            self.check_leftover()?;
             if self.is_attached_root(page_number(offset))? {
                 self.connection
                     .check_unlocking()

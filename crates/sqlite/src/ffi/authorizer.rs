@@ -8,6 +8,8 @@
 //! A connection has one authorizer, and no call tells whether it is set. So the extension sets its
 //! own only as a connection opens, when it cannot displace the application's. Where the pragma
 //! gets past, `database/uncached.rs` refuses the next read.
+//!
+//! It is also the first to hear of the statement after a [lock that is left over](super::leftover).
 
 use std::ffi::{c_char, c_int, c_void};
 
@@ -30,6 +32,10 @@ pub(super) unsafe extern "C" fn authorize(
 ) -> c_int {
     let is = |word, wanted| unsafe { text(word) }.is_some_and(|it| it.eq_ignore_ascii_case(wanted));
     let db = db.cast();
+    // A pragma may be the extension's own, in the middle of a call to a volume.
+    if action != sys::SQLITE_PRAGMA {
+        Connection::of(&db).end_leftover_lock();
+    }
     if action == sys::SQLITE_PRAGMA
         && schema.is_null()
         && is(name, "locking_mode")

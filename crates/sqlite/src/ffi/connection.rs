@@ -96,6 +96,17 @@ impl Connection {
         }
     }
 
+    /// Whether blobs are all that runs beside the statement that is ending.
+    pub fn keeps_lock_only_for_blobs(&self) -> bool {
+        self.has_open_blob() && self.running().filter(|it| kind(*it) != Kind::Blob).count() == 1
+    }
+
+    /// One that is just being opened does not count.
+    pub fn has_open_blob(&self) -> bool {
+        let is_blob = |statement| unsafe { (api().sqlite3_sql)(statement) }.is_null();
+        self.running().any(|statement| is_blob(statement) && progress(statement).1 > 0)
+    }
+
     pub fn is_writing_blob(&self) -> bool {
         self.running().any(|statement| writes(statement) && kind(statement) == Kind::Blob)
     }

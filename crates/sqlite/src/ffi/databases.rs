@@ -225,7 +225,7 @@ impl Connection {
         names.map(|name| unsafe { CStr::from_ptr(name) }.into()).collect()
     }
 
-    fn name(&self) -> Option<CString> {
+    pub(super) fn name(&self) -> Option<CString> {
         self.names().into_iter().find(|name| self.is_volume(name))
     }
 

@@ -32,7 +32,7 @@ impl Connection {
         let before = IS_EXPLAINING.replace(true);
         let prepared = self.prepare(&explain);
         IS_EXPLAINING.set(before);
-        match prepared.and_then(|program| unsafe { words(program) }) {
+        match prepared.and_then(|program| unsafe { words(program, word) }) {
             Ok(words) => Ok(words.join(" ")),
             Err(code) if code & 0xff == sys::SQLITE_ERROR => Ok("unknown".into()),
             Err(_) => unsafe {
@@ -43,8 +43,11 @@ impl Connection {
     }
 }
 
-/// Runs an `EXPLAIN`, and finalizes it.
-unsafe fn words(program: *mut sys::sqlite3_stmt) -> std::result::Result<Vec<String>, i32> {
+/// Runs an `EXPLAIN`, and finalizes it. `word` gets each opcode with its operands.
+pub(super) unsafe fn words<T>(
+    program: *mut sys::sqlite3_stmt,
+    word: fn(&str, [&str; 3]) -> Option<T>,
+) -> std::result::Result<Vec<T>, i32> {
     let mut words = Vec::new();
     unsafe {
         while (api().sqlite3_step)(program) == sys::SQLITE_ROW {

@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use fencepost_dbfile::file::{Reporting, call, file, methods};
 use libsqlite3_sys as sys;
 
-use super::{api, effects, give, report, text};
+use super::{api, effects, give, report, schema, text};
 use crate::{database::Database, fault::Fault, journal::Journal, pragma};
 
 impl Reporting for Journal {
@@ -66,6 +66,9 @@ unsafe extern "C" fn lock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int
 }
 
 unsafe fn lock_to_read(handle: *mut sys::sqlite3_file) -> c_int {
+    if schema::forbids_locks() {
+        return sys::SQLITE_LOCKED;
+    }
     let connection = unsafe { file::<Database>(handle) }.start_uncaching();
     let outcome = connection.map(|connection| connection.turn_cache_off());
     let lock = |db: &mut Database| {
@@ -76,6 +79,10 @@ unsafe fn lock_to_read(handle: *mut sys::sqlite3_file) -> c_int {
 }
 
 unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
+    // SQLite unlocks after a lock that has failed, too.
+    if schema::forbids_locks() {
+        return sys::SQLITE_OK;
+    }
     let database = unsafe { file::<Database>(handle) };
     if level == sys::SQLITE_LOCK_SHARED {
         database.unlock_writing()
@@ -151,6 +158,9 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
         if name == "fencepost_error" {
             *words = give(file::<Database>(handle).last_error.as_deref().unwrap_or_default());
             return sys::SQLITE_OK;
+        }
+        if !pragma::OWN.contains(&name.as_str()) {
+            file::<Database>(handle).connection.clone().end_leftover_lock();
         }
         let outcome = match (name.as_str(), text(*words.add(2))) {
             ("fencepost_effects", Some(sql)) => {

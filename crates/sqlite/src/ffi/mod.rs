@@ -11,6 +11,7 @@ mod decimals;
 mod effects;
 mod functions;
 pub mod javascript;
+mod leftover;
 mod methods;
 mod one_pool;
 mod python;
@@ -27,6 +28,7 @@ use std::{
 
 pub use connection::{Connection, Progress};
 pub use decimals::{Probe, decimals};
+pub use leftover::Leftover;
 use libsqlite3_sys as sys;
 use routines::api;
 pub use schema::Mark;

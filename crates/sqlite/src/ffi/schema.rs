@@ -1,10 +1,11 @@
 //! For the answers that SQLite gives from its copy of the schema, with no lock on the volume.
 
-use std::ffi::{c_int, c_uint};
+use std::cell::Cell;
+use std::ffi::{CString, c_int, c_uint};
 
 use libsqlite3_sys as sys;
 
-use super::{Connection, api, methods};
+use super::{Connection, api, effects::words, methods};
 use crate::fault::Result;
 
 /// A number in the temporary database that no program has a use for.
@@ -18,7 +19,34 @@ pub struct Mark {
     version: c_uint,
 }
 
+thread_local! {
+    static FORBIDS_LOCKS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a volume is borrowed, and the statement that is being prepared must load no schema.
+pub(super) fn forbids_locks() -> bool {
+    FORBIDS_LOCKS.get()
+}
+
 impl Connection {
+    /// The cookie of SQLite's copy of the volume's schema, if it has one. If an authorizer hides it,
+    /// this is the cookie that one failed change would leave after the `last`.
+    pub fn parsed_cookie(&self, last: u32) -> Option<u32> {
+        let name = self.name().filter(|_| !self.is_loading_schema())?;
+        let name = name.to_string_lossy().replace('"', "\"\"");
+        let query = CString::new(format!("EXPLAIN SELECT 1 FROM \"{name}\".sqlite_master")).ok()?;
+        FORBIDS_LOCKS.set(true);
+        let prepared = self.prepare(&query);
+        FORBIDS_LOCKS.set(false);
+        let cookie = |opcode: &str, [.., cookie]: [&str; 3]| {
+            cookie.parse().ok().filter(|_| opcode == "Transaction").map(i32::cast_unsigned)
+        };
+        match prepared {
+            Ok(program) => unsafe { words(program, cookie) }.ok()?.pop(),
+            Err(code) => (code == sys::SQLITE_AUTH).then_some(last.wrapping_add(1)),
+        }
+    }
+
     /// `None` if the connection may not write, as with `query_only`.
     pub fn mark_transaction(&self) -> Option<Mark> {
         let last: c_int = self.column(NUMBER).ok()??.parse().ok()?;

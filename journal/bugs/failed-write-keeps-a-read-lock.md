@@ -1,0 +1,11 @@
+# After a failed write to an R-tree or to FTS5, the next read was stale
+
+- **Found by:** an independent test of the clients, by a model. The model that fixed it found FTS5.
+- **How it showed:** A write to an R-tree failed a constraint. The connection's next read, of any table and however much later, missed the commits since. On a node that was another client's read.
+  With SQLite 3.38 to 3.45 the same followed a failed `UNIQUE` in a table whose trigger fills an FTS5 index.
+- **Cause:** Those modules have a blob open while they write. SQLite rolls back before they close it, keeps the read lock for its sake, and frees that only when another read ends. On a file the lock keeps writers out instead.
+- **Fix:** A node ends such a lock before each statement, and at the end of a request. The extension sees the blob as the write lock ends, and has every statement prepared again. Its authorizer, or the next pragma, then ends the lock.
+- **Rejected:** Closing the blob during the rollback. Nothing tells it from one of the program's, whose next read would then crash.
+- **Tests:** `tests/sqlites/test_leftover_locks.py` and `test_a_failed_write_to_an_r_tree_makes_no_read_stale`.
+- **Cost:** A plain driver's connection without our authorizer is first heard at its next page. That statement fails once with `SQLITE_IOERR` if the volume has changed.
+- **Left, by reading:** Such a connection can still get one stale answer from a schema that fits the first page, of whose use SQLite tells nothing.
