@@ -168,3 +168,20 @@ def test_a_command_waits_for_nodes_that_restart(commands, start_cluster):
             head.wait(1)
         node.start()
         assert head.wait() == 0
+
+
+def test_a_command_waits_for_a_node_that_is_paused(commands, start_cluster):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", SHOP)
+    node.pause()
+    options = "--node", node.url, "--timeout", "60"
+    # One goes in frames, and one over gRPC.
+    with (
+        commands.start("head", "shop", *options) as head,
+        commands.start("volumes", *options) as listing,
+    ):
+        with pytest.raises(subprocess.TimeoutExpired):
+            listing.wait(7)
+        node.resume()
+        assert (head.wait(), listing.wait()) == (0, 0)

@@ -86,7 +86,7 @@ impl Client {
         Self { shows_unsaved: true, ..self }
     }
 
-    /// The same client, whose first call too waits for its timeout while no node accepts connections.
+    /// The same client, whose first call too waits for its timeout while its nodes are absent or silent.
     #[must_use]
     pub fn waiting_for_start(self) -> Self {
         self.nodes.retries.await_start();

@@ -320,6 +320,12 @@ fn is_absent(error: &ErrorKind) -> bool {
     matches!(error, ErrorKind::Unavailable(why) if causes.iter().any(|cause| why.contains(cause)))
 }
 
+/// This is how one looks that is paused, or whose machine is off.
+fn is_silent(error: &ErrorKind) -> bool {
+    let causes = ["did not answer in time", "timed out", "deadline has elapsed"];
+    matches!(error, ErrorKind::Unavailable(why) if causes.iter().any(|cause| why.contains(cause)))
+}
+
 fn is_within(time: Duration, at: Option<Instant>) -> bool {
     at.is_some_and(|at| at.elapsed() < time)
 }
@@ -392,8 +398,9 @@ impl State {
             _ if !error.is_transient() => None,
             0 => Some(Duration::ZERO),
             // Nodes that have never answered are more likely mistyped than restarting.
-            _ => (self.has_had_answer || (self.awaits_start && is_absent(error)))
-                .then(|| PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8)))),
+            _ => (self.has_had_answer
+                || (self.awaits_start && (is_absent(error) || is_silent(error))))
+            .then(|| PAUSE_MAX.min(PAUSE_MIN * (1 << (rounds - 1).min(8)))),
         }
     }
 }
