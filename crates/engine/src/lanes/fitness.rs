@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::Running;
+use crate::transport::{trial_key, try_put};
 
 /// A lane probes when it starts, and then this often if it has stored a slot since.
 const PROBE_GAP: Duration = Duration::from_secs(3);
@@ -57,7 +58,7 @@ impl Fitness {
 
     /// Ends the lane once a probe fails. One that gets no answer holds nothing up.
     pub async fn watch(self: Arc<Self>, lane: Arc<Running>) {
-        let (key, mut probed_at) = (probe_key(lane.lane), None);
+        let (key, mut probed_at) = (trial_key(lane.lane), None);
         let fault = loop {
             let pause = sleep(PROBE_GAP);
             let slots = Some(lane.core.lock().sequencer.slots_durable());
@@ -91,11 +92,7 @@ impl Fitness {
     }
 }
 
-fn probe_key(lane: Lane) -> String {
-    format!("probes/lane-{lane}")
-}
-
 async fn writes_soon(store: &Store, lane: Lane) -> bool {
     let time = TRIAL_TIME.max(store.usual_time(RequestKind::Get) * TRIAL_READS);
-    matches!(timeout(time, store.create(&probe_key(lane), "A trial.\n".into())).await, Ok(Ok(_)))
+    matches!(timeout(time, try_put(store, lane)).await, Ok(Ok(())))
 }

@@ -15,3 +15,4 @@ pub use detector::{Detector, Health, PATIENCE_MAX, PATIENCE_MIN};
 pub use fencepost_wire::encoding::{decode, encode};
 pub use fencepost_wire::{Versions, peers::*};
 pub use pipe::{Inbox, Outbox, Pipe};
+pub use reach::{trial_key, try_put};

@@ -2,10 +2,12 @@
 //!
 //! A read stands in for a ping, and the failure detector judges its delays like any peer's.
 //! It reads only when it is asked, so a cluster whose calls are quick makes no request for this.
+//! While the node's puts go unanswered, one must succeed too, as large commits are uploaded where they run.
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::Store;
+use fencepost_bucket::{RequestCounts, Store};
+use fencepost_core::{Lane, Result};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -19,6 +21,8 @@ pub struct Reach {
     health: Arc<Health>,
     /// Its times are those of the failure detector's clock.
     probe: Mutex<Option<Probe>>,
+    /// The store's counts when a put was last seen to have been answered.
+    counts: Mutex<RequestCounts>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +33,7 @@ enum Probe {
 
 impl Reach {
     pub fn new(store: Store, health: Arc<Health>) -> Arc<Self> {
-        Arc::new(Self { store, health, probe: Mutex::default() })
+        Arc::new(Self { store, health, probe: Mutex::default(), counts: Mutex::default() })
     }
 
     /// Whether the store has not answered for long. A store that asks for fewer requests answers.
@@ -50,7 +54,7 @@ impl Reach {
         probe.take_if(|it| matches!(*it, Probe::AnsweredAt(at) if now >= at + PING_PATIENCE));
         *probe.get_or_insert_with(|| {
             self.store.host().detach(async move {
-                while reach.store.get(PROBE_KEY).await.is_err() {
+                while reach.try_store().await.is_err() {
                     sleep(PING_PATIENCE).await;
                 }
                 reach.health.took(reach.health.now() - now);
@@ -59,4 +63,26 @@ impl Reach {
             Probe::SentAt(now)
         })
     }
+
+    async fn try_store(&self) -> Result<()> {
+        self.store.get(PROBE_KEY).await?;
+        if self.are_puts_unanswered() { try_put(&self.store, Lane::FIRST).await } else { Ok(()) }
+    }
+
+    fn are_puts_unanswered(&self) -> bool {
+        let (now, before) = (self.store.counts(), &mut *self.counts.lock());
+        if now.puts_answered > before.puts_answered {
+            *before = now;
+        }
+        now.puts > before.puts
+    }
+}
+
+pub fn trial_key(lane: Lane) -> String {
+    format!("probes/lane-{lane}")
+}
+
+/// Succeeds if a put is answered, whether or not its key was free.
+pub async fn try_put(store: &Store, lane: Lane) -> Result<()> {
+    store.create(&trial_key(lane), "A trial.\n".into()).await.map(drop)
 }

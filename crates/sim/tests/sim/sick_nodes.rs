@@ -61,6 +61,26 @@ fn a_home_without_its_store_is_given_up_only_by_a_node_that_has_it() {
 }
 
 #[test]
+fn a_home_whose_uploads_hang_is_given_up_until_it_can_write() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (sick, guest) = (others[0], cluster.node(others[1]));
+        let (homes, home): (&dyn Homes, _) = (guest.engine.homes().unwrap(), format!("n{sick}"));
+        let gives_up = async || guest.wait(timeout(ms(6000), homes.give_up(&home))).await.unwrap();
+        let fate = dice::pick(&[Fate::Refused, Fate::Lost]);
+        let is_its_put = move |it: Request<'_>| it.node == sick && it.kind == Kind::Put;
+        let trap = Trap::new(cluster, is_its_put, move |_, _| Some(fate.clone()));
+        let (node, large) = (cluster.node(sick), whole_pages(&clients, 0..300));
+        let (_, given_up) = futures::join!(clients.commit(&node, &large), gives_up());
+        assert!(given_up.is_ok());
+        trap.release().await;
+        sleep(ms(15_000)).await;
+        let (saved, given_up) = futures::join!(clients.commit(&node, &large), gives_up());
+        assert!(saved.unwrap().is_ok() && given_up.is_err());
+    });
+}
+
+#[test]
 fn a_hub_that_reads_the_bucket_but_cannot_write_it_gets_no_lane_until_it_can() {
     let setup = || Setup::nodes(3).configured(|_, config| config.lanes_min = 3);
     script(setup, async |clients| {
