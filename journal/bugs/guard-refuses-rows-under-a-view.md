@@ -8,4 +8,6 @@
 - **Fix:** `dbfile::results` matches each result with its name by its place, from both ends if there is a `*`. Conditions of `CASE`, `iif` and `WHERE` are left out. A path of `json_each` limits the members that count.
 - **Tests:** `test_results_count_by_their_places_and_not_by_conditions` and the two after it, in `tests/sqlites/test_full_text.py`. Each form is tried with a text, which must pass, and a rare real, which must not.
 - **A review of the fix,** by another model, found that it missed a `UNION` whose first name stands in parentheses or before `COLLATE`, and that a renamed `*` still stood for all columns. Names now pass over both, and a `*` of one table or view is spelled out.
-- **Cost:** The trace still errs towards refusing. A renamed `*` over a join, a subquery or a `WITH` stands for all columns, and a path that ends in `[0]`, or none, for all members. An untidy real in any of those is left to the nodes.
+- **Second fix:** A `*` is now also spelled out over joins, subqueries and `WITH`, without the columns that `USING` or `NATURAL` share. `test_each_place_of_a_renamed_star_counts_by_itself` asks SQLite which places hold a real.
+- **Cost:** The trace still errs towards refusing, so an untidy real is left to the nodes in these cases. A renamed `*` stands for all columns over a virtual table, a join in parentheses, or a `RIGHT` or `FULL` join that shares columns.
+  A path that ends in `[0]` stands for all members. Expected to fail: `test_a_real_beside_the_element_that_is_walked_passes`.

@@ -1,5 +1,6 @@
 """A full-text index keeps no word of a real that a till and a node print differently."""
 
+import sqlite3
 from random import Random
 
 import pytest
@@ -124,6 +125,44 @@ def test_results_count_by_their_places_and_not_by_conditions(
         assert "SQL over HTTP" in refusal(insert)
     else:
         assert till.execute(insert).rowcount == 1
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT *, kg * 2.5 FROM aisles JOIN items ON aisles.id = items.id",
+        "SELECT * FROM aisles a, main.items AS i WHERE a.id = i.id",
+        "SELECT * FROM aisles LEFT JOIN items USING (id)",
+        "SELECT * FROM aisles NATURAL LEFT OUTER JOIN items",
+        "SELECT i.*, aisles.* FROM aisles CROSS JOIN items i USING (id)",
+        "SELECT * FROM (SELECT *, kg * 2.5 FROM (SELECT name, price, kg FROM items)), aisles",
+        "WITH t AS (SELECT * FROM items), u(x) AS (VALUES (1)) SELECT * FROM u, t",
+        "WITH aisles AS (SELECT price, name FROM items) SELECT * FROM aisles",
+    ],
+    ids=["on", "comma", "using", "natural", "qualified", "subquery", "with", "namesake"],
+)
+def test_each_place_of_a_renamed_star_counts_by_itself(till, refusal, query):
+    insert = "INSERT INTO items VALUES (1, 'tea', 1.1 * 1.1, 1.1 * 1.1)"
+    till.executescript(f"""{ITEMS} CREATE TABLE aisles(id INTEGER PRIMARY KEY, sign TEXT);
+        BEGIN; INSERT INTO aisles VALUES (1, 'drinks'); {insert}""")
+    [row] = till.execute(query)
+    till.rollback()
+    columns = [f"c{place}" for place in range(len(row))]
+    till.execute(f"CREATE VIEW shelf({', '.join(columns)}) AS {query}")
+    for column, value in zip(columns, row, strict=True):
+        till.execute(f"CREATE VIRTUAL TABLE search USING fts5({column}, content=shelf)")
+        if isinstance(value, float):
+            assert "SQL over HTTP" in refusal(insert), column
+        else:
+            till.execute(insert)
+        till.executescript("DROP TABLE search; DELETE FROM items")
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="only a key limits what counts")
+def test_a_real_beside_the_element_that_is_walked_passes(commands, till):
+    commands.values(f"""{ITEMS} CREATE VIRTUAL TABLE search USING fts5(tag, content='');
+        CREATE {ADDED} SELECT value FROM json_each(new.name, '$[0]'); END""")
+    till.execute("""INSERT INTO items(name) VALUES ('[["tea"], 51.50735091234567]')""")
 
 
 @pytest.mark.parametrize(

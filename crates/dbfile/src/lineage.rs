@@ -3,6 +3,8 @@
 //! It goes by names alone. A name stands for each column, result or virtual column that is called so, in
 //! any table or view that the query names. So it may find too many.
 
+pub mod sources;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::column::{column_names, virtual_columns};
@@ -12,6 +14,7 @@ use crate::results::{self, Row, is_star, matched, without_conditions};
 use crate::schema::Entry;
 use crate::uses::{Source, Use, Uses};
 use crate::words::{folded, is, lexemes, list, unquoted};
+use sources::{Origin, joined, of_with};
 
 /// What makes one real of another.
 const ARITHMETIC: [&str; 6] = ["+", "-", "*", "/", "round", "sum"];
@@ -19,7 +22,7 @@ const ARITHMETIC: [&str; 6] = ["+", "-", "*", "/", "round", "sum"];
 const TO_REAL: [&str; 7] = ["avg", "double", "float", "julianday", "pow", "real", "sqrt"];
 /// A node does this for an import, so its work is bounded. A step is about one word.
 const STEPS_MAX: usize = 1 << 20;
-/// A `*` is followed through this many views.
+/// A `*` is followed through this many views and subqueries.
 const VIEWS_DEEP_MAX: usize = 8;
 
 /// What is done with the columns of each table. Names are in lower case, and some are no column's.
@@ -61,24 +64,29 @@ impl<'a> Lineage<'a> {
         if self.steps <= STEPS_MAX { Ok(()) } else { Err(Tangled) }
     }
 
-    /// A statement with the columns in the place of each `*` that stands for one table or view.
+    /// A statement with the columns in the place of each `*`, as far as they are known.
     pub fn spelled_out(&mut self, words: &[&'a str]) -> Result<Vec<&'a str>, Tangled> {
-        self.spell_out(words, VIEWS_DEEP_MAX)
+        self.spell_out(words, words, VIEWS_DEEP_MAX)
     }
 
-    fn spell_out(&mut self, words: &[&'a str], depth: usize) -> Result<Vec<&'a str>, Tangled> {
+    /// `words` are a part of `statement`.
+    fn spell_out(
+        &mut self,
+        words: &[&'a str],
+        statement: &[&'a str],
+        depth: usize,
+    ) -> Result<Vec<&'a str>, Tangled> {
         let mut stars = HashMap::<_, Vec<_>>::new();
-        // A `WITH` can hide a table behind its own name.
-        let is_plain = depth > 0 && !words.iter().any(|word| is(word, "WITH"));
-        for mut at in (0..words.len()).filter(|at| is_plain && is(words[*at], "SELECT")) {
-            self.spend(results::before_from(&words[at + 1..]).len())?;
-            let Some((results, source)) = results::of_one_source(&words[at + 1..]) else {
-                continue;
-            };
+        for mut at in (0..words.len()).filter(|at| depth > 0 && is(words[*at], "SELECT")) {
+            let (results, rest) =
+                words[at + 1..].split_at(results::before_from(&words[at + 1..]).len());
+            self.spend(results.len())?;
             for result in list(results) {
                 at += result.len() + 1;
                 if is_star(result) {
-                    stars.extend(self.columns_of(&source, depth - 1)?.map(|it| (at - 1, it)));
+                    stars.extend(
+                        self.star(result, rest, statement, depth - 1)?.map(|it| (at - 1, it)),
+                    );
                 }
             }
         }
@@ -89,17 +97,67 @@ impl<'a> Lineage<'a> {
         Ok(words.iter().enumerate().flat_map(spell).collect())
     }
 
-    fn columns_of(&mut self, source: &str, depth: usize) -> Result<Option<Vec<&'a str>>, Tangled> {
-        let Some(entry) = self.named.get(source).copied() else { return Ok(None) };
-        self.spend(entry.sql.len() / 2)?;
-        let words = lexemes(&entry.sql);
-        let columns = if entry.kind == "view" {
-            let words = self.spell_out(&words, depth)?;
-            let view = results::queries(&words, |steps| self.spend(steps))?.pop();
-            view.unwrap_or_default().header().iter().map(|entry| results::name(entry)).collect()
-        } else {
-            // Those of a virtual table are for its module to say.
-            entry.root.map(|_| column_names(&words)).unwrap_or_default()
+    fn star(
+        &mut self,
+        star: &[&str],
+        from: &[&'a str],
+        statement: &[&'a str],
+        depth: usize,
+    ) -> Result<Option<Vec<&'a str>>, Tangled> {
+        self.spend(from.len())?;
+        let only = if let [.., alias, ".", _] = star { Some(folded(alias)) } else { None };
+        let (mut all, mut earlier) = (Vec::new(), HashSet::new());
+        for part in joined(from).unwrap_or_default() {
+            if only.is_some() && only != part.alias {
+                continue;
+            }
+            let Some(columns) = self.columns_of(part.origin, statement, depth)? else {
+                return Ok(None);
+            };
+            self.spend(columns.len() * (1 + part.using.len()))?;
+            let is_shared =
+                |name| part.using.contains(&name) || (part.is_natural && earlier.contains(&name));
+            all.extend(columns.iter().filter(|it| only.is_some() || !is_shared(folded(it))));
+            earlier.extend(names(&columns));
+        }
+        Ok(Some(all).filter(|all| !all.is_empty()))
+    }
+
+    fn columns_of(
+        &mut self,
+        origin: Origin<'_, 'a>,
+        statement: &[&'a str],
+        depth: usize,
+    ) -> Result<Option<Vec<&'a str>>, Tangled> {
+        let columns = match origin {
+            Origin::Named(name) => {
+                self.spend(statement.len())?;
+                let mut hiding = of_with(statement, &name).into_iter();
+                let origin = match (hiding.next(), hiding.next()) {
+                    (None, _) => Origin::Stored(name),
+                    // An inner `WITH` hides a table only from a part of the statement.
+                    (Some((deep, it)), None) if deep == 0 || !self.named.contains_key(&name) => it,
+                    _ => return Ok(None),
+                };
+                return self.columns_of(origin, statement, depth);
+            }
+            Origin::Stored(name) => {
+                let Some(entry) = self.named.get(&name).copied() else { return Ok(None) };
+                self.spend(entry.sql.len() / 2)?;
+                let words = lexemes(&entry.sql);
+                if entry.kind == "view" {
+                    return self.columns_of(Origin::Query(&words), &words, depth);
+                }
+                // Those of a virtual table are for its module to say.
+                entry.root.map(|_| column_names(&words)).unwrap_or_default()
+            }
+            Origin::Query(words) => {
+                self.spend(words.len())?;
+                let words = self.spell_out(words, statement, depth)?;
+                let query = results::queries(&words, |steps| self.spend(steps))?.pop();
+                query.unwrap_or_default().header().iter().map(|it| results::name(it)).collect()
+            }
+            Origin::Listed(columns) => columns.into_iter().map(results::name).collect(),
         };
         let are_names = columns.iter().all(|word| *word != "*" && !word.starts_with('\''));
         Ok((are_names && !columns.is_empty()).then_some(columns))

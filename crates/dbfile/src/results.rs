@@ -1,6 +1,6 @@
 //! The results of a statement and of its subqueries, and the names that they go by.
 
-use crate::words::{folded, is, list};
+use crate::words::{is, list};
 
 /// What can follow the results of a `SELECT`.
 const ENDS: [&str; 8] =
@@ -121,20 +121,6 @@ pub fn name<'a>(mut entry: &[&'a str]) -> &'a str {
             _ => return entry.last().copied().unwrap_or_default(),
         };
     }
-}
-
-/// The results of a `SELECT` that reads one table or view alone, and its name. `words` follow the keyword.
-pub fn of_one_source<'a, 'b>(words: &'a [&'b str]) -> Option<(&'a [&'b str], String)> {
-    let results = before_from(words);
-    let [from, source, rest @ ..] = &words[results.len()..] else { return None };
-    let is_end = |word: &&str| *word == ")" || ENDS.iter().any(|end| is(end, word));
-    let is_alone = match Vec::from_iter(rest.iter().take(3).take_while(|it| !is_end(it)))[..] {
-        [] => true,
-        [alias] => *alias != "(",
-        [keyword, _alias] => is(keyword, "AS"),
-        _ => false,
-    };
-    (is(from, "FROM") && is_alone).then(|| (results, folded(source)))
 }
 
 /// An expression's words without its conditions, which only choose among its values.

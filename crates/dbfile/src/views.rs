@@ -3,8 +3,7 @@
 //! It locks the databases of a query's tables and views, but only after it has merged what views it
 //! can into the query. If no table is left, it never learns that the view was replaced.
 
-use std::collections::HashSet;
-
+use crate::lineage::sources::of_with;
 use crate::words::{folded, is, tokens};
 
 /// Whether a query of this `CREATE VIEW` may come to no table. `is_stored` knows the schema's tables and views.
@@ -14,14 +13,6 @@ pub fn may_read_no_table(view: &str, is_stored: impl Fn(&str) -> bool) -> bool {
         at.and_then(|at| words.get(at)).is_some_and(|word| among.iter().any(|it| is(word, it)))
     };
     let follows = |at: usize, among: &[&str]| is_any(at.checked_sub(1), among);
-    let is_of_with = |at: &usize| {
-        follows(*at, &["WITH", "RECURSIVE", ","])
-            && (is_any(Some(at + 1), &["("])
-                || (is_any(Some(at + 1), &["AS"])
-                    && is_any(Some(at + 2), &["(", "NOT", "MATERIALIZED"])))
-    };
-    let hidden = (0..words.len()).filter(is_of_with).map(|at| folded(words[at]));
-    let hidden = HashSet::<_>::from_iter(hidden);
     // SQLite leaves out an outer join, or a result, that the query does not use.
     let starts_source = |at: usize| {
         let at = at - words[..at].iter().rev().take_while(|word| **word == "(").count();
@@ -40,7 +31,7 @@ pub fn may_read_no_table(view: &str, is_stored: impl Fn(&str) -> bool) -> bool {
             _ if are_read.is_empty() && is(word, "GROUP") => return false,
             _ if is_read && starts_source(at) => {
                 let ([_, ".", name, ..] | [name, ..]) = words[at..] else { continue };
-                if is_stored(&folded(name)) && !hidden.contains(&folded(name)) {
+                if is_stored(&folded(name)) && of_with(&words, &folded(name)).is_empty() {
                     return false;
                 }
             }
