@@ -1,5 +1,6 @@
 """The manual's way to erase one customer."""
 
+import json
 import re
 import secrets
 import sqlite3
@@ -7,6 +8,7 @@ import subprocess
 import time
 from contextlib import closing, suppress
 from urllib.error import HTTPError
+from urllib.request import urlopen
 
 import pyarrow
 import pytest
@@ -90,12 +92,18 @@ def test_erase_names_a_fork_and_succeeds_only_once_no_object_has_the_row(start_c
         command = [binary, "erase", *volumes]
         return subprocess.Popen(command, env=env, text=True, stderr=subprocess.PIPE)
 
+    def restore_twice():
+        url, strict = f"{cluster.urls[0]}/v1/volumes/shop/restore", {"base": 3, "lsn": 2}
+        requests = [strict | {"id": address}, strict | {"id": "later", "undo_later": True}]
+        return [json.load(urlopen(url, json.dumps(it).encode()))["lsn"] for it in requests]
+
     cluster.run("sql", "shop", f"CREATE TABLE customers AS SELECT '{address}' email")
     cluster.run("fork", "shop", "copy")
     cluster.run("delete", "copy")
-    sale = f"BEGIN; SELECT fencepost_id('1-{'a' * 32}'); DELETE FROM customers; COMMIT"
+    sale = f"BEGIN; SELECT fencepost_id('1-{address}'); DELETE FROM customers; COMMIT"
     for sql in (sale, "VACUUM"):
         cluster.run("sql", "shop", sql)
+    assert restore_twice() == [4, 5]
     with erase("shop") as refused:
         assert "copy is or was a fork of shop" in refused.stderr.read()
     assert refused.returncode == 1
@@ -114,6 +122,7 @@ def test_erase_names_a_fork_and_succeeds_only_once_no_object_has_the_row(start_c
     assert cluster.run("retention") == "Retention is off: all history is kept.\n"
     with pytest.raises(AssertionError, match="LSN 2"):
         cluster.run("sql", "shop", sale)
+    assert restore_twice() == [4, 5]
 
 
 def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(start_cluster, binary):
@@ -124,6 +133,7 @@ def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(start_
     env = cluster.env | {"FENCEPOST_STORE": cluster.store_url}
     with subprocess.Popen([binary, "erase", "shop"], env=env, stderr=subprocess.PIPE) as first:
         assert first.stderr.readline().startswith(b"Waiting")
-        first.kill()
+        first.terminate()
+        assert b"the nodes may go on erasing" in first.stderr.read()
     with pytest.raises(AssertionError, match="already erasing all of shop before LSN 3"):
         cluster.run("erase", "shop", "--lsn", "2", "--wait", "1s")

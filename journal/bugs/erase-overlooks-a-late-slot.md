@@ -6,4 +6,11 @@
 - **Fix:** That look also notes how far each lane has come, plus the seven slots that may repeat a batch. A slot up to there counts whenever it appears.
 - **Test:** `a_slot_that_lands_during_an_erasure_is_named`.
 - **Cost:** The command may wait for seven more slots of each lane.
-- **Left:** Segments and uploads have the same gap. Their names do not tell an old put from a new one of the same tenure, and to count all would keep the command waiting beside a busy shard. No fix was tried. `a_segment_that_lands_during_an_erasure_is_named` is expected to fail.
+
+## Segments and uploads
+
+- **Cause:** They had the same gap. Their names did not tell an old put from a new one, and to count all would keep the command waiting beside a busy shard.
+- **Fix:** The last look reads the index of each segment that nothing names, and waits for one that has an erased volume's early LSNs. An upload has no index, so its nonce now begins with a byte of its volume's hash.
+- **Test:** `a_segment_that_lands_during_an_erasure_is_named`, `so_is_an_upload_but_not_a_neighbours`.
+- **Cost:** An upload's nonce has 56 random bits. The command needs a moment in which the volume has no upload under way, as do one in 256 of its neighbours.
+- **What no look can see:** A put that lands after the last one. Sweeps delete that.

@@ -6,4 +6,6 @@
 - **Fix:** The command notes the states that its volumes were forked from, through all generations. It waits while one has expired and is kept for no fork, and then for the deletes in its shard. To shorten that wait, a shard that keeps states for forks is swept ten times as often while any erasure is under way.
 - **Test:** `erasing_a_former_fork_waits_for_the_state_that_was_kept_only_for_it`.
 - **Cost:** Those sweeps, and a listing of all pins at each of the command's looks.
-- **Left:** Only the pin tells of the parent. A command that is started again after the pin has gone, and before its pages have, does not wait for them.
+- **A second fix:** Only the pin told of the parent, so a command that began just after the pin had gone did not wait for its pages. The first look now takes every state that is kept for no fork as a possible origin. The command also waits for the deletes that are due in every shard that retention has passed, unless it is damaged. A list of origins in the erasure's record would have missed a pin that ordinary retention had just released.
+- **Its test:** `a_search_that_begins_after_a_forks_pin_has_gone_still_waits_for_its_first_state`.
+- **Its cost:** A listing of those shards, and a wait for the imports that are under way there.

@@ -8,7 +8,7 @@
 
 **Fix.** At Ctrl-C or SIGTERM a dry run deletes its forks, and exits with 1. For one that is killed, every later `migrate` of those volumes deletes them, and `sql --prefix` leaves them out meanwhile.
 
-**Left.** Until that next run, a killed dry run's forks are ordinary volumes to feeds, backups and erasing.
+**With no next run,** a killed dry run's forks stayed for ever. Now a shard's sweep deletes a fork that has its parent's dry-run name, and has had no commit for a day. It uses the deletion that fences a failed fork, which conflicts with any later commit (`model/src/pins.rs`). A dry run that was only paused starts again. The test is `the_fork_of_a_killed_dry_run_goes_in_the_end_and_no_other`.
 
 **Cost.** One listing for each `migrate`. A real run spoils a dry run of the same volumes that is under way.
 

@@ -6,4 +6,4 @@
 - **Fix:** The second command is refused, and names the erasure that is under way. It does not lower the record, since a pass may have been decided, and the first command may still be running.
 - **Test:** `test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop`.
 - **Cost:** One read.
-- **Left:** No command takes an erasure back, and Ctrl-C prints nothing.
+- **Since then:** Ctrl-C and SIGTERM say that the nodes may go on, which that test checks. That they do is no bug. A pass may be decided at any moment, so no way back could be promised, and half an erasure serves nobody.

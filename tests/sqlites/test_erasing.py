@@ -97,3 +97,21 @@ def test_it_names_an_index_that_it_cannot_clear(commands, till):
     till.executescript("CREATE VIRTUAL TABLE notes USING fts4(text); DROP TABLE notes_segdir")
     code, printed = commands.run("sql", commands.volume, "VACUUM")
     assert code == 1 and "full-text index" in printed and "'optimize'" in printed, printed
+
+
+@pytest.mark.parametrize(
+    ("module", "columns"),
+    [("rtree(id, a, b, +note)", "i, i, 'x'"), ('RTREE_I32(id, a, b, "c, d", e)', "i, i, -i, -i")],
+)
+def test_an_r_tree_keeps_no_cell_of_it(commands, module, columns):
+    first, path = 0x1234_5678_9ABC_0000, commands.folder / "head.db"
+    commands.values(f"""CREATE VIRTUAL TABLE "a map" USING {module};
+        WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT 300)
+        INSERT INTO "a map" SELECT {first} + i, {columns} FROM n;
+        DELETE FROM "a map" WHERE id % 2""")
+    commands.values("VACUUM")
+    assert commands.run("export", commands.volume, path)[0] == 0
+    head, kept = path.read_bytes(), list(range(first, first + 300, 2))
+    assert [id for id in range(first, first + 300) if id.to_bytes(8, "big") in head] == kept
+    assert commands.values('SELECT id FROM "a map" WHERE a >= 0 ORDER BY id') == kept
+    assert commands.values("SELECT rtreecheck('a map')") == ["ok"]

@@ -9,6 +9,7 @@ use crate::{Author, CommitId};
 const SEPARATOR: u8 = 0xFF;
 const AUTHOR: u8 = b'a';
 const FORKED_AT: u8 = b'f';
+const CONCEALED_ID: u8 = b'i';
 const ORIGIN: u8 = b'o';
 const TRANSACTION: u8 = b't';
 
@@ -55,6 +56,17 @@ impl Attributes {
     /// How a fork's request named its parent's state. Release 0.5 did not record that.
     pub fn forked_at(&self) -> Option<&str> {
         self.get(FORKED_AT)
+    }
+
+    /// Records the commit's own id, for a receipt.
+    #[must_use]
+    pub(crate) fn and_concealed_id(self, id: &CommitId) -> Self {
+        self.and(CONCEALED_ID, id.concealed().as_str())
+    }
+
+    /// Whether they are what is left of an erased fork or restore with this id.
+    pub fn are_receipt_of(&self, id: &CommitId) -> bool {
+        self.get(CONCEALED_ID).is_some_and(|kept| kept == id.concealed().as_str())
     }
 
     /// Records the subject of the token that made the commit. Only a node calls this.

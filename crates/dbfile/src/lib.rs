@@ -22,6 +22,7 @@ mod literal;
 pub mod rare;
 pub mod records;
 mod results;
+pub mod rtree;
 pub mod samples;
 mod schema;
 pub mod sketch;

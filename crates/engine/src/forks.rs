@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fencepost_consumers::may_expire_before;
+use fencepost_core::VolumeName;
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::rows::Origin;
 use fencepost_core::{Attributes, Changes, Error, Fork, Head, Lsn, Proposal, Resize, Result};
@@ -62,7 +63,7 @@ async fn prepare(env: &Env, reads: &Arc<Reads>, request: ForkRequest) -> Result<
     if !state.exists() {
         return Err(Error::Invalid(format!("{parent} did not exist then, so it has no pages")));
     }
-    let note = format!("fork of {parent} at LSN {}", state.lsn);
+    let note = format!("{}{}", note_start(&parent), state.lsn);
     let fork = Fork::from((parent, state));
     env.history.pin(&Pin::of(&volume, base.next(), &fork)).await?;
     let oldest = may_expire_before(&env.store, &fork.parent).await?;
@@ -83,6 +84,9 @@ async fn earlier_sending(reads: &Arc<Reads>, request: &ForkRequest, head: Head) 
     let next = match reads.commits(&request.volume, request.base, 1).await {
         // A request without an id has had no earlier sending.
         Err(Error::Expired { .. }) if request.id.is_stand_in() => Vec::new(),
+        Err(expired @ Error::Expired { .. }) => {
+            return erased_sending(reads, request).await?.ok_or(expired);
+        }
         next => next?,
     };
     let Some(next) = next.first().filter(|next| next.id == request.id) else {
@@ -100,12 +104,36 @@ async fn earlier_sending(reads: &Arc<Reads>, request: &ForkRequest, head: Head) 
     };
     match next.changes.fork().is_some_and(is_same) {
         true => Ok(next.lsn()),
-        false => Err(Error::Invalid("that id names another commit".into())),
+        false => Err(reused_id()),
     }
+}
+
+/// The same by the receipt of that commit, which no longer has its parent's time and checksum.
+async fn erased_sending(reads: &Arc<Reads>, request: &ForkRequest) -> Result<Option<Lsn>> {
+    let next = reads.attributes(&request.volume, request.base, request.base.next()).await?;
+    let Some((head, kept)) = next.first().filter(|(_, it)| it.are_receipt_of(&request.id)) else {
+        return Ok(None);
+    };
+    let is_same = |lsn: &str| match request.at {
+        At::Lsn(wanted) => lsn == wanted.to_string(),
+        at => kept.forked_at().is_none_or(|first| named(at) == first),
+    };
+    let lsn = kept.note().strip_prefix(&note_start(&request.parent));
+    lsn.is_some_and(is_same).then_some(Some(head.lsn)).ok_or_else(reused_id)
+}
+
+fn note_start(parent: &VolumeName) -> String {
+    format!("fork of {parent} at LSN ")
+}
+
+fn reused_id() -> Error {
+    Error::Invalid("that id names another commit".into())
 }
 
 /// A fork that has stored its pin may commit at any later time, through a node of any release. Only
 /// another commit at its LSN rules that out, and so lets the pin go. A deletion leaves the name free.
+///
+/// The fork of a dry run that was killed is deleted in the same way.
 pub async fn fence_abandoned(
     lanes: Arc<Lanes>,
     reads: Arc<Reads>,
@@ -116,24 +144,29 @@ pub async fn fence_abandoned(
         // Their states have expired, so no new sending gets far. This lets the last ones finish.
         sleep(REQUEST_TIME_MAX).await;
         for pin in pins {
-            if let Err(error) = fence(&reads, &transactions, &pin).await {
-                tracing::warn!("{} stays for now, though it has no fork: {error}", pin.key());
+            if let Err(error) = fence(&lanes, &reads, &transactions, &pin).await {
+                tracing::warn!("{} stays for now, though it is not needed: {error}", pin.key());
             }
         }
     }
 }
 
-async fn fence(reads: &Reads, transactions: &Arc<Transactions>, pin: &Pin) -> Result<()> {
+async fn fence(
+    lanes: &Lanes,
+    reads: &Reads,
+    transactions: &Arc<Transactions>,
+    pin: &Pin,
+) -> Result<()> {
     let head = in_time(reads.fresh_head(&pin.child)).await?;
-    if head.lsn.next() != pin.lsn || head.exists() {
+    let mut fence = Proposal { base: head.into(), ..Fork::fence(&pin.child, head.lsn) };
+    if lanes.retention.pins.is_left_by_a_dry_run(pin, &head) {
+        fence.attributes = Attributes::with_note("a dry run has left this fork");
+    } else if head.lsn.next() != pin.lsn || head.exists() {
         return Ok(());
     }
-    let fence = Proposal { base: head.into(), ..Fork::fence(&pin.child, head.lsn) };
     match transactions.commit(fence, Instant::now() + REQUEST_TIME_MAX).await {
         Err(error) if error.is_conflict() => Ok(()),
-        saved => {
-            saved.map(|_| tracing::info!(volume = %pin.child, "fenced a fork that had failed"))
-        }
+        saved => saved.map(|_| tracing::info!(volume = %pin.child, "gave up on an abandoned fork")),
     }
 }
 

@@ -6,13 +6,14 @@ use clap::{ArgAction, Command};
 
 /// A script whose own variable is unset leaves these empty. Without them a command would change more
 /// than was meant, or take another state, or drop a protection. So their parsers get to refuse that.
-const SAFEGUARDS: [&str; 21] = [
+const SAFEGUARDS: [&str; 22] = [
     "AFTER",
     "BASE",
     "CA_FILE",
     "CONSUMER",
     "DIR",
     "DRY_RUN",
+    "ERASE_LSN",
     "EXEC",
     "GUARD",
     "ID",

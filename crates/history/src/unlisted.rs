@@ -11,7 +11,7 @@ use fencepost_core::{Error, Head, Lsn, Result, Shard, VolumeCommit, VolumeName};
 use fencepost_wire::segments::{Change, Doubt};
 
 use crate::format::{Block, Extent, Heads, Leaf, ObjectId, QuarantineBlock, Role, frame};
-use crate::write::few_at_once;
+use crate::write::{few_at_once, upload::marked};
 use crate::{Edit, History, ShardHistory};
 
 /// How the reason ends for damage that no single object can mend.
@@ -143,6 +143,24 @@ impl History {
         };
         let checks = objects.iter().copied().filter(has_commits).map(check);
         few_at_once(checks.collect()).await.map(drop)
+    }
+
+    /// Whether an object may have something that one of these volumes wrote by its LSN.
+    pub async fn may_have(&self, object: ObjectId, states: &[(VolumeName, Lsn)]) -> Result<bool> {
+        match object.role {
+            Role::Young | Role::Old => {}
+            Role::Quarantine => return Ok(true),
+            Role::Upload(_) => {
+                return Ok(states.iter().any(|(of, _)| marked(object.nonce, of) == object.nonce));
+            }
+        }
+        let leaf = self.frame_after(Extent::start_of(object)).await;
+        let leaf = unless_damaged(leaf.and_then(|(at, bytes)| frame::open::<Leaf>(at, &bytes)))?;
+        let has = |leaf: &Leaf, (volume, lsn): &(VolumeName, Lsn)| {
+            let runs = leaf.runs.iter().filter(|run| run.volume == *volume);
+            runs.flat_map(|run| &run.blocks).any(|entry| entry.about.earliest <= *lsn)
+        };
+        Ok(leaf.is_none_or(|leaf| states.iter().any(|state| has(&leaf, state))))
     }
 
     async fn is_of_another_recovery(&self, object: ObjectId) -> Result<bool> {

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_bucket::Store;
-use fencepost_core::{Error, Head, Lane, Lsn, Result, VolumeName};
-use fencepost_history::{History, Pin};
-use fencepost_wire::segments::ObjectId;
+use fencepost_core::{Error, Head, Lane, Lsn, Result, Shard, VolumeName};
+use fencepost_history::{History, Pin, ShardHistory};
+use fencepost_wire::segments::{ObjectId, Role};
+use futures::future::try_join_all;
 
 use crate::collect::{list_traffic, slots_among};
 use crate::{Depth, Manifest, overlap::REACH, read_shards, survey::View};
@@ -75,6 +76,7 @@ pub struct Remains {
     before: BTreeMap<VolumeName, Lsn>,
     /// The states that those volumes were forked from, and so on. A pin goes before its pages do.
     origins: BTreeSet<(VolumeName, Lsn)>,
+    has_looked: bool,
     suspects: Option<Suspects>,
 }
 
@@ -111,19 +113,22 @@ impl Remains {
     /// Reads nothing yet.
     pub fn new(store: &Store, before: BTreeMap<VolumeName, Lsn>) -> Self {
         let history = History::new(store.clone(), CACHE_BYTES, None);
-        Self { store: store.clone(), history, before, origins: BTreeSet::new(), suspects: None }
+        Self {
+            store: store.clone(),
+            history,
+            before,
+            origins: BTreeSet::new(),
+            has_looked: false,
+            suspects: None,
+        }
     }
 
     /// One thing that still holds them. Beside running nodes it takes several calls to get `None`.
     pub async fn holder(&mut self) -> Result<Option<Holder>> {
-        self.note_origins().await?;
+        let pins = self.history.pins(None).await?;
         let mut view = View::load(&self.store).await?;
         loop {
-            let found = match self.in_histories(&view).await {
-                Ok(None) => self.among_objects(&view).await,
-                found => found.inspect(|_| self.suspects = None),
-            };
-            match found {
+            match self.look(&pins, &view).await {
                 Err(failure) => view.renew(failure).await?,
                 found => return found,
             }
@@ -143,9 +148,33 @@ impl Remains {
         }
     }
 
-    async fn note_origins(&mut self) -> Result<()> {
-        let (pins, mut open) =
-            (self.history.pins(None).await?, Vec::from_iter(self.before.clone()));
+    async fn look(&mut self, pins: &BTreeSet<Pin>, view: &View) -> Result<Option<Holder>> {
+        self.note_origins(pins, view).await?;
+        match self.in_histories(view).await? {
+            None => self.among_objects(view).await,
+            found => {
+                self.suspects = None;
+                Ok(found)
+            }
+        }
+    }
+
+    /// Only a pin tells whom a state was kept for. So any that has lost its fork before the first look
+    /// may be an origin.
+    async fn note_origins(&mut self, pins: &BTreeSet<Pin>, view: &View) -> Result<()> {
+        if !self.has_looked {
+            let orphans = async |_, history: &ShardHistory| {
+                let mut orphans = Vec::new();
+                for state in self.history.pinned_states(history).await? {
+                    orphans.extend(self.is_orphan(&state, pins, view).await?.then_some(state));
+                }
+                Ok(orphans)
+            };
+            let orphans = self.in_trimmed_shards(view, orphans).await?;
+            self.origins.extend(orphans);
+            self.has_looked = true;
+        }
+        let mut open = self.states();
         while let Some((volume, lsn)) = open.pop() {
             let own = pins.iter().filter(|pin| pin.child == volume && pin.lsn <= lsn);
             open.extend(own.map(Pin::state).filter(|state| self.origins.insert(state.clone())));
@@ -153,20 +182,62 @@ impl Remains {
         Ok(())
     }
 
+    fn states(&self) -> Vec<(VolumeName, Lsn)> {
+        self.before.clone().into_iter().chain(self.origins.clone()).collect()
+    }
+
+    /// Reads each shard that retention has passed. A damaged one must not stop erasing in all others.
+    async fn in_trimmed_shards<T>(
+        &self,
+        view: &View,
+        read: impl AsyncFn(Shard, &ShardHistory) -> Result<Vec<T>>,
+    ) -> Result<Vec<T>> {
+        let read = async |shard| {
+            let (_, history) = view.claim(shard)?;
+            if history.is_in_doubt() || history.segments.iter().all(|it| it.trim.is_none()) {
+                return Ok(Vec::new());
+            }
+            match read(shard, history).await {
+                Err(Error::Damaged { .. })
+                    if View::load(&self.store)
+                        .await?
+                        .claim(shard)?
+                        .1
+                        .segments
+                        .starts_with(&history.segments) =>
+                {
+                    Ok(Vec::new())
+                }
+                found => found,
+            }
+        };
+        Ok(try_join_all(Shard::all().map(read)).await?.into_iter().flatten().collect())
+    }
+
+    /// Whether no fork rests on a state.
+    async fn is_orphan(
+        &self,
+        (parent, at): &(VolumeName, Lsn),
+        pins: &BTreeSet<Pin>,
+        view: &View,
+    ) -> Result<bool> {
+        for pin in pins.iter().filter(|pin| (&pin.parent, pin.at) == (parent, *at)) {
+            if self.history.forks(view.claim(pin.child.shard())?.1).await?.contains_key(pin) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// An origin that has expired, and whose pages no fork needs any more.
     async fn in_origins(&self, view: &View) -> Result<Option<Holder>> {
-        let segments = |volume: &VolumeName| view.claim(volume.shard()).map(|(_, it)| it);
-        'origins: for state @ (parent, at) in &self.origins {
-            if !self.history.pinned_states(segments(parent)?).await?.contains(state) {
-                continue;
+        for state @ (parent, at) in &self.origins {
+            let shard = parent.shard();
+            if self.history.pinned_states(view.claim(shard)?.1).await?.contains(state)
+                && self.is_orphan(state, &self.history.pins(Some(shard)).await?, view).await?
+            {
+                return Ok(Some(Holder::Pinned(parent.clone(), *at)));
             }
-            let pins = self.history.pins(Some(parent.shard())).await?;
-            for pin in pins.iter().filter(|pin| pin.state() == *state) {
-                if self.history.forks(segments(&pin.child)?).await?.contains_key(pin) {
-                    continue 'origins;
-                }
-            }
-            return Ok(Some(Holder::Pinned(parent.clone(), *at)));
         }
         Ok(None)
     }
@@ -205,17 +276,42 @@ impl Remains {
     }
 
     async fn among_objects(&mut self, view: &View) -> Result<Option<Holder>> {
-        let mut unnamed = list_traffic(&self.store).await?;
-        let volumes = self.before.keys().chain(self.origins.iter().map(|(parent, _)| parent));
-        for shard in BTreeSet::from_iter(volumes.map(VolumeName::shard)) {
-            let named = self.history.objects(view.claim(shard)?.1).await?;
-            let is_stray =
-                |key: &String| ObjectId::parse(shard, key).is_some_and(|it| !named.contains(&it));
-            let listed = self.store.list(&ObjectId::folder(shard)).await?;
-            unnamed.extend(listed.into_iter().map(|object| object.key).filter(is_stray));
+        let states = self.states();
+        let own = BTreeSet::from_iter(states.iter().map(|(volume, _)| volume.shard()));
+        // Any other shard may have dropped an origin just before the first look.
+        let dropped = async |shard, history: &ShardHistory| {
+            let is_its = |key: &String| ObjectId::parse(shard, key).is_some();
+            let is_settled = self.suspects.as_ref().is_some_and(|it| !it.keys.iter().any(is_its));
+            if is_settled || own.contains(&shard) {
+                return Ok(Vec::new());
+            }
+            let strays = self.strays(shard, history).await?.into_iter();
+            Ok(strays.filter(|it| it.role != Role::Young).map(|it| it.key()).collect())
+        };
+        let mut unnamed = BTreeSet::from_iter(self.in_trimmed_shards(view, dropped).await?);
+        unnamed.extend(list_traffic(&self.store).await?);
+        let mut strays = Vec::new();
+        for shard in own {
+            strays.extend(self.strays(shard, view.claim(shard)?.1).await?);
         }
+        unnamed.extend(strays.iter().map(ObjectId::key));
         let suspects = self.suspects.get_or_insert_with(|| Suspects::new(view, &unnamed));
         suspects.update(&unnamed);
+        if suspects.keys.is_empty() {
+            // A busy shard always has new strays, and an old put may have landed among them.
+            for stray in strays {
+                suspects
+                    .keys
+                    .extend(self.history.may_have(stray, &states).await?.then(|| stray.key()));
+            }
+        }
         Ok(suspects.keys.last().cloned().map(Holder::Object))
+    }
+
+    async fn strays(&self, shard: Shard, history: &ShardHistory) -> Result<Vec<ObjectId>> {
+        let named = self.history.objects(history).await?;
+        let listed = self.store.list(&ObjectId::folder(shard)).await?;
+        let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
+        Ok(objects.filter(|object| !named.contains(object)).collect())
     }
 }

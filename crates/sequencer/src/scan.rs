@@ -111,11 +111,12 @@ impl Scan {
     /// Looks for a copy among the next commits, whose writes are gone. They count as no rivals, so the
     /// search for a copy goes on after them.
     pub fn pass_erased(&mut self, proposal: &Proposal, receipts: &[Receipt]) {
-        let digest = proposal.digest();
+        // The first receipts had the id itself.
+        let (digest, ids) = (proposal.digest(), [proposal.id.concealed(), proposal.id.clone()]);
         for receipt in receipts {
             let (lsn, is_same) = (receipt.head.lsn, receipt.digest == digest);
             assert_eq!(lsn, self.through.next(), "a scan gets its receipts in order");
-            if receipt.id == proposal.id && is_same {
+            if is_same && ids.contains(&receipt.id) {
                 self.twin.get_or_insert((lsn, true));
             }
             if proposal.id.is_stand_in() && is_same {

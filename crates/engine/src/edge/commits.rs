@@ -56,7 +56,7 @@ impl Transactions {
             other => return Err(unexpected(&other)),
         };
         let writes = stream::iter([Ok(first)]).chain(writes).boxed();
-        let nonce = self.env.host.random();
+        let nonce = self.env.history.upload_nonce(volume);
         tokio::select! {
             biased;
             bulk = self.env.history.upload_as(volume, (tenure, nonce), writes) => {

@@ -11,9 +11,9 @@ use fencepost_log::{Holder, Remains, read_states};
 use tokio::time::{Instant, sleep};
 
 use super::migrate::dry_runs_fork;
-use super::output::{remark, show_setting};
+use super::output::{printable, remark, show_setting};
 use super::store_options::{self, StoreOptions};
-use super::values;
+use super::{signals::interruption, upgrade::Roll, values};
 
 const LOOK_GAP: Duration = Duration::from_secs(3);
 
@@ -33,39 +33,29 @@ pub struct Args {
     /// How long to wait for the nodes.
     #[arg(long, env = "FENCEPOST_ERASE_WAIT", default_value = "15m", value_parser = values::duration)]
     wait: Duration,
+
+    #[command(flatten)]
+    roll: Roll,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     ensure!(args.lsn.is_none() || args.volumes.len() == 1, "--lsn is for one volume");
     let (store, _) = args.store.open_to_change().await?;
+    refuse_old_nodes(&store, &args.roll).await?;
     let states = states_to_keep(&store, &args).await?;
     let mut remains =
         Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
     if let Some(fork @ Holder::Fork(_)) = remains.holder().await? {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
     }
-    let (began, mut told) = (Instant::now(), None);
-    while let Some(holder) = remains.holder().await? {
-        let is_final = matches!(holder, Holder::Fork(_)) || began.elapsed() > args.wait;
-        match holder {
-            // Each time, since a command of release 0.5 drops it from the setting.
-            Holder::History(..) => store_options::change(begin_erasing(&store, &states)).await?,
-            _ if is_final => end_erasing(&store, &states).await?,
-            _ => begin_erasing(&store, &states).await?,
-        }
-        if is_final {
-            let why = describe(&store, &states, &holder).await;
-            bail!(
-                "the bucket still has old states: {why}. The nodes go on, so run this again later"
-            );
-        }
-        if told.replace(discriminant(&holder)) != told {
-            remark(format_args!("Waiting: {}.", describe(&store, &states, &holder).await));
-        }
-        sleep(LOOK_GAP).await;
+    tokio::select! {
+        ended = erase(&store, &states, &mut remains, args.wait) => ended?,
+        () = interruption()? => bail!(
+            "interrupted, but the nodes may go on erasing, and nothing takes that back; run this \
+             again to see it through"
+        ),
     }
-    end_erasing(&store, &states).await?;
     let mut lines = Vec::new();
     for volume in &args.volumes {
         lines.push(format!(
@@ -77,6 +67,48 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     show_setting(&lines.join("\n"), true)
+}
+
+async fn erase(
+    store: &Store,
+    states: &Erased,
+    remains: &mut Remains,
+    wait: Duration,
+) -> Result<()> {
+    let (began, mut told) = (Instant::now(), None);
+    while let Some(holder) = remains.holder().await? {
+        let is_final = matches!(holder, Holder::Fork(_)) || began.elapsed() > wait;
+        match holder {
+            // Each time, since a command of release 0.5 drops it from the setting.
+            Holder::History(..) => store_options::change(begin_erasing(store, states)).await?,
+            _ if is_final => end_erasing(store, states).await?,
+            _ => begin_erasing(store, states).await?,
+        }
+        if is_final {
+            let why = describe(store, states, &holder).await;
+            bail!(
+                "the bucket still has old states: {why}. The nodes go on, so run this again later"
+            );
+        }
+        if told.replace(discriminant(&holder)) != told {
+            remark(format_args!("Waiting: {}.", describe(store, states, &holder).await));
+        }
+        sleep(LOOK_GAP).await;
+    }
+    Ok(end_erasing(store, states).await?)
+}
+
+/// Those of release 0.5 serve erased states from memory, and their retention drops the receipts.
+async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
+    let old = roll.nodes(store).await?.into_iter().filter(|node| node.release.starts_with("0.5."));
+    let old = Vec::from_iter(old.map(|node| node.address)).join(",");
+    ensure!(
+        old.is_empty(),
+        "nothing was erased, as these nodes are of release 0.5: {}; upgrade them, or name those \
+         that have died with --gone",
+        printable(&old)
+    );
+    Ok(())
 }
 
 /// They include those of dry runs' forks, whose histories have the same rows.

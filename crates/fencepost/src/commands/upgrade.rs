@@ -1,11 +1,12 @@
 //! `fencepost upgrade`.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 
 use anyhow::ensure;
 use clap::builder::BoolishValueParser;
-use fencepost_bucket::Identity;
 use fencepost_bucket::envelope::{FORMAT_VERSION, written_format};
+use fencepost_bucket::{Identity, Store};
 use fencepost_node::Enrolled;
 
 use super::output::{printable, show_setting};
@@ -20,16 +21,30 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_UPGRADE_FINISH", value_parser = BoolishValueParser::new())]
     finish: bool,
 
+    #[command(flatten)]
+    roll: Roll,
+}
+
+/// The nodes that may be running.
+#[derive(clap::Args)]
+pub struct Roll {
     /// Leave out the node that is listed with this address, as it has died and will not come back.
     #[arg(long, env = "FENCEPOST_UPGRADE_GONE", value_name = "ADDRESS", value_delimiter = ',')]
     gone: Vec<String>,
 }
 
+impl Roll {
+    pub async fn nodes(&self, store: &Store) -> anyhow::Result<BTreeSet<Enrolled>> {
+        let mut nodes = Enrolled::list(store).await?;
+        nodes.retain(|node| self.gone.iter().all(|gone| bare(gone) != bare(&node.address)));
+        Ok(nodes)
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, _) = args.store.open_to_change().await?;
-    let mut nodes = Enrolled::list(&store).await?;
-    nodes.retain(|node| args.gone.iter().all(|gone| bare(gone) != bare(&node.address)));
+    let nodes = args.roll.nodes(&store).await?;
     for Enrolled { address, release, format } in &nodes {
         let line = format!("{address}  release {release}  reads up to format {format}");
         writeln!(stdout(), "{}", printable(&line))?;

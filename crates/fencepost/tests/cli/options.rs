@@ -68,6 +68,7 @@ async fn an_empty_variable_takes_no_safeguard_away() {
         ("RETENTION_PREFIX", "retention --store $STORE 1d", "--prefix"),
         ("BASE", "restore shop-1 --lsn 0", "--base"),
         ("DRY_RUN", "migrate 1.sql --volume shop-1", "--dry-run"),
+        ("ERASE_LSN", "erase --store $STORE shop-1 --wait 1s", "--lsn"),
         ("EXEC", "follow shop-1 --consumer audit --limit 1 > lines", "--exec"),
         ("RECOVER_TIME", "recover --from $STORE/backup --dry-run", "--time"),
     ] {

@@ -13,7 +13,7 @@ mod retention;
 mod rewrite;
 mod step;
 mod sweep;
-mod upload;
+pub(crate) mod upload;
 
 pub(crate) use flush::build_segment;
 pub use periods::{Period, Periods};

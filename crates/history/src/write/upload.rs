@@ -43,6 +43,12 @@ struct Upload {
     layout: Vec<Vec<Piece>>,
 }
 
+/// The nonce with that first byte.
+pub fn marked(nonce: u64, volume: &VolumeName) -> u64 {
+    const MARK: u64 = 0xff << 56;
+    (nonce & !MARK) | (xxhash_rust::xxh3::xxh3_64(volume.as_str().as_bytes()) & MARK)
+}
+
 impl History {
     /// Stores writes, which must ascend by page and offset, for a commit in `tenure`.
     pub async fn upload(
@@ -51,10 +57,15 @@ impl History {
         tenure: Tenure,
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Bulk> {
-        self.upload_as(volume, (tenure, self.store().host().random()), writes).await
+        self.upload_as(volume, (tenure, self.upload_nonce(volume)), writes).await
     }
 
-    /// The same under a nonce that the caller has drawn.
+    /// Draws a nonce whose first byte goes by the volume, as nothing else in an upload tells whose it is.
+    pub fn upload_nonce(&self, volume: &VolumeName) -> u64 {
+        marked(self.store().host().random(), volume)
+    }
+
+    /// [`Self::upload`] under a nonce that the caller has drawn.
     pub async fn upload_as(
         &self,
         volume: &VolumeName,

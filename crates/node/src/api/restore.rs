@@ -81,7 +81,12 @@ async fn restore(
     }
     if base.lsn < head && !request.undo_later {
         // It can only follow its base directly, so this settles it without an upload.
-        let next = service.commits(volume, base.lsn, 1).await?;
+        let next = match service.commits(volume, base.lsn, 1).await {
+            Err(expired @ Error::Expired { .. }) => {
+                return request.earlier_sending(&*service, base.lsn.next()).await?.ok_or(expired);
+            }
+            next => next?,
+        };
         return match next.first() {
             Some(next) if request.is_saved_as(next)? => Ok(next.lsn()),
             Some(next) if request.id.is_stand_in() && next.attributes.note() == request.note() => {
@@ -95,7 +100,8 @@ async fn restore(
         cursor.check(volume, &state).map(|()| state).map_err(|_| Error::Conflict { head })
     };
     let (from, to) = match join(state(base), state(target)).await {
-        (Ok(_), Err(expired @ Error::Expired { .. })) => {
+        (Ok(_), Err(expired @ Error::Expired { .. }))
+        | (Err(expired @ Error::Expired { .. }), _) => {
             return request.earlier_sending(&*service, head).await?.ok_or(expired);
         }
         (from, to) => (from?, to?),
@@ -129,7 +135,20 @@ impl Restore {
     async fn earlier_sending(&self, service: &dyn Service, head: Lsn) -> Result<Option<Lsn>> {
         let mut after = self.base.lsn;
         while after < head {
-            for commit in persist(|| service.commits(&self.volume, after, ENTRIES_MAX)).await? {
+            let commits = persist(|| service.commits(&self.volume, after, ENTRIES_MAX)).await;
+            if let Err(Error::Expired { oldest }) = commits {
+                let upto = oldest.clamp(after.next(), head);
+                for (state, kept) in
+                    persist(|| service.attributes(&self.volume, after, upto)).await?
+                {
+                    if kept.are_receipt_of(&self.id) {
+                        return self.check_same(&kept).map(|()| Some(state.lsn));
+                    }
+                    after = state.lsn;
+                }
+                continue;
+            }
+            for commit in commits? {
                 if self.is_saved_as(&commit)? {
                     return Ok(Some(commit.lsn()));
                 }
@@ -141,10 +160,15 @@ impl Restore {
 
     /// Whether an earlier sending made this commit.
     fn is_saved_as(&self, commit: &Commit) -> Result<bool> {
-        if commit.id == self.id && commit.attributes.note() != self.note() {
-            return Err(Error::Invalid("that id names another commit".into()));
+        if commit.id == self.id {
+            self.check_same(&commit.attributes)?;
         }
         Ok(commit.id == self.id)
+    }
+
+    fn check_same(&self, saved: &Attributes) -> Result<()> {
+        let reused = || Error::Invalid("that id names another commit".into());
+        (saved.note() == self.note()).then_some(()).ok_or_else(reused)
     }
 }
 

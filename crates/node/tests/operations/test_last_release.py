@@ -134,6 +134,16 @@ def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
         assert f"[{sale}]" in cluster.run("sql", "shop", "SELECT json_array(count(*)) FROM sales")
 
 
+def test_erase_waits_for_the_upgrade(start_cluster, binary):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
+    for release, cause in (OLD, "nothing was erased.*release 0.5"), (binary, "nodes go on"):
+        replace(node, release)
+        with pytest.raises(AssertionError, match=cause):
+            cluster.run("erase", "shop", "--wait", "1s")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5 drops the receipts")
 def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_cluster, binary):
     cluster, same_shard = start_cluster(nodes=1), "n7"

@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use fencepost_consumers::{Consumers, begin_erasing, end_erasing, retention, set_prefix_retention};
 use fencepost_core::{
-    Attributes, Changes, Error, Lsn, Proposal, Resize, Result, VolumeName, Write, zero_page,
+    Attributes, Changes, Error, Lsn, Proposal, Receipt, Resize, Result, VolumeName, Write,
+    zero_page,
 };
 use fencepost_log::{Holder, Remains, read_states};
 use fencepost_service::{At, ForkRequest, Service};
@@ -31,6 +32,11 @@ fn story(story: impl AsyncFn(&Rc<Clients>, &Rc<Cluster>) + Copy + 'static) {
 
 fn name(text: &str) -> VolumeName {
     text.parse().unwrap()
+}
+
+fn neighbour() -> VolumeName {
+    let mut names = (0..).map(|number| name(&format!("shop{number}")));
+    names.find(|it| it.shard() == shop().shard()).unwrap()
 }
 
 async fn commit(cluster: &Cluster, proposal: Proposal) -> Result<Lsn> {
@@ -95,8 +101,7 @@ async fn upload(clients: &Clients, pause_ms: u64) -> Proposal {
 #[test]
 fn erasing_takes_one_volumes_past_from_the_bucket_and_from_memory_and_nothing_else() {
     story(async |_, cluster| {
-        let mut names = (0..).map(|number| name(&format!("shop{number}")));
-        let neighbour = names.find(|it| it.shard() == shop().shard()).unwrap();
+        let neighbour = neighbour();
         let (store, year) = (cluster.operator(), Some(ms(365 * 86_400_000)));
         let periods = set_prefix_retention(&store, "shop", Some(year)).await.unwrap();
         assert!(read(cluster, &shop(), 1).await.is_err(), "the node now follows it");
@@ -143,7 +148,9 @@ fn a_commit_that_is_sent_again_after_two_erasures_learns_its_outcome() {
         let node = cluster.node(1);
         let found = node.wait(node.engine.attributes(&shop(), Lsn(1), Lsn(2))).await.unwrap();
         let [(head, kept)] = &found.unwrap()[..] else { panic!("one commit was asked for") };
-        assert_eq!((head.lsn, kept.transaction(), kept.note()), (Lsn(2), Some("0-sale"), ""));
+        assert_eq!((head.lsn, kept.note()), (Lsn(2), ""));
+        let id = kept.transaction().and_then(Receipt::transaction);
+        assert_eq!(id, Some((Lsn::EMPTY, Receipt::hash_of("0-sale"))));
     });
 }
 
@@ -200,7 +207,6 @@ fn erasing_a_former_fork_waits_for_the_state_that_was_kept_only_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn a_fork_that_is_sent_again_after_an_erasure_learns_its_outcome() {
     story(async |_, cluster| {
         open(cluster, &shop()).await;
@@ -208,9 +214,8 @@ fn a_fork_that_is_sent_again_after_an_erasure_learns_its_outcome() {
         commit(cluster, sale(&name("copy"), Lsn(1))).await.unwrap();
         assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
         cluster.restart_cold().await;
-        let outcome = fork(cluster, 0, 2).await;
-        assert!(!matches!(outcome, Some(Err(Error::Expired { .. }))), "the known miss");
-        assert_eq!(outcome, Some(Ok(Lsn(1))));
+        assert_eq!(fork(cluster, 0, 2).await, Some(Ok(Lsn(1))));
+        assert!(matches!(fork(cluster, 0, 3).await, Some(Err(Error::Invalid(_)))));
     });
 }
 
@@ -239,14 +244,97 @@ fn a_slot_that_lands_during_an_erasure_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn a_segment_that_lands_during_an_erasure_is_named() {
     story(async |_, cluster| {
         open(cluster, &shop()).await;
         sleep(ms(40_000)).await;
         let key = cluster.store.keys(SEGMENTS).remove(0);
         let holder = holder_after_landing_again(cluster, &key).await;
-        assert_eq!(holder, Some(Holder::Object(key)), "the known miss");
+        assert_eq!(holder, Some(Holder::Object(key)));
+    });
+}
+
+#[test]
+fn so_is_an_upload_but_not_a_neighbours() {
+    story(async |_, cluster| {
+        let upload = async |volume| {
+            let writes = (0..300).map(|page| Write::whole(page, zero_page())).collect();
+            let (node, writes) = (cluster.node(1), stream::iter([Ok(writes)]).boxed());
+            node.wait(node.engine.upload(&volume, writes)).await.unwrap().unwrap();
+        };
+        open(cluster, &shop()).await;
+        upload(shop()).await;
+        let key = uploads(cluster).remove(0);
+        let holder = holder_after_landing_again(cluster, &key).await;
+        assert_eq!(holder, Some(Holder::Object(key.clone())));
+
+        cluster.store.tamper(&key, None);
+        let mut remains = Remains::new(&cluster.operator(), [(shop(), Lsn(5))].into());
+        assert_eq!(remains.holder().await, Ok(None));
+        upload(neighbour()).await;
+        assert!(!uploads(cluster).is_empty());
+        assert_eq!(remains.holder().await, Ok(None));
+    });
+}
+
+#[test]
+fn a_search_that_begins_after_a_forks_pin_has_gone_still_waits_for_its_first_state() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        fork(cluster, 0, 2).await.unwrap().unwrap();
+        assert!(matches!(erase(cluster, &[("shop", 5)]).await, Some(Holder::Fork(_))));
+        let folder = format!("{SEGMENTS}{}/", shop().shard());
+        let hold = |kind| {
+            let folder = folder.clone();
+            Trap::hold(cluster, move |it| it.kind == kind && it.key.starts_with(&folder))
+        };
+        let (pass, deletes) = (hold(Kind::Put), hold(Kind::Delete));
+        let (changes, resize) = (Changes::default(), Resize::Delete);
+        commit(cluster, Proposal { changes, resize, ..sale(&name("copy"), Lsn(1)) }).await.unwrap();
+        let pinned = Some(Holder::Pinned(shop(), Lsn(2)));
+        assert_eq!(erase(cluster, &[("copy", 2)]).await, pinned);
+        assert_eq!(cluster.store.keys("pins/"), [""; 0]);
+
+        let search = || Remains::new(&cluster.operator(), [(name("copy"), Lsn(2))].into());
+        assert_eq!(search().holder().await, Ok(pinned));
+        pass.release().await;
+        sleep(ms(150_000)).await;
+        let holder = search().holder().await;
+        assert!(
+            matches!(&holder, Ok(Some(Holder::Object(key))) if key.starts_with(&folder)),
+            "{holder:?}"
+        );
+        deletes.release().await;
+        assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
+    });
+}
+
+#[test]
+fn the_fork_of_a_killed_dry_run_goes_in_the_end_and_no_other() {
+    let setup = Setup::nodes(2).configured(|node, config| {
+        (config.sequences, config.tuning.retention_gap) = (node == 0, ms(100));
+    });
+    trial(0, setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        open(cluster, &shop()).await;
+        let node = cluster.node(1);
+        let forks = ["fencepost-dry-run.shop", "fencepost-dry-run.mine", "copy"].map(name);
+        for volume in forks.clone() {
+            let (base, id, parent, at) = (Lsn::EMPTY, "fork".parse().unwrap(), shop(), At::Head);
+            let request =
+                ForkRequest { volume, base, id, parent, at, checksum: None, author: None };
+            node.wait(node.engine.fork(request)).await.unwrap().unwrap();
+        }
+        for left in [[true, true, true], [false, true, true]] {
+            sleep(ms(100_000)).await;
+            for (fork, is_left) in forks.iter().zip(left) {
+                assert_eq!(
+                    node.wait(node.engine.head(fork, At::Head)).await.unwrap().is_ok(),
+                    is_left
+                );
+            }
+        }
     });
 }
 

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 
-use fencepost_core::{CommitId, Lsn};
+use fencepost_core::{CommitId, Lsn, Receipt};
 
 /// A UUID fits with or without its hyphens. A counter does not, and nor does the rest of a bare UUID
 /// that happens to begin with digits.
@@ -45,12 +45,21 @@ impl Key {
 
     /// `None` for text of another form, such as the ids that releases before 0.5 stored.
     pub fn of(text: &str) -> Option<Self> {
-        // Random, so that no client can choose ids that share a key.
-        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         let (base, _) = text.split_once('-').filter(|(base, nonce)| {
             base.bytes().all(|it| it.is_ascii_digit()) && nonce.chars().count() >= NONCE_CHARS_LEAST
         })?;
-        Some(Self { base: Lsn(base.parse().ok()?), hash: HASHER.hash_one(text).min(u64::MAX - 1) })
+        Some(Self::new((Lsn(base.parse().ok()?), Receipt::hash_of(text))))
+    }
+
+    /// The same for what a commit or its receipt has.
+    pub fn of_stored(text: &str) -> Option<Self> {
+        Self::of(text).or_else(|| Receipt::transaction(text).map(Self::new))
+    }
+
+    fn new((base, hash): (Lsn, u128)) -> Self {
+        // Random, so that no client can search for ids that share a key.
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self { base, hash: HASHER.hash_one(hash).min(u64::MAX - 1) }
     }
 
     pub fn first(base: Lsn) -> Self {

@@ -99,7 +99,8 @@ impl Search {
         assert_eq!(head.lsn, self.through.lsn.next(), "a search must not skip a commit");
         (self.through, self.is_stuck) = (head, false);
         // Text that an earlier release stored may look like an id with a later base.
-        let key = attributes.transaction().and_then(Key::of).filter(|key| key.base < head.lsn);
+        let key =
+            attributes.transaction().and_then(Key::of_stored).filter(|key| key.base < head.lsn);
         let Some(key) = key.filter(|key| self.covers(*key)) else { return };
         if self.saved.len() == IDS_MAX {
             self.narrow(wanted);

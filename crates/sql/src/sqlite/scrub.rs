@@ -1,13 +1,13 @@
 //! Clears the copies of deleted rows that SQLite's `VACUUM` would keep, since erasing relies on it.
 //!
 //! A full-text index keeps a deleted row's words until its segments are merged, and statistics keep
-//! samples of each index. Neither step changes the result of a query.
+//! samples of each index. An R-tree keeps old cells. No step changes the result of a query.
 
 use std::collections::HashMap;
 
 use fencepost_dbfile::samples::{Field, query_of_row};
 use fencepost_dbfile::words::{quoted, tokens};
-use fencepost_dbfile::{for_merging, is_full_text};
+use fencepost_dbfile::{for_merging, is_full_text, rtree};
 
 use super::Connection;
 use crate::failure::{Failure, Stop};
@@ -36,6 +36,9 @@ impl Connection {
             let [name, sql] = table.each_ref().map(text);
             if is_full_text(sql) {
                 self.merge_segments(name, sql)?;
+            } else if let Some(clear) = rtree::clear_unused(name, sql) {
+                // Only so may a statement write to a virtual table's own tables.
+                self.edit_schema(&clear)?;
             } else if name == "sqlite_stat4" {
                 self.drop_samples_of_lost_rows()?;
             } else if name.starts_with("sqlite_stat") {
