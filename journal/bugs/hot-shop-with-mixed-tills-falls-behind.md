@@ -17,7 +17,13 @@ In 10 s the nodes counted 7,250 reads, against 167 on 0.4.
 | before the fix | 129, 87, 97 | 10,838 |
 | after it | 167, 108, 159 | 3,266 |
 
-At a quieter time 0.4 made 432-436, and the build before the fix 254-290. The p99 at a fixed 300 a second was not measured.
+At a quieter time 0.4 made 432-436, and the build before the fix 254-290.
+
+**At a fixed rate.** `benches/hot_shop.py` has 80 such tills. On an idle machine of 32 cores, with three runs of 20 s each, both 0.4 and 2bb415ba held 300 a second.
+The p99 was 164, 154 and 157 ms on 0.4, and 180, 176 and 179 with the fix.
+
+Release 0.5 also held 300 in this benchmark, in one run on a busy machine, so the finder's shop was heavier than ours. Offered 600 for 5 s there, it made 374 with a p99 of 5 s, where 0.4 had 257 ms and the fix 210.
+Without the opt-in, the shop made 27 a second.
 
 **Cost.** Such a shop's sales are as large as they were without shifts, which in that entry's load was 10.5 KB in place of 6.5.
 
