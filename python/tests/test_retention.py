@@ -1,4 +1,8 @@
+import json
+import signal
+import subprocess
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -86,3 +90,42 @@ def test_an_expired_and_a_malformed_volume_wait_while_another_delivers(start_clu
         cluster.run("sql", "shop-good", "INSERT INTO t VALUES (2)")
         assert any(row.after == {"x": 2} for event in feed for row in event.rows)
         assert (feed.cursors["shop-old"], feed.cursors["shop-bad"]) == (0, 1)
+
+
+def test_workers_that_wake_go_on_past_handled_history_that_has_expired(start_cluster, binary):
+    cluster = start_cluster(nodes=1, latency="0")
+    client = fencepost.Client(cluster.urls)
+    cluster.run("retention", "1s", "--short")
+
+    def sell():
+        return client.transact("shop", lambda tx: tx.write(0, b"%d" % time.time_ns())).lsn
+
+    def restart():
+        cluster.nodes[0].stop()
+        cluster.nodes[0].start()
+
+    sell()
+    restart()
+    follow = [binary, "follow", "shop", "--consumer=command", "--worker", "--json"]
+    with ExitStack() as stack:
+        command = subprocess.Popen(
+            [*follow, "--save-printed", "--node", cluster.urls[0]],
+            env=cluster.env,
+            stdout=subprocess.PIPE,
+        )
+        stack.enter_context(command)
+        stack.callback(command.kill)
+        library = stack.enter_context(client.follow("shop", consumer="library", worker=True))
+        assert next(library).lsn == json.loads(command.stdout.readline())["lsn"] == 1
+        command.send_signal(signal.SIGSTOP)
+        restart()
+        with pytest.raises(fencepost.Expired):
+            while handled := sell():
+                for consumer in "command", "library":
+                    client.save_cursors(consumer, {"shop": handled})
+                client.snapshot("shop", 2)
+        restart()
+        due = sell()
+        command.send_signal(signal.SIGCONT)
+        assert json.loads(command.stdout.readline())["lsn"] == due
+        assert next(library).lsn == due

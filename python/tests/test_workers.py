@@ -1,6 +1,7 @@
 """Workers that share a consumer, and consumers that start at the head."""
 
 import json
+import socket
 import sqlite3
 import subprocess
 import threading
@@ -264,3 +265,14 @@ def test_a_worker_goes_on_after_a_skip_of_its_snapshot(cluster, client, volume, 
         event = next(event for event in feed if not event.more)
         patience.cancel()
     assert (event.lsn, [row.after for row in event.rows]) == (3, [{"n": 7}])
+
+
+def test_a_long_line_is_one_write_so_that_workers_can_share_a_file(cluster, binary, volume):
+    cluster.run("sql", volume, "CREATE TABLE t AS SELECT hex(zeroblob(40000)) AS text")
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    follow = [binary, "follow", volume, "--rows", "--json", "--after=0", "--limit=1"]
+    follow += ["--node", cluster.urls[0]]
+    with ours, theirs, subprocess.Popen(follow, env=cluster.env, stdout=theirs) as process:
+        first_write = ours.recv(1 << 20)
+        process.kill()
+    assert first_write.endswith(b"}\n")

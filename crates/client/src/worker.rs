@@ -26,7 +26,7 @@ pub struct Worker {
     feed: Feed,
     lease: Lease,
     look: Option<BoxFuture<'static, Result<Saved>>>,
-    /// Waiting volumes that the consumer starts later than the feed does.
+    /// Volumes that cannot go on, and that the consumer starts later than the feed does.
     skipped: Saved,
     /// The volumes that it has lost inside a commit, each with the LSN before that commit.
     cut: BTreeMap<VolumeName, Lsn>,
@@ -117,8 +117,30 @@ impl Worker {
     /// With [`Follow::interleave`], a volume may go inside a large commit, which
     /// [a trouble](Trouble::is_handover) reports.
     pub async fn next(&mut self) -> Result<Event> {
+        let _waiting = self.lease.waiting();
         loop {
-            let _waiting = self.lease.waiting();
+            match self.next_in_share().await {
+                Err(error) if has_expired(&error) && self.passes_handled().await? => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// While this worker stood still, others may have had its volumes, and retention has followed
+    /// them. Says whether it now starts more volumes at their saved cursors.
+    async fn passes_handled(&mut self) -> Result<bool> {
+        let own = Vec::from_iter(self.volumes().cloned());
+        let saved = self.client.saved_cursors(&self.request.consumer, own).await?;
+        let before = self.skipped.len();
+        for (volume, lsn) in self.feed.cursors() {
+            let later = saved.get(volume).filter(|saved| lsn < **saved);
+            self.skipped.extend(later.map(|saved| (volume.clone(), *saved)));
+        }
+        Ok(self.skipped.len() > before)
+    }
+
+    async fn next_in_share(&mut self) -> Result<Event> {
+        loop {
             if self.may_hand_over() {
                 self.take_up_share().await?;
             }
@@ -145,7 +167,9 @@ impl Worker {
     /// handled and acknowledged as a whole.
     pub fn try_next(&mut self) -> Result<Option<Event>> {
         self.tell_of_handover()?;
-        self.feed.next().now_or_never().unwrap_or(Ok(None))
+        let arrived = self.feed.next().now_or_never();
+        // That error comes again, where the worker can wait to see whether it matters.
+        arrived.filter(|it| !it.as_ref().is_err_and(has_expired)).unwrap_or(Ok(None))
     }
 
     /// Marks a commit, and those before it in its volume, as handled. The next heartbeat saves that.
@@ -246,4 +270,9 @@ impl Worker {
         self.skipped.clear();
         Ok(())
     }
+}
+
+/// Whether the whole feed has stopped at history that is gone.
+fn has_expired(error: &crate::Error) -> bool {
+    matches!(error.kind(), ErrorKind::Expired { .. }) && error.trouble().is_none()
 }

@@ -298,6 +298,14 @@ class Feed:
             except _Outdated:
                 self._stream.close()
                 connected = False
+            except Expired:
+                # While a worker stood still, others had its volumes, and retention followed them.
+                lease = self._saver
+                if not isinstance(lease, Lease) or not (saved := lease.handled_past(self._cursors)):
+                    raise
+                self._skip_to(saved)
+                self._stream.close()
+                connected = False
             except Damaged:
                 time.sleep(_DAMAGE_PAUSE_S)
                 raise
@@ -383,14 +391,17 @@ class Feed:
         if isinstance(self._saver, Lease) and not self._begun:
             before, self._share = self._share, self._saver.take_up_share()
             skipped = self._saver.skips({v: it.after for v, it in self._troubles.items()})
-            for volume, lsn in skipped.items():
-                self._cursors[volume] = Cursor(lsn, "")
-                del self._troubles[volume]
-                self._snapshots.pop(volume, None)
+            self._skip_to(skipped)
             latest, stuck = self._saver.snapshots, self._troubles.keys() & self._fixed.keys()
             has_moved = any(latest.get(volume, 0) > self._fixed[volume] for volume in stuck)
             if self._share != before or skipped or has_moved:
                 raise _Outdated
+
+    def _skip_to(self, saved: Mapping[str, int]) -> None:
+        for volume, lsn in saved.items():
+            self._cursors[volume] = Cursor(lsn, "")
+            for of_the_old_place in self._troubles, self._snapshots, self._begun:
+                of_the_old_place.pop(volume, None)
 
     def _part_of_a_commit(self, part: pb.Event) -> _Due:
         # Or a worker would resume a new volume at the saved cursor, which another may have moved.

@@ -138,8 +138,16 @@ class Lease(Saver):
             self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved, [dict(waiting)])
             self._look.daemon = True
             self._look.start()
+        return self._ahead_of(waiting)
+
+    def handled_past(self, cursors: Mapping[str, int]) -> dict[str, int]:
+        """The saved cursors that are ahead of these now."""
+        self._load_saved(cursors)
+        return self._ahead_of(cursors)
+
+    def _ahead_of(self, cursors: Mapping[str, int]) -> dict[str, int]:
         saved = self._saved
-        return {v: saved[v] for v, lsn in waiting.items() if saved.get(v, 0) > lsn}
+        return {v: saved[v] for v, lsn in cursors.items() if saved.get(v, 0) > lsn}
 
     def _load_saved(self, waiting: Mapping[str, int]) -> None:
         if self._is_closed:

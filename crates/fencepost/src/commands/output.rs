@@ -21,7 +21,8 @@ impl Output {
     /// Prints one of two forms of a result.
     pub fn result(&mut self, json: impl FnOnce() -> Value, text: impl Display) -> io::Result<()> {
         match self.json {
-            true => writeln!(self.bytes, "{}", json_text(&json())),
+            // In one piece, as other processes may append to the same file.
+            true => self.bytes.write_all((json_text(&json()) + "\n").as_bytes()),
             false => writeln!(self.bytes, "{text}"),
         }
     }
