@@ -12,3 +12,5 @@
 - **Not built:** A live sequencer could write the stuck batches into segments, and raise the floor past their slots. A commit would then become durable by the manifest, which neither the model nor a successor's checks allow for.
   If it died before that write, the next audit, 0.5's too, would find a segment that is ahead of the log, and take that for damage. It could instead drop the stuck batches by raising the floor, and store them again.
   But a backup may have read their slots by then. Either way the manifest is frozen one time in four, and a flush on such a store takes longer than the test's 0.5 s.
+- **Three keys can be enough.** Five slots may pass a heavy batch by, until the sequencer has seen a put hang. So at the start of a freeze only its own slot and the last two in reach hold it. A model met this when an unrelated task changed the simulator's schedule: `frozen_store` then sold nothing for 10 s, and 25 other runs passed. `a_heavy_batch_gets_past_three_frozen_slots` is expected to fail.
+- **An attempt at that:** Only three slots pass a batch for its size. That run then passed. But the log took 16% more bytes, and `rush_on_thin_hubs` missed its target on one seed, so it was not kept.

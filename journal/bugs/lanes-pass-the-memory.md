@@ -1,10 +1,10 @@
-# No budget counts a lane's commits (open)
+# No budget counted a lane's commits, or the threads of SQL
 
 - **Found by:** a reading of the code, by a model.
-- **How it shows:** A lane holds up to 192 MiB of commits that wait for compaction, the segments that it makes of them, and about 150 bytes for each volume. Running threads of SQL take 2 MiB each. All of that must fit in the node's own 512 MiB, and nothing sees to it.
-- **What we tried:** 200 writers sent commits of 512 KiB for 15 s, about 1 GiB in all, to a hub with `--memory 1GiB`. It peaked at 759 MiB, and at 666 with `--min-lanes 8`: one run each, of a debug build on a busy machine. So the burst alone stayed within the limit. Beside full budgets, of 384 MiB, it would not.
-- **Options,** none of which was built:
-  - Have the cache of pages give way. On such a node it has only 56 MiB.
-  - Lower a lane's limits on a small node. That refuses more commits in every outage of the bucket.
-  - Take the lane's bytes from the budgets for requests. Those of feeds and sessions cannot be had back without closing clients.
-- **Test:** `commits_that_wait_for_compaction` in `fencepost`'s `heap` tests is expected to fail.
+- **How it showed:** Each lane could hold 192 MiB of commits that waited for compaction, 96 MiB that waited for the bucket, and their segments, whatever the node's size. Four lanes that could not compact took all 300 MiB that a test offered. Each running thread of SQL took 1.6 to 2.4 MiB, and a node of 1 GiB could have 256.
+- **Fix for lanes:** They share 192 MiB and half of the cache, in `engine/src/lanes/memory.rs`. Each gets an equal part, and its limits follow from what its table of volumes leaves of that. What they hold past 192 MiB counts in the cache, so pages give way.
+- **Fix for threads:** Past 16 in each of the two pools, one starts only while the process is 192 MiB below its limit. Above that they end after their work.
+- **Options:** A fixed budget for threads would have cut a node of 4 GiB from 200 writers to about 50, although its memory is mostly free. Charging them to SQL's budget would have refused sales.
+- **Tests:** `commits_that_wait_for_compaction` in `fencepost`'s `heap` tests, and `threads_start_only_in_spare_memory_and_end_when_it_is_short` in `sql`.
+- **Cost:** A small node, or one with many lanes, compacts sooner in a burst, and refuses sooner while it cannot compact. One lane may have 73 MiB waiting on a node of 1 GiB, and the full 192 from 4 GiB. A node of 16 GiB gives that to three lanes. Near its limit, a node's long SQL waits for a thread.
+- **What is left:** Nothing refuses a new volume. So their tables can outgrow a node of 1 GiB, by arithmetic at over a million. A lane that a small node takes from a large one brings all its commits, and refuses sales until they are compacted.

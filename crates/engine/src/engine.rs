@@ -74,6 +74,8 @@ impl Engine {
             network,
             detector,
             history,
+            cache: crate::cache::Budget::new(image_bytes),
+            lanes_here: Default::default(),
             stopping,
             mailboxes,
             twins,
@@ -81,7 +83,7 @@ impl Engine {
             ticks,
         });
         let lanes = Lanes::new(env.clone());
-        let replicas = Replicas::start(env.clone(), routes.clone(), image_bytes);
+        let replicas = Replicas::start(env.clone(), routes.clone());
         Linker::start(env.clone(), routes.clone(), lanes.clone(), replicas.clone());
         env.host.detach(planning::run(env.clone(), lanes.clone(), routes.clone()));
         let reads = Reads::new(env.clone(), routes.clone(), replicas.clone());

@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use fencepost_bucket::{Host, Store};
 use fencepost_history::History;
 use fencepost_service::Network;
+use tokio_util::task::TaskTracker;
 
 use crate::transport::{Detector, Path, mailbox::Mailboxes};
-use crate::{config::Config, lateness::Lateness, ticks::Ticks, twins::Twins};
+use crate::{cache::Budget, config::Config, lateness::Lateness, ticks::Ticks, twins::Twins};
 
 pub struct Env {
     pub config: Config,
@@ -17,6 +18,10 @@ pub struct Env {
     pub network: Arc<dyn Network>,
     pub detector: Arc<Detector>,
     pub history: History,
+    /// The memory for pages.
+    pub cache: Arc<Budget>,
+    /// Counts the lanes that share this node's memory.
+    pub lanes_here: TaskTracker,
     pub stopping: AtomicBool,
     pub mailboxes: Mailboxes,
     pub twins: Twins,

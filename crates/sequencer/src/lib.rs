@@ -33,4 +33,4 @@ pub use pipeline::{Probe, Put};
 pub use plan::{Aims, Hub, LaneLoad, Plan, Planner};
 pub use relays::FanOut;
 pub use scan::Wanted;
-pub use sequencer::{Cut, ScanStep, Sequencer};
+pub use sequencer::{BacklogLimit, Cut, ScanStep, Sequencer};

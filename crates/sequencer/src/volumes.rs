@@ -8,6 +8,9 @@ use rustc_hash::FxHashMap;
 
 use crate::volume::Volume;
 
+/// What a usual name takes on the heap.
+const NAME_BYTES: usize = 64;
+
 pub(crate) struct Volumes {
     /// Every volume that has followers, turns, or commits in memory.
     pub awake: FxHashMap<VolumeName, Volume>,
@@ -48,6 +51,13 @@ impl Volumes {
             Some(volume) => Some(look(volume)),
             None => Some(look(&Volume::compacted_at(*self.resting.get(name)?))),
         }
+    }
+
+    /// Their memory, without their commits.
+    pub fn bytes(&self) -> usize {
+        self.awake.capacity() * size_of::<(VolumeName, Volume)>()
+            + self.resting.capacity() * size_of::<(VolumeName, Head)>()
+            + (self.awake.len() + self.resting.len()) * NAME_BYTES
     }
 
     pub fn heads(&self) -> impl Iterator<Item = (&VolumeName, Head)> {

@@ -55,7 +55,7 @@ pub use libsql_hrana::proto as hrana;
 pub use mixing::{alters, table_after};
 pub use nesting::Nesting;
 pub use recovery::{Terms, only_reads};
-pub use runner::{Attach, Reply, Request, Runner};
+pub use runner::{Attach, Reply, Request, Runner, set_spare_memory};
 pub use streams::{Baton, Number, Settings};
 pub use words::{
     is_complete, is_rollback, only_roll_back, plainly_writes, start_with_begin, will_write,

@@ -40,6 +40,7 @@ use crate::streams::{Baton, Number, Stream, Streams, gone};
 use crate::volumes::{Volume, Volumes};
 use crate::words::{leave_open, run_no_query};
 use attempt::{Attempt, BRIEF_TIME_MAX, Misses, Ran};
+pub use pool::set_spare_memory;
 pub use seats::{Seat, Seats};
 use threads::{Kind, Threads};
 pub use write_queue::WriteQueue;

@@ -6,8 +6,8 @@ use fencepost_core::Error;
 use futures::future::select_all;
 use tokio::time::{Instant, sleep};
 
-use super::compactor::{Compactor, FLUSH_BYTES};
-use super::{Departure, pacers::BACKLOG_BYTES, start::Arrival};
+use super::compactor::Compactor;
+use super::{Departure, start::Arrival};
 
 /// The least time between two offers. The standby reads the whole log for each.
 const OFFER_GAP: Duration = Duration::from_secs(10);
@@ -61,13 +61,15 @@ impl Compactor {
         }
         let (standby, waiting_bytes) = (self.lane)
             .with(|core| (core.roster.standby().cloned(), core.sequencer.uncompacted_bytes()));
-        let Some(standby) = standby.filter(|_| has_unread || waiting_bytes > FLUSH_BYTES) else {
+        let limit = self.lane.backlog_limit();
+        let Some(standby) = standby.filter(|_| has_unread || waiting_bytes > limit.flush_bytes())
+        else {
             return Ok(());
         };
         self.hand_over(standby).await?;
         self.ailments.offered_at = Instant::now();
         // Commits would be refused before the standby has read so long a log.
-        if is_failing && waiting_bytes > BACKLOG_BYTES {
+        if is_failing && waiting_bytes > limit.urgent_bytes() {
             let why = "this node cannot write segments; check its path to the object store";
             return Err(Error::Unavailable(why.into()).into());
         }

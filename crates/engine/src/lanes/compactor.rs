@@ -16,7 +16,7 @@ use super::ailments::Ailments;
 use super::flush::{Flush, Reached, Written};
 use super::hand_over::Offers;
 use super::jobs::{Done, Holding, Jobs, sweep_lanes};
-use super::pacers::{BACKLOG_BYTES, Pacers};
+use super::pacers::Pacers;
 use super::sweeps::Sweeps;
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
 use crate::transport::{FromLane, Order, Versions};
@@ -24,15 +24,11 @@ use crate::transport::{FromLane, Order, Versions};
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow one write a second to a key. Only moves and takeovers write sooner.
 const SAVE_GAP: Duration = Duration::from_secs(1);
-/// With this much to compact, a lane does not wait for its usual time.
-pub(super) const FLUSH_BYTES: usize = 32 << 20;
-/// The same once the slots above the floor would take this long to read one by one, as a successor
-/// has to read them. That is 600 slots on a store that takes 50 ms.
+/// A lane compacts early once the slots above the floor would take this long to read one by one, as a
+/// successor has to read them. That is 600 slots on a store that takes 50 ms.
 const FLUSH_SLOTS_TIME: Duration = Duration::from_secs(30);
 /// A lane that cannot write its manifest for this long leaves, if that keeps it from selling.
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
-/// The sequencer keeps what a flush wrote until the next one, unless it is more than this.
-const KEPT_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 /// A lane that has had no shard for this long stops.
 const VACANT_MAX: Duration = Duration::from_secs(15);
 
@@ -110,7 +106,7 @@ impl Compactor {
         let reason = tokio::select! {
             biased;
             Err(reason) = self.serve(orders) => reason,
-            never = make_room(&lane) => match never {},
+            never = lane.keep_within_memory() => match never {},
             never = pacers.give_way(&lane) => match never {},
         };
         self.lane.end(reason);
@@ -177,7 +173,7 @@ impl Compactor {
             && self.saved_at.elapsed() > tuning.retention_gap;
         if is_awaited
             || has_idle_slots
-            || waiting_bytes > FLUSH_BYTES
+            || waiting_bytes > self.lane.backlog_limit().flush_bytes()
             || put_time * (slots - self.first_uncompacted_slot()) as u32 > FLUSH_SLOTS_TIME
             || self.flushed_at.elapsed() >= if inherited { tuning.flush_gap } else { gap }
         {
@@ -218,7 +214,7 @@ impl Compactor {
         if let Some(damage @ Error::Damaged { .. }) = flushed.failure {
             return Err(damage.into());
         }
-        if waiting_bytes > KEPT_BYTES_MAX {
+        if waiting_bytes > self.lane.backlog_limit().kept_bytes() {
             self.cut();
         }
         Ok(())
@@ -354,7 +350,7 @@ impl Compactor {
             let next = self.manifest.held().map(|(shard, ..)| shard);
             let open = Vec::from_iter(core.sequencer.open_shards());
             stored.map(|claim| claim.shard).chain(next).all(|shard| open.contains(&shard))
-                && core.sequencer.uncompacted_bytes() < BACKLOG_BYTES
+                && core.sequencer.uncompacted_bytes() < core.sequencer.backlog_limit.urgent_bytes()
         });
         self.lane.env.is_stopping() || (!is_selling && began.elapsed() > SAVE_PATIENCE)
     }
@@ -418,15 +414,5 @@ impl Compactor {
             self.manifest.shards.get(&shard).filter(|claim| claim.lane == self.lane.lane)?;
         let tenure = Tenure { moves: claim.moves, epoch: self.lane.epoch.number };
         Some(Holding { shard, tenure, history: claim.history.clone()? })
-    }
-}
-
-/// Has history's caches leave room for the lane's commits, and for as much again: the segments
-/// that are being made of them, or the commits of the last flush.
-async fn make_room(lane: &Arc<Running>) -> Infallible {
-    loop {
-        let bytes = lane.with(|core| core.sequencer.uncompacted_bytes());
-        let _room = lane.env.history.set_aside(2 * bytes);
-        sleep(TICK).await;
     }
 }

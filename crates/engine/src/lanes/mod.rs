@@ -12,6 +12,7 @@ mod fitness;
 mod flush;
 mod hand_over;
 mod jobs;
+mod memory;
 mod moves;
 mod pacers;
 mod pins;

@@ -8,8 +8,6 @@ use tokio::time::sleep;
 
 use super::Running;
 
-/// With this much to compact, as in a bulk load, compaction no longer gives way: commits will soon be refused.
-pub(super) const BACKLOG_BYTES: usize = 96 << 20;
 /// Merges have this many times as long as a flush, as nothing waits for them.
 const MERGE_FACTOR: u32 = 8;
 /// On a full link both take up to this many times as long. Less so, the nearer the backlog is to its limit.
@@ -37,7 +35,7 @@ impl Pacers {
         let mut stretch = 1.0_f64;
         loop {
             let bytes = lane.with(|core| core.sequencer.uncompacted_bytes());
-            let room = 1.0 - bytes as f64 / BACKLOG_BYTES as f64;
+            let room = 1.0 - bytes as f64 / lane.backlog_limit().urgent_bytes() as f64;
             stretch *= if lane.is_congested() { STRETCH_RISES } else { STRETCH_FALLS };
             stretch = stretch.min(STRETCH_MAX * room).max(1.0);
             self.flushes.stretch(stretch);

@@ -62,9 +62,8 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    pub fn start(env: Arc<Env>, routes: Arc<Routes>, image_bytes: usize) -> Arc<Self> {
-        let (shards, budget) =
-            (std::array::from_fn(|_| Mutex::default()), Budget::new(image_bytes));
+    pub fn start(env: Arc<Env>, routes: Arc<Routes>) -> Arc<Self> {
+        let (shards, budget) = (std::array::from_fn(|_| Mutex::default()), env.cache.clone());
         let (news, untold) = unbounded_channel();
         let (arrivals, newest) = (Mutex::default(), std::array::from_fn(|_| Mutex::default()));
         let this = Arc::new(Self {

@@ -2,7 +2,10 @@
 //!
 //! A slow machine only spreads a load out, which lowers the peak. So it cannot fail a test here.
 
+mod faces;
 mod rig;
+
+use std::{future::ready, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use fencepost_consumers::{Consumers, Cursors};
@@ -20,6 +23,7 @@ const CENSUS_READS_BYTES: usize = 16 * MIB;
 // The same for the least cache.
 const COLD_READS_BYTES: usize = 8 * MIB;
 const LATE_FEEDS_BYTES: usize = 32 * MIB;
+const LANES_BYTES: usize = 192 * MIB;
 
 fn page(number: PageNo) -> Write {
     Write::whole(number, Bytes::from(format!("{number:8}").repeat(PAGE_BYTES / 8)))
@@ -166,13 +170,29 @@ fn measuring_the_lag_of_many_consumers() {
     });
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic = "the heap has passed the count"]
 fn commits_that_wait_for_compaction() {
-    rig::with_flush_gap(std::time::Duration::from_secs(3600), async |node| {
-        let commit = async |n| node.commit(&format!("shop-{n}"), inline((0..64).map(page))).await;
-        let bytes = 4 * (REQUEST_BYTES + 64 * PAGE_BYTES);
-        node.stays_within(bytes, stream::iter(0..128).for_each_concurrent(4, commit)).await;
+    rig::with_lanes(4, async |node| {
+        make_shops(node, 200).await;
+        let lanes = || node.engine.status().lanes;
+        while lanes().iter().filter(|lane| lane.volumes >= 25).count() < 3 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        let commit = async |n: u32| {
+            let pages = (1 + 64 * (n / 200)..).take(64);
+            node.try_commit(
+                &format!("shop-{}", n % 200),
+                Default::default(),
+                inline(pages.map(page)),
+            )
+            .await
+        };
+        let saved = stream::iter(0..1200).map(commit).buffer_unordered(16);
+        let until_refused = async {
+            node.bucket.takes_no_segments.store(true, Relaxed);
+            saved.take_while(|saved| ready(saved.is_ok())).count().await
+        };
+        let bytes = LANES_BYTES + 16 * (REQUEST_BYTES + 64 * PAGE_BYTES);
+        assert!(node.stays_within(bytes, until_refused).await > 100);
     });
 }

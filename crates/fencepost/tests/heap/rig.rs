@@ -1,6 +1,6 @@
 //! A whole node in this process, and clients that take next to nothing from its heap.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::{ops::Range, time::Duration};
 
@@ -12,12 +12,14 @@ use fencepost_bucket::{
 };
 use fencepost_core::{Changes, CommitId, Lsn, PageSet, Proposal, Resize};
 use fencepost_engine::{Config, Engine, Tuning};
-use fencepost_node::access::{Gate, Keys, Tls, Tokens};
+use fencepost_node::access::{Gate, Keys, Tls, Tokens, authorities_pem};
 use fencepost_node::{Budgets, Membership, Parts, PeerNetwork, Server};
 use fencepost_service::Service;
 use peak_alloc::PeakAlloc;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::{net::TcpStream, time::sleep};
+use tokio_rustls::TlsConnector;
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
@@ -31,7 +33,11 @@ const LATENCY: Duration = Duration::from_millis(10);
 
 /// As a network does, it takes time, and gives each reader bytes of its own.
 #[derive(Default)]
-struct Remote(MemoryBucket);
+pub struct Remote {
+    objects: MemoryBucket,
+    /// Has puts of segments hang, so that no lane can compact.
+    pub takes_no_segments: AtomicBool,
+}
 
 /// All that was put into buckets. It is on the heap, but is not the node's.
 static STORED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -40,7 +46,7 @@ static STORED_BYTES: AtomicUsize = AtomicUsize::new(0);
 impl Bucket for Remote {
     async fn get(&self, key: &str, at: Option<Range<u64>>) -> Result<Option<Object>, BucketError> {
         let copy = |it: Object| Object { bytes: Bytes::copy_from_slice(&it.bytes), ..it };
-        let found = self.0.get(key, at).await?.map(copy);
+        let found = self.objects.get(key, at).await?.map(copy);
         sleep(LATENCY).await;
         Ok(found)
     }
@@ -53,47 +59,54 @@ impl Bucket for Remote {
         _: Pace,
     ) -> Result<Version, BucketError> {
         sleep(LATENCY).await;
+        if self.takes_no_segments.load(Relaxed) && key.starts_with("shards/") {
+            return std::future::pending().await;
+        }
         STORED_BYTES.fetch_add(bytes.len(), Relaxed);
-        self.0.put(key, Bytes::copy_from_slice(&bytes), condition).await
+        self.objects.put(key, Bytes::copy_from_slice(&bytes), condition).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
-        self.0.list(folder).await
+        self.objects.list(folder).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
-        self.0.delete(keys).await
+        self.objects.delete(keys).await
     }
 }
 
 pub struct Node {
     pub engine: Arc<Engine>,
     pub store: Store,
+    pub bucket: Arc<Remote>,
     server: Server,
+    tls: TlsConnector,
 }
 
 pub fn with_node(test: impl AsyncFnOnce(&Node)) {
-    with_flush_gap(20 * LATENCY, test);
+    with_lanes(1, test);
 }
 
 /// The allocator counts for the whole process, so one test runs at a time.
-pub fn with_flush_gap(flush_gap: Duration, test: impl AsyncFnOnce(&Node)) {
+pub fn with_lanes(lanes_min: usize, test: impl AsyncFnOnce(&Node)) {
     static ALONE: Mutex<()> = Mutex::new(());
     let _alone = ALONE.lock().unwrap_or_else(PoisonError::into_inner);
     fencepost_bucket::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let run = async { test(&Node::start(flush_gap).await).await };
+    let run = async { test(&Node::start(lanes_min).await).await };
     runtime.block_on(async { tokio::time::timeout(Duration::from_secs(300), run).await.unwrap() });
 }
 
 impl Node {
-    async fn start(flush_gap: Duration) -> Self {
-        let store = Store::new(Arc::new(Remote::default()), SystemHost::shared());
+    async fn start(lanes_min: usize) -> Self {
+        let bucket = Arc::new(Remote::default());
+        let store = Store::new(bucket.clone(), SystemHost::shared());
         let server = Server::bind(([127, 0, 0, 1], 0).into(), Budgets::LEAST).unwrap();
         let (address, membership) = (server.address().to_string(), Membership::new(store.clone()));
         let identity = Identity::establish(&store).await.unwrap();
         let keys = Keys::new(&identity);
-        let tls = Tls::new(&keys, Vec::new(), None).unwrap();
+        let tls = Tls::new(&keys, vec!["localhost".into()], None).unwrap();
+        let connector = trusting(&keys);
         membership.enter(&address).await.unwrap();
         let network =
             PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
@@ -101,8 +114,10 @@ impl Node {
             store_id: identity.id,
             cache_bytes: CACHE_BYTES,
             window_bytes: WINDOW_BYTES,
+            lanes_min,
             tuning: Tuning {
-                flush_gap,
+                flush_gap: 20 * LATENCY,
+                plan_gap: 10 * LATENCY,
                 flush_gap_per_shard: Duration::ZERO,
                 // The bucket is on this heap too, so it must neither grow nor shrink by itself.
                 collect_delay: Duration::from_secs(3600),
@@ -117,7 +132,7 @@ impl Node {
         let parts =
             Parts { service, peer, store: store.clone(), address, keys, tls, gate, membership };
         server.open(parts);
-        Self { engine, store, server }
+        Self { engine, store, bucket, server, tls: connector }
     }
 
     /// Fails if, at any moment of `load`, the heap has grown by more than the node counts for it.
@@ -143,6 +158,18 @@ impl Node {
     }
 
     pub async fn commit_after(&self, volume: &str, reads: PageSet, changes: Changes) {
+        while let Err(error) = self.try_commit(volume, reads.clone(), changes.clone()).await {
+            assert!(error.is_transient() || error.code() == "outcome_unknown", "{error}");
+            sleep(LATENCY).await;
+        }
+    }
+
+    pub async fn try_commit(
+        &self,
+        volume: &str,
+        reads: PageSet,
+        changes: Changes,
+    ) -> fencepost_core::Result<Lsn> {
         let proposal = Proposal {
             volume: volume.parse().unwrap(),
             id: CommitId::from_random(rand::random()),
@@ -152,16 +179,23 @@ impl Node {
             resize: Resize::Fit,
             attributes: Default::default(),
         };
-        while let Err(error) = self.engine.commit(proposal.clone()).await {
-            assert!(error.is_transient() || error.code() == "outcome_unknown", "{error}");
-            sleep(LATENCY).await;
-        }
+        self.engine.commit(proposal).await
     }
 
     pub async fn send(&self, bytes: &[u8]) -> TcpStream {
         let mut socket = TcpStream::connect(self.server.address()).await.unwrap();
         socket.write_all(bytes).await.unwrap();
         socket
+    }
+
+    /// Reads the answer's first `answer_bytes`. The client's side of TLS then leaves the heap.
+    pub async fn send_encrypted(&self, bytes: &[u8], answer_bytes: u64) -> TcpStream {
+        let handshake = self.tls.connect("localhost".try_into().unwrap(), self.send(&[]).await);
+        let mut socket = handshake.await.unwrap();
+        socket.write_all(bytes).await.unwrap();
+        socket.flush().await.unwrap();
+        skip(&mut socket, answer_bytes).await;
+        socket.into_inner().0
     }
 
     /// The answer's status, and the connection with the rest of it.
@@ -185,6 +219,20 @@ impl Node {
             }
         }
     }
+}
+
+fn trusting(keys: &Keys) -> TlsConnector {
+    let (mut roots, pem) = (rustls::RootCertStore::empty(), authorities_pem(keys).unwrap());
+    roots.add(CertificateDer::from_pem_slice(pem.as_bytes()).unwrap()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let builder = rustls::ClientConfig::builder_with_provider(provider);
+    let builder = builder.with_safe_default_protocol_versions().unwrap();
+    Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()
+}
+
+pub async fn skip(socket: impl AsyncRead + Unpin, bytes: u64) {
+    let read = tokio::io::copy(&mut socket.take(bytes), &mut tokio::io::sink()).await;
+    assert_eq!(read.unwrap(), bytes);
 }
 
 /// Reads up to the end of `text`, in which the first byte does not come again.

@@ -24,6 +24,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 const MESSAGES_AT_ONCE: usize = 256;
 /// No message is added to more output than this.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
+/// A larger buffer is dropped once it is empty, as only unsent bytes count.
+const KEPT_BYTES_MAX: usize = 32 << 10;
 /// The rounds that a backlog gets on a background thread, before others have their turn.
 const BACKLOG_ROUNDS: usize = 8;
 /// Backlogs leave the other background threads to loads and flushes.
@@ -113,6 +115,9 @@ impl<S: Stream> Connection<S> {
         let unsent_before = self.socket.unsent_bytes();
         let is_written = self.socket.poll_write(cx)?.is_ready();
         self.count_unsent(unsent_before);
+        if is_written && !is_full && self.socket.output.capacity() > KEPT_BYTES_MAX {
+            self.socket.output = Vec::new();
+        }
         if has_unread && (self.has_ended || self.stream.wants_calls()) {
             cx.waker().wake_by_ref();
         }

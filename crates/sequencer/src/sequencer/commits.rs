@@ -9,13 +9,6 @@ use super::{Asker, Deferred, Sequencer, Submission};
 use crate::judge::{Verdict, is_chained, judge};
 use crate::{Answer, scan::Scan, turns::Waiter};
 
-/// With this much waiting for the store or for compaction, no transaction starts.
-const QUEUED_BYTES_HIGH: usize = 48 << 20;
-const UNCOMPACTED_BYTES_HIGH: usize = 160 << 20;
-/// With this much, even work that has started is refused, so that memory is bounded.
-const QUEUED_BYTES_MAX: usize = 96 << 20;
-const UNCOMPACTED_BYTES_MAX: usize = 192 << 20;
-
 impl Sequencer {
     /// Takes a proposal from a node. A write past the volume's end would be stored for good, and break
     /// every reader of the volume, so the node's own check is not relied on.
@@ -118,15 +111,13 @@ impl Sequencer {
     }
 
     fn accept(&mut self, Submission { asker, proposal, place, .. }: Submission) {
-        let name = proposal.volume.clone();
-        let shard = self.shards.get_mut(&name.shard()).expect("it was just judged in this shard");
-        let volume = shard.volumes.get_mut(&name).expect("it was just judged against this volume");
-        if self.uncompacted_bytes > UNCOMPACTED_BYTES_MAX
-            || self.pipeline.queued_bytes() > QUEUED_BYTES_MAX
-        {
+        if self.is_out_of_memory() {
             let message = "commits are arriving faster than the object store takes them";
             return self.answer(asker, Err(Error::Overloaded(message.into())));
         }
+        let name = proposal.volume.clone();
+        let shard = self.shards.get_mut(&name.shard()).expect("it was just judged in this shard");
+        let volume = shard.volumes.get_mut(&name).expect("it was just judged against this volume");
         let built_on = proposal.base.tip;
         let commit = Arc::unwrap_or_clone(proposal).into_commit(&volume.tip(), self.time_of_day);
         let (lsn, weight_bytes, commit) = (commit.lsn(), commit.carried_bytes(), Arc::new(commit));
@@ -145,15 +136,6 @@ impl Sequencer {
         let slots_needed = self.pipeline.push((name, commit)) + 1;
         volume.slots_needed = slots_needed;
         self.defer(asker, slots_needed, Deferred::Saved(lsn));
-    }
-
-    /// Whether commits come faster than the store takes them, or than they are compacted.
-    pub(super) fn is_backed_up(&self) -> bool {
-        self.pipeline.queued_bytes() > QUEUED_BYTES_HIGH || self.is_compaction_behind()
-    }
-
-    pub(super) fn is_compaction_behind(&self) -> bool {
-        self.uncompacted_bytes > UNCOMPACTED_BYTES_HIGH
     }
 
     /// Shows a commit that has become durable to readers and followers.

@@ -8,6 +8,7 @@ mod fan_out;
 mod flow;
 mod grants;
 mod locates;
+mod memory;
 mod meter;
 mod reads;
 mod scans;
@@ -30,6 +31,7 @@ use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter,
 use deferred::{Deferred, Held};
 use fan_out::Relaying;
 use locates::Locates;
+pub use memory::BacklogLimit;
 pub use scans::ScanStep;
 use scans::Scans;
 pub use shards::Cut;
@@ -102,6 +104,10 @@ pub struct Sequencer {
     /// Each with when it began to wait for that.
     awaiting_proof: Vec<(Held, Duration)>,
     uncompacted_bytes: usize,
+    /// Compacted since the last cut.
+    kept_bytes: usize,
+    /// Its caller may change this at any time.
+    pub backlog_limit: BacklogLimit,
     counts: LaneCounts,
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,

@@ -134,6 +134,7 @@ impl Sequencer {
     /// bases and most returning followers lie in it.
     pub fn cut(&mut self) -> Cut {
         let mut forgotten = Vec::new();
+        self.kept_bytes = 0;
         let mut runs = |carried: &mut Carried| {
             let mut runs = Vec::new();
             for (name, volume) in &mut carried.volumes.awake {
@@ -163,6 +164,7 @@ impl Sequencer {
         shard.history = history;
         for (name, lsn) in upto {
             let volume = shard.volume(name);
+            self.kept_bytes += volume.cut_bytes;
             self.uncompacted_bytes -= mem::take(&mut volume.cut_bytes);
             volume.compacted = *lsn;
             self.locates.sent_bytes = 0;

@@ -172,6 +172,24 @@ fn heavy_commits_are_carried_only_by_the_next_slot_and_the_last_in_reach_and_no_
     assert_eq!(carries, [0, 0, 1, 1, 1, 1, 6, 7]);
 }
 
+/// See docs/known-issues.md.
+#[test]
+#[should_panic = "three keys stop the lane"]
+fn a_heavy_batch_gets_past_three_frozen_slots() {
+    let mut rig = Rig::new();
+    rig.sequencer.set_late_after(Some(LATE_AFTER));
+    let (heavy, _frozen) = (sell_a_lot(&mut rig), rig.put());
+    for later in 1..=8 {
+        sell(&mut rig, later);
+        rig.wait(Duration::from_millis(20));
+        let put = rig.sequencer.poll_put().expect("commits are waiting");
+        if ![6, 7].contains(&later) {
+            rig.sequencer.slot_stored(put.slot);
+        }
+    }
+    assert_eq!(rig.answers([heavy]), ["saved 2"], "three keys stop the lane");
+}
+
 #[test]
 fn heavy_commits_are_carried_at_once_for_a_while_after_a_put_has_hung() {
     let (mut rig, mut pages) = (Rig::new(), 10..);

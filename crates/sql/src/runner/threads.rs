@@ -18,15 +18,13 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::pool::Pool;
+use super::pool::{Pool, THREAD_BYTES};
 use crate::limits::node_bytes_max;
 
 /// The places for each kind of reader. A writer may wait for pages, so those kinds have more.
 const READERS_MAX: usize = 64;
 const WRITERS_MAX: usize = 512;
-/// What the allocator keeps for a thread that has run SQL.
-const THREAD_BYTES: usize = 2 << 20;
-/// A thread that has had no work for this long ends, and gives that back.
+/// A thread that has had no work for this long ends, and gives its memory back.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 /// A volume takes at most one in this many of a kind's places.
 const VOLUME_SHARE: usize = 8;

@@ -113,6 +113,7 @@ impl Plan {
             loop {
                 system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
                 let used_bytes = system.process(pid).map_or(0, |this| this.memory());
+                fencepost_sql::set_spare_memory(spare_bytes(limit_bytes, used_bytes));
                 if used_bytes > tight_bytes {
                     give_back();
                 }
@@ -125,6 +126,12 @@ impl Plan {
         thread::Builder::new().name("memory".into()).spawn(watch)?;
         Ok(())
     }
+}
+
+fn spare_bytes(limit_bytes: u64, used_bytes: u64) -> i64 {
+    i64::try_from(limit_bytes)
+        .unwrap_or(i64::MAX)
+        .saturating_sub_unsigned(used_bytes + MARGIN_BYTES)
 }
 
 #[allow(unsafe_code)]
