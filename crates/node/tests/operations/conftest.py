@@ -21,11 +21,12 @@ def eventually():
 
 
 @pytest.fixture
-def end_tokens(binary, eventually):
+def end_tokens(binary, eventually, start_cluster):
     """Revokes or retires, and gives the nodes only the time that they are promised to need.
 
-    The command itself goes on to wait for running requests.
+    The command goes on to wait for running requests, and must succeed before its cluster stops.
     """
+    commands = []
 
     def end(cluster, *options, notice_s=10):
         key = "identity" if "--retire" in options else "revoked"
@@ -34,13 +35,13 @@ def end_tokens(binary, eventually):
             return [cluster.s3("GET", found) for found in cluster.keys(key)]
 
         before, command = stored(), [binary, "token", "--store", cluster.store_url]
-        with subprocess.Popen([*command, *options], env=cluster.env) as ending:
-            eventually(lambda: ending.poll() is not None or stored() != before)
-            assert ending.returncode is None
-            ending.kill()
+        commands.append(ending := subprocess.Popen([*command, *options], env=cluster.env))
+        eventually(lambda: ending.poll() is not None or stored() != before)
         time.sleep(notice_s)
+        assert ending.poll() is None, "it returned before the token had to have ended"
 
-    return end
+    yield end
+    assert [command.wait() for command in commands] == [0] * len(commands)
 
 
 @pytest.fixture

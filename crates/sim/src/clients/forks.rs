@@ -47,19 +47,17 @@ impl Clients {
             checksum: Some(state.checksum),
             author: None,
         };
-        // If it fails after its pin, a node may commit this in its place.
-        self.record_sending(
-            self.tick(),
-            &Fork::fence(volume, base),
-            Pages::default(),
-            Answer::Unknown,
-        );
         let mut node = node.clone();
         loop {
             let (began, fork) = (self.tick(), node.engine.fork(request.clone()));
             let answer = self.ask(&node, ("fork", &request), fork).await;
             let told = answer.as_ref().map_or(Answer::Unknown, Answer::of);
             self.record_sending(began, &expected, Pages::default(), told);
+            // A node commits in a fork's place only if that has failed, and its state has expired.
+            if self.retains.get() && !matches!(answer, Some(Ok(_))) {
+                let fence = Fork::fence(volume, base);
+                self.record_sending(began, &fence, Pages::default(), Answer::Unknown);
+            }
             if dice::chance(0.6) {
                 return Some(());
             }
