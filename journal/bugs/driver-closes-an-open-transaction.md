@@ -11,5 +11,7 @@
 Its baton is that of [a refused `BEGIN`](refused-begin-lets-the-rest-commit.md), so nothing is saved until a rollback. The node holds nothing for it.
 
 **A first try** gave that baton with a close that succeeded. The driver then drops it.
+A review by a model then found two flaws. A whole script whose `COMMIT` failed got that baton too, and its driver never sends a `ROLLBACK`, so it could write no more.
+And a script with work after its `SAVEPOINT` still passed. Both are mended, and tested in the same file.
 
 **Test.** `test_a_savepoint_whose_stream_the_python_client_closes_is_refused` and `test_the_python_client_saves_no_rest_of_a_transaction_whose_commit_failed` in `crates/sql/tests/test_sql_gaps.py`.

@@ -276,3 +276,19 @@ def test_a_long_line_is_one_write_so_that_workers_can_share_a_file(cluster, bina
         first_write = ours.recv(1 << 20)
         process.kill()
     assert first_write.endswith(b"}\n")
+
+
+@pytest.mark.parametrize("rows", [False, True])
+def test_a_consumers_feed_waits_for_a_saved_volume_that_is_yet_to_be_made(start_cluster, rows):
+    cluster = start_cluster(nodes=1)
+    client = fencepost.Client(cluster.urls)
+    client.save_cursors("audit", {"first": 0, "second": 0})
+    with client.follow(consumer="audit", rows=rows) as feed:
+        cluster.run("sql", "first", "CREATE TABLE t(x)")
+        assert next(feed).volume == "first"
+        cluster.nodes[0].stop()
+        cluster.nodes[0].start()
+        cluster.run("sql", "first", "INSERT INTO t VALUES (1)")
+        assert next(feed).lsn == 2
+        cluster.run("sql", "second", "CREATE TABLE t(x)")
+        assert next(feed).volume == "second"

@@ -178,6 +178,17 @@ def test_a_savepoint_whose_stream_the_python_client_closes_is_refused(till):
     db = libsql.connect(f"{till.node}/v1/volumes/{till.volume}/sql/", isolation_level=None)
     with pytest.raises(ValueError, match="closes its stream"):
         db.execute("SAVEPOINT sale")
+    with pytest.raises(ValueError, match="closes its stream"):
+        db.cursor().executescript(f"SAVEPOINT sale; {SELL}")
+
+
+def test_the_python_client_writes_on_after_the_failed_commit_of_a_whole_script(till):
+    till.run("CREATE TABLE sales(item REFERENCES stock DEFERRABLE INITIALLY DEFERRED)")
+    db = libsql.connect(f"{till.node}/v1/volumes/{till.volume}/sql/", isolation_level=None)
+    with pytest.raises(ValueError, match="FOREIGN KEY"):
+        db.cursor().executescript("BEGIN; INSERT INTO sales VALUES ('rice'); COMMIT")
+    db.execute(SELL)
+    assert till.one(TEA) == 9
 
 
 def test_the_python_client_saves_no_rest_of_a_transaction_whose_commit_failed(till):

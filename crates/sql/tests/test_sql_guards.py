@@ -127,3 +127,9 @@ def test_a_baton_sent_to_another_volume_leaves_its_transaction_open(cluster, vol
         stranger.run("SELECT 1")
     till.run("COMMIT")
     assert till.one(TEA) == 9
+
+
+@pytest.mark.parametrize("name", ["temp.user_version", "TEMP.application_id"])
+def test_no_number_stays_in_the_temporary_database_of_a_shared_connection(till, name):
+    with pytest.raises(SqlError, match="SQLITE_AUTH"):
+        till.run(f"PRAGMA {name} = 7")

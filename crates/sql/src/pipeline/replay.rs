@@ -11,6 +11,7 @@ use crate::words::is_commit;
 /// How things stood before a statement.
 pub struct Before {
     is_autocommit: bool,
+    has_savepoints: bool,
     work: u64,
     changes: (u64, u64),
     counts: Counts,
@@ -23,6 +24,7 @@ impl Pipeline<'_> {
         let (work, connection) = (self.work(), &mut self.session.connection);
         Ok(Before {
             is_autocommit: connection.is_autocommit(),
+            has_savepoints: connection.naming().has_savepoints(),
             work,
             changes: connection.changes(),
             counts: connection.disk().counts(),
@@ -48,7 +50,11 @@ impl Pipeline<'_> {
         session.left_open = match told {
             _ if connection.is_autocommit() => None,
             Ok(_) if before.is_autocommit => Some(LeftOpen::ByItsBegin),
-            Err(error) if is_commit(sql) => Some(LeftOpen::ByFailedCommit(error.clone())),
+            // Drivers do not know that a savepoint opens a transaction, whatever work follows it.
+            Ok(_) if before.has_savepoints => session.left_open.take(),
+            Err(error) if is_commit(sql) && session.goes_on => {
+                Some(LeftOpen::ByFailedCommit(error.clone()))
+            }
             _ => None,
         };
         let is_first = !std::mem::replace(&mut session.has_run, true);

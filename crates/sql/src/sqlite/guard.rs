@@ -133,7 +133,9 @@ impl Guard {
                     self.traits.borrow_mut().sets = true;
                     return sys::SQLITE_IGNORE;
                 }
-                let is_allowed = second.is_none() || is_among(&HARMLESS, first);
+                let stays = is_among(&["temp"], database)
+                    && is_among(&["application_id", "user_version"], first);
+                let is_allowed = second.is_none() || (is_among(&HARMLESS, first) && !stays);
                 (!is_allowed).then_some("SQL over HTTP cannot change that setting")
             }
             sys::SQLITE_SAVEPOINT => {

@@ -42,6 +42,10 @@ impl Naming {
         self.undone.take();
     }
 
+    pub fn has_savepoints(&self) -> bool {
+        !self.savepoints.borrow().is_empty()
+    }
+
     /// The id that a write would give back to the transaction.
     pub fn undone_id(&self) -> Option<Id> {
         let undone = self.undone.borrow();
