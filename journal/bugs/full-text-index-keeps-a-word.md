@@ -9,4 +9,4 @@
 - **Cost:** A till looks at the changed rows of those tables, unless all indexed columns are `TEXT`. If a trigger or a view computes a real for the index, no row shows it, so those rows are the nodes'.
 - **Attempt:** My first version counted every word of a view. So `price * 1.2` in a column that the index does not have stopped all of a till's writes. Now only the indexed results are traced, [also by their places](guard-refuses-rows-under-a-view.md).
 - **Open:** A program may bind a real straight to an index with `content=''`, or to a `'delete'` command. No table holds it then, and the pages are those that the text `'1.21'` gives, which must pass.
-  So no check of pages can tell. `contentless_delete=1` is safe. Expected to fail: `test_a_real_that_no_table_holds_leaves_no_word_behind`.
+  So no check of pages can tell. Nor can the statement: SQLite shows a bound value only as expanded SQL, which 3.40 prints as `1.21` for the tidy real too. `contentless_delete=1` is safe. Expected to fail: `test_a_real_that_no_table_holds_leaves_no_word_behind`.

@@ -11,11 +11,14 @@
 ## In the extension
 
 - **Cause:** A program's SQLite locks to check its schema before it reports the error, and then unlocks even inside a transaction. The volume hears nothing of that transaction's end.
-- **Fix:** The extension marks the transaction by raising `temp.application_id`, which tells a commit and a rollback from going on. While the mark holds, a lock moves only to a state with the same schema.
-  So a sale in between fails no write. After a new schema the transaction reads its old state, and a commit of its writes fails. A connection with `query_only` cannot be marked, and is as on a file.
-- **The same elsewhere:** `PRAGMA index_list`, `index_info`, `index_xinfo` and `foreign_key_list` did not even check the schema, and so gave no rows for another's new table. They now read it first, which costs a round trip.
+- **Fix:** The extension marks the transaction with a new number in `temp.application_id`, which tells a commit and a rollback from going on. While the mark holds, a lock moves only to a state with the same schema.
+  So a sale in between fails no write. After a new schema the transaction reads its old state, and a commit of its writes fails.
+- **The same elsewhere:** `PRAGMA index_list`, `index_info`, `index_xinfo`, `foreign_key_list` and `foreign_key_check` did not even check the schema, and so gave no rows for another's new table. They now read it first, which costs a round trip.
 - **Attempt:** My first version refused the write lock. SQLite then calls its busy handler, whose count each of the extension's own statements resets, so it tried for ever.
+- **A review of the fix,** by another model, found a stale read: a second volume's mark had the number of one that was rolled back. No number now comes twice.
 - **Tests:** `tests/sqlites/test_schema_reads.py`.
+- **Open, as on a file:** There is no mark with `query_only`, and a `ROLLBACK TO` or another volume's mark ends it. A main database that is no volume hides those pragmas.
+  Errors such as "has 2 columns" and "duplicate column name" come from the parsed schema with no call to a VFS. Expected to fail: `test_no_error_comes_from_an_old_schema`.
 
 ## The other lead of that run
 

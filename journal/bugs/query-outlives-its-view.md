@@ -1,4 +1,4 @@
-# A query went on answering from a view that was gone
+# A query went on answering from a view that was gone (open in the extension)
 
 - **Found by:** a review of 0.6's fixes, by a model, which saw it once.
 - **How it showed:** A view held a rate as `WITH rates(percent) AS (VALUES (20)) SELECT * FROM rates`. After it was replaced, a node still answered 20, in that transaction and after it.
@@ -10,10 +10,7 @@
 
 ## In the extension
 
-- **Fix:** We cannot edit a program's SQLite, but can turn off its merging of views for one connection. The view then stays in the plan, which locks its database.
-  The extension does that once the schema has a view whose query may come to no table. That includes a table which is only on the right of a `LEFT JOIN`, or in a result that may go unused.
-- **Test:** `test_a_kept_query_follows_a_view_of_no_table`, and the one after it with SQLite 3.38 to 3.54.
-- **Rejected:** An authorizer could confine that to single statements, but may hear of a view only as it is merged, and a program can replace it.
-- **Cost:** None in other shops. In one that has such a view, a join with another view or subquery may compute all of that. With 100,000 rows one went from 0.25 to 39 ms of CPU (debug build).
-  A search of that view by its key stayed at 0.3 ms. A plain `CREATE VIEW vat(percent) AS VALUES (20)` never had the bug, and costs nothing.
-- **Left, by reading:** A transaction that itself makes the shop's first such view, queries it, and replaces it. It is as on a file until its commit.
+- **Open:** A program's own SQLite does the same on a local file, in 3.38 to 3.54. Its statement calls no VFS. Expected to fail: `test_a_kept_query_follows_a_view_of_no_table`.
+- **Attempt, undone:** Once a schema had such a view, the extension turned off SQLite's merging of views for that connection. The view then stayed in the plan, and the test passed with four builds.
+  But a review, by another model, showed that one calendar view which nobody queried took a join through another view from 3 to 490 ms. And 3.55 still answered `count(*)` of a `UNION ALL` of constants with no lock.
+- **Why not for single statements:** An authorizer may hear of a view only once its merging is decided, and a program can replace it.

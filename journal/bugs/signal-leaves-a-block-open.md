@@ -10,12 +10,10 @@
   Such a block now goes on. A block inside it is refused, since a stack that was cut short looks the same. A block that never began also made the guard forget earlier reads.
 - **Cost:** None that showed: a block with a read and a write took 1.1-1.2 ms of CPU before and after, in two runs on a busy machine. It relies on CPython's counting of references.
 
-## Wrappers
+## Wrappers (open)
 
-- **How it showed:** A wrapper such as `contextlib.contextmanager` has its own `__enter__` and `__exit__`. If the handler raised there, its block stayed open. Later blocks were inner ones, and were lost with it.
-- **Fix:** The connection gets no call, so a block notes the frame whose `with` statement entered the wrapper. That frame's table of exception handlers tells whether it is still in the statement's body.
-  If not, a generator's block is rolled back. A class may keep its block open on purpose, so there only a block inside it is refused, as for a dropped `ExitStack`.
-- **Tests:** `test_a_wrapper_that_is_cut_short_loses_no_later_sale` now raises inside a real `with`. It had called `__enter__` by hand, as sound programs do too. The test after it holds that no live block is ended.
-- **Attempt:** My first version knew only the offsets of instructions, but during a call a frame points into the cache behind one. It ended live blocks, which that second test caught.
-- **Cost:** An empty block through a wrapper took 0.39 ms of CPU for 0.31, in one run.
-- **Left:** Python 3.10 has no such table. A wrapper that is entered by `async with`, an `ExitStack` or by hand is not followed.
+- **How it shows:** A wrapper such as `contextlib.contextmanager` has its own `__enter__` and `__exit__`. If the handler raises there, its block stays open for as long as the traceback keeps the wrapper.
+  Blocks in that time are inner ones, and are lost with it. The connection gets no call. Expected to fail: `test_a_wrapper_that_is_cut_short_loses_no_later_sale`.
+- **Attempt, undone:** A block kept the frame whose `with` statement had entered the wrapper, and asked its table of exception handlers whether it was still in that statement. Twelve ways of cutting a wrapper then lost nothing.
+  But a review, by another model, showed that the frames kept the wrapper alive. So one that held a lock kept it for good, where before it was freed with the traceback, as it is in most programs.
+  A frame takes no weak reference, and one that is looked for on the stack may only be suspended.

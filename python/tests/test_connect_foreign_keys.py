@@ -59,12 +59,13 @@ def test_a_read_before_it_loses_no_update(db, cluster, volume):
         db.execute("DELETE FROM sales")
 
 
-def test_after_a_definition_it_may_only_keep_the_setting(db):
+def test_after_a_definition_it_waits_for_the_end_and_so_must_rows(db):
     with db:
-        db.execute("CREATE TABLE new_stock(item)")
-        db.execute("PRAGMA foreign_keys = yes")
+        for sql in "PRAGMA user_version", OFF, DROP, "PRAGMA foreign_keys = yes":
+            db.execute(sql).fetchall()
         with pytest.raises(sqlite3.OperationalError, match="before the"):
-            db.execute(OFF)
+            db.execute(SALE)
+    assert db.execute("PRAGMA foreign_keys").fetchall() == [(1,)] and sales(db) == 1
 
 
 @pytest.mark.parametrize("begin", ["BEGIN IMMEDIATE", SALE])
@@ -73,5 +74,6 @@ def test_where_a_file_ignores_it_too_no_table_is_dropped(db, begin):
     db.execute(OFF)
     with pytest.raises(sqlite3.OperationalError, match="still on"):
         db.execute(DROP)
+    db.execute("DROP TABLE sales")
     db.rollback()
     db.execute(DROP)

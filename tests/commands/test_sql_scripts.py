@@ -74,20 +74,27 @@ SWAP = "DROP TABLE prices;\nALTER TABLE new RENAME TO prices;\n"
 
 @pytest.mark.parametrize("cut", [1, 2, 3])
 def test_nor_where_a_long_script_is_cut(commands, cut):
-    commands.values(SHOP)
+    commands.values(f"{SHOP};")
     lines = (COPY + SWAP).splitlines(keepends=True)
     lines.insert(cut, "-- a remark\n" * 25_000)
     assert run_file(commands, "".join(lines).encode()) == (0, "")
     assert len(commands.run("log", commands.volume, "--json")[1].splitlines()) == 2
 
 
-def test_a_sale_during_a_long_pause_in_a_rebuild_is_not_lost(commands):
+def test_a_table_may_be_rebuilt_again_in_a_later_piece(commands):
+    commands.values(SHOP)
+    script = COPY + SWAP + "-- a remark\n" * 100_000 + COPY + "DROP TABLE prices"
+    assert run_file(commands, script.encode()) == (0, "")
+
+
+@pytest.mark.parametrize("swap", [SWAP, f"BEGIN; {SWAP} COMMIT;"], ids=["plain", "transaction"])
+def test_a_sale_during_a_pause_in_a_rebuild_is_not_lost(commands, swap):
     commands.values(SHOP)
     with commands.start("sql", commands.volume) as shell:
         print(COPY, "SELECT 1;", file=shell.stdin, flush=True)
         shell.stdout.readline()
         commands.values(RAISE)
-        _, errors = shell.communicate(SWAP, timeout=60)
+        _, errors = shell.communicate(swap, timeout=60)
     assert commands.values(CENTS) == [101]
     assert shell.returncode == 1 and "line 4" in errors and "BEGIN" in errors
 

@@ -4,44 +4,41 @@ import sqlite3
 
 import pytest
 
-from .test_conversions import build, on_till
+import fencepost
 
-__all__ = ["build", "on_till"]
-
-VIEWS = {
-    "with": "WITH rates(percent) AS (VALUES ({})) SELECT * FROM rates",
-    "values": "SELECT column1 AS percent FROM (VALUES ({}))",
-    "namesake": "WITH stock AS (SELECT {} AS percent) SELECT * FROM stock",
-    "unused": "SELECT percent, (SELECT count(*) FROM stock) FROM (SELECT {} AS percent)",
-    "joined": "SELECT * FROM (SELECT {} AS percent) LEFT JOIN stock ON id = percent",
-}
-STOCK, VAT = "CREATE TABLE stock(id INTEGER PRIMARY KEY)", "SELECT percent FROM vat"
-TABLES = "SELECT name FROM sqlite_schema"
+STOCK, TABLES = "CREATE TABLE stock(id INTEGER PRIMARY KEY)", "SELECT name FROM sqlite_schema"
 
 
-@pytest.mark.parametrize("view", VIEWS.values(), ids=VIEWS)
-@pytest.mark.parametrize("maker", ["node", "till"])
-def test_a_kept_query_follows_a_view_of_no_table(commands, till, view, maker):
-    make = commands.values if maker == "node" else till.executescript
-    make(f"{STOCK}; BEGIN; CREATE VIEW vat AS {view.format(20)}" + "; END" * (maker == "node"))
-    assert till.execute(VAT).fetchall() == [(20,)]
-    till.commit()
-    commands.values(f"DROP VIEW vat; CREATE VIEW vat AS {view.format(25)}")
-    assert till.execute(VAT).fetchall() == [(25,)]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite asks no file for it")
+def test_a_kept_query_follows_a_view_of_no_table(commands, till):
+    view = "CREATE VIEW vat AS WITH rates(percent) AS (VALUES ({})) SELECT * FROM rates"
+    commands.values(view.format(20))
+    before = till.execute("SELECT * FROM vat").fetchall()
+    commands.values(f"DROP VIEW vat; {view.format(25)}")
+    assert before + till.execute("SELECT * FROM vat").fetchall() == [(20,), (25,)]
 
 
-def test_so_it_does_with_any_build(on_till):
-    view = f"CREATE VIEW vat AS {VIEWS['with']}"
-    steps = [view.format(20), VAT, "DROP VIEW vat", view.format(25), VAT]
-    assert on_till(*zip(steps)) == [[], [(20,)], [], [], [(25,)]]
+@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="SQLite asks no file for it")
+def test_no_error_comes_from_an_old_schema(commands, till):
+    till.execute(STOCK)
+    commands.values("ALTER TABLE stock ADD count")
+    till.execute("INSERT INTO stock VALUES (1, 10)")
 
 
 @pytest.mark.parametrize(
-    "pragma", ["index_list(sales)", "index_info(i)", "index_xinfo(i)", "foreign_key_list(sales)"]
+    "pragma",
+    [
+        "index_list(sales)",
+        "index_info(i)",
+        "index_xinfo(i)",
+        "foreign_key_list(sales)",
+        "foreign_key_check",
+    ],
 )
 def test_a_pragma_knows_of_a_new_table(commands, till, pragma):
     till.execute(STOCK)
     commands.values("CREATE TABLE sales(item REFERENCES stock); CREATE INDEX i ON sales(item)")
+    commands.values("PRAGMA foreign_keys = 0; INSERT INTO sales SELECT 7; PRAGMA foreign_keys = 1")
     assert till.execute(f"PRAGMA {pragma}").fetchall()
 
 
@@ -89,6 +86,18 @@ def test_the_next_transaction_finds_the_table(commands, till, end, first):
     till.execute("BEGIN")
     till.execute(first).fetchall()
     assert till.execute(TABLES).fetchall() == [("sales",), ("stock",)]
+
+
+def test_so_it_does_if_it_misses_another_on_a_second_volume(commands, till, cluster, volume):
+    commands.values("CREATE TABLE sales(item)")
+    cluster.run("sql", f"{volume}-shop", "CREATE TABLE prices(pence)")
+    till.execute("ATTACH ? AS shop", [fencepost.sqlite_uri(f"{volume}-shop", cluster.urls)])
+    till.executescript("BEGIN; SELECT * FROM sales")
+    miss(till)
+    till.rollback()
+    cluster.run("sql", f"{volume}-shop", STOCK)
+    till.execute("BEGIN")
+    assert till.execute("SELECT * FROM stock").fetchall() == []
 
 
 @pytest.mark.parametrize("change", [STOCK, "VACUUM"])

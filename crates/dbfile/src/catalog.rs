@@ -19,7 +19,6 @@ use crate::schema::Entry;
 use crate::stored::{Rewrite, Stored};
 use crate::table::{Declaration, Owner};
 use crate::uses::Use;
-use crate::views::may_read_no_table;
 use crate::words::{is, lexemes, tokens};
 
 const NAME_CHARS_MAX: usize = 1000;
@@ -42,8 +41,6 @@ pub struct Catalog {
     pub owned: Vec<Index>,
     /// The shared ones that have [rare values](crate::rare), unless it is the nodes' own catalog.
     pub watched: Vec<Watched>,
-    /// Whether some view may be queried without a lock. The nodes' SQLite always takes one.
-    pub has_view_of_no_table: bool,
     pub(crate) tables: Vec<Table>,
 }
 
@@ -111,11 +108,6 @@ impl Catalog {
         let entries = schema.entries();
         let mut this = Self::of_entries(&entries, Some(decimals));
         this.watch_full_text(&entries);
-        let stored =
-            HashSet::<_>::from_iter(entries.iter().map(|it| it.table.to_ascii_lowercase()));
-        let mut views = entries.iter().filter(|entry| entry.kind == "view");
-        this.has_view_of_no_table =
-            views.any(|view| may_read_no_table(&view.sql, |name| stored.contains(name)));
         this.watched.iter_mut().for_each(|index| index.risk.encoding = schema.encoding);
         this
     }

@@ -30,7 +30,6 @@ mod stored;
 pub mod strays;
 mod table;
 mod uses;
-mod views;
 pub mod words;
 
 pub use catalog::{Catalog, Decimals};

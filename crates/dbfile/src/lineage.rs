@@ -3,7 +3,7 @@
 //! It goes by names alone. A name stands for each column, result or virtual column that is called so, in
 //! any table or view that the query names. So it may find too many.
 
-pub mod sources;
+mod sources;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 

@@ -6,22 +6,18 @@ what it found as it ends, however that is. So each gets an object of its own, an
 longer than that object.
 
 An `ExitStack` looks `__exit__` up on the class. It may also drop that on purpose, for other code to
-end the block. So its block goes on, but no other may begin inside it and pass for saved. The
-same goes for a class of the program's own whose `with` statement has ended before its block.
+end the block. So its block goes on, but no other may begin inside it and pass for saved.
 """
 
 import asyncio
 import functools
 import sqlite3
-import sys
 import threading
 import time
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Literal
-
-from ._wrappers import Wrapper, wrappers_of
 
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
@@ -44,7 +40,6 @@ class Block:
         self._is_stacked = is_stacked
         self.has_begun = self.is_cut_short = False
         self.statement: weakref.ref[object] | None = None
-        self.wrappers: list[Wrapper] = []
         self.running = threading.Lock()
         self.running.acquire()
 
@@ -58,10 +53,10 @@ class Block:
 
         found = vars(_found).pop("exit", lambda: None)
         # No variable holds the object, since a traceback would keep that.
-        block: Block = Block() if found() is None else found().keywords["own"]
-        if found() is not None:
-            block.statement = weakref.ref(found(), tell)
-        block.wrappers = list(wrappers_of(sys._getframe(2)))
+        if found() is None:
+            return Block()
+        block: Block = found().keywords["own"]
+        block.statement = weakref.ref(found(), tell)
         return block
 
     def is_dropped(self) -> bool:
@@ -69,12 +64,7 @@ class Block:
         return statement is not None and statement() is None
 
     def is_left(self) -> bool:
-        if self.is_cut_short or self._is_stacked or self.statement is None:
-            return self.is_cut_short
-        return self.is_dropped() or any(it.is_generator for it in self.left_wrappers())
-
-    def left_wrappers(self) -> list[Wrapper]:
-        return [it for it in self.wrappers if it.is_left() and self.caller == _caller()]
+        return self.is_cut_short or (self.is_dropped() and not self._is_stacked)
 
 
 class Exit:
@@ -128,7 +118,7 @@ class Blocks:
         return [block for block in self._line[:] if block.is_left()]
 
     def dropped(self) -> list[Block]:
-        return [block for block in self._line[:] if block.is_dropped() or block.left_wrappers()]
+        return [block for block in self._line[:] if block.is_dropped()]
 
     def open_beside(self, block: Block) -> int | None:
         """How many others are open, if this one is."""
@@ -140,5 +130,5 @@ class Blocks:
     def leave(self, block: Block) -> None:
         if block in self._line:
             self._line.remove(block)
-            block.statement, block.wrappers = None, []
+            block.statement = None
             block.running.release()

@@ -100,9 +100,6 @@ class Connection(Guard):
     @Exit
     def __exit__(self, *exception: Any, own: Block) -> Literal[False]:
         self._end_left_blocks()
-        # A wrapper's generator is closed at any later time, even during another block.
-        if own.is_cut_short and isinstance(exception[1], GeneratorExit):
-            return False
         block = self._owner.ending(own)
         if block is None:
             self._end("rollback")
@@ -266,7 +263,6 @@ class Connection(Guard):
     def _end_left_blocks(self) -> None:
         """Rolls back if an exception has cut a block's start or end short, at whichever step."""
         for block in self._owner.left():
-            block.is_cut_short = True
             with self._lock:
                 if (others := self._owner.open_beside(block)) is not None:
                     self._end("rollback")
@@ -281,13 +277,13 @@ class Connection(Guard):
                 block.is_cut_short = True
             self._end_left_blocks()
             raise _aborted(
-                "the ExitStack or wrapper of an open `with connection:` block was dropped, so it "
-                "is rolled back; keep what `pop_all()` returns until the block has ended"
+                "the ExitStack of an open `with connection:` block was dropped, so that block is "
+                "rolled back; keep what `pop_all()` returns until the block has ended"
             )
 
     def _end_reads(self, *, goes_on: bool) -> None:
         super()._end_reads(goes_on=goes_on)
-        self._keys = ForeignKeys()
+        self._keys = ForeignKeys(due=self._keys.due)
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction
@@ -391,7 +387,9 @@ class Connection(Guard):
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
         try:
-            if had_transaction and self._keys.needs_new_transaction(self, statement):
+            if not had_transaction:
+                self._keys.catch_up(self)
+            elif self._keys.needs_new_transaction(self, statement):
                 self._run_between(statement.sql)
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None

@@ -32,6 +32,12 @@ def drops_table(sql: str) -> bool:
     return list(islice(_tokens(sql), 2)) == ["DROP", "TABLE"]
 
 
+def last_name(sql: str) -> str:
+    """Without its quotes."""
+    name: str = [word for word in _TOKEN.findall(sql) if word][-1]
+    return name.strip("'\"`[]")
+
+
 def foreign_keys_setting(pragma: str) -> str:
     """What follows the name in a `PRAGMA foreign_keys`, such as `= OFF`. Empty for any other."""
     words = list(_tokens(pragma))[1:]

@@ -85,9 +85,6 @@ impl Database {
     /// SQLite has taken a new lock. Under it, a search may follow a statement that has cached a root.
     pub(super) fn start_guarding(&mut self) {
         self.indexes.fed.clear();
-        if self.indexes.catalog.has_view_of_no_table {
-            self.connection.stop_merging_views();
-        }
         if !self.indexes.are_shared() || !self.indexes.catalog.watched.is_empty() {
             self.connection.announce_pages();
         }
@@ -209,10 +206,6 @@ impl Database {
         // VACUUM has moved the pages.
         if self.connection.is_running(Kind::Vacuum) {
             self.indexes.pages.clear();
-        }
-        if next.as_ref().is_some_and(|next| next.has_view_of_no_table) {
-            self.connection.stop_merging_views();
-            self.has_early_statements = true;
         }
         let catalog = next.unwrap_or_else(|| std::mem::take(&mut self.indexes.catalog));
         self.indexes.accept(catalog);

@@ -93,7 +93,6 @@ pub struct Database {
     sqlite_is_mistaken: bool,
     /// Whether statements may be left that were prepared under cookie 0, before the schema was made.
     /// An emptied volume has that cookie again, and they would let SQLite keep its schema.
-    /// The same goes for those that were prepared before a view of no table was committed.
     has_early_statements: bool,
     /// The transaction that was last told of something that the schema lacks.
     miss: Option<Mark>,

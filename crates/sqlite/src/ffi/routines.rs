@@ -103,7 +103,6 @@ routines! {
     141 sqlite3_vfs_find(*const c_char) -> *mut sqlite3_vfs;
     142 sqlite3_vfs_register(*mut sqlite3_vfs, c_int) -> c_int;
     146 sqlite3_result_error_code(*mut sqlite3_context, c_int);
-    147 sqlite3_test_control(c_int, ...) -> c_int;
     149 sqlite3_context_db_handle(*mut sqlite3_context) -> *mut sqlite3;
     150 sqlite3_extended_result_codes(*mut sqlite3, c_int) -> c_int;
     152 sqlite3_next_stmt(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;

@@ -1,7 +1,8 @@
 //! For the answers that SQLite gives from its copy of the schema, with no lock on the volume.
 
 use std::cell::Cell;
-use std::ffi::{CString, c_int, c_uint};
+use std::ffi::{CString, c_uint};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use libsqlite3_sys as sys;
 
@@ -49,8 +50,9 @@ impl Connection {
 
     /// `None` if the connection may not write, as with `query_only`.
     pub fn mark_transaction(&self) -> Option<Mark> {
-        let last: c_int = self.column(NUMBER).ok()??.parse().ok()?;
-        let number = last.wrapping_add(1).to_string();
+        // No number comes twice, or another volume's mark could pass for one that was undone.
+        static NEXT: AtomicI32 = AtomicI32::new(1);
+        let number = NEXT.fetch_add(1, Relaxed).to_string();
         self.column(&format!("{NUMBER} = {number}")).ok()?;
         Some(Mark { number, version: self.temporary_version() })
     }
@@ -68,13 +70,6 @@ impl Connection {
         let out = (&raw mut version).cast();
         unsafe { (api().sqlite3_file_control)(self.db(), c"temp".as_ptr(), which, out) };
         version
-    }
-
-    /// Keeps each view in the plans of later statements, which therefore lock its database.
-    pub fn stop_merging_views(&self) {
-        const FLATTENER: c_uint = 1;
-        let disable = sys::SQLITE_TESTCTRL_OPTIMIZATIONS;
-        unsafe { (api().sqlite3_test_control)(disable, self.db(), FLATTENER) };
     }
 
     /// Brings SQLite's copy of each volume's schema up to date. No volume may be borrowed.

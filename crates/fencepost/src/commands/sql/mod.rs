@@ -50,7 +50,7 @@ pub fn run(Args { volume, sql, prefix, when, connect }: Args) -> anyhow::Result<
         let shell = Shell::new(stream, Output::new(connect.json), is_interactive);
         match &sql {
             Some(sql) => shell.run(sql.as_bytes()).await,
-            None => shell.run(tokio::io::stdin()).await,
+            None => shell.run(io::stdin()).await,
         }
     })
 }

@@ -1,12 +1,9 @@
 //! Reads statements from a script, or from a person.
 
-use std::io::{self, Write};
-use std::time::Duration;
+use std::io::{self, BufRead, BufReader, Read, Write};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
-use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
-use tokio::time::timeout;
 
 use super::rebuilds::Rebuilds;
 use super::script::{ABORTED, Script, Statement};
@@ -17,9 +14,8 @@ use crate::commands::output::{Output, printable, remark};
 
 /// A script is read, and sent, in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
-/// One that may end inside a table's rebuild grows up to this size, and waits so long for more.
+/// One that may end inside a table's rebuild grows up to this size.
 const REBUILD_BYTES_MAX: usize = 4 * PIECE_BYTES;
-const REBUILD_WAIT: Duration = Duration::from_secs(1);
 const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema, .quit";
 const TABLES: &str = "SELECT name FROM sqlite_schema \
     WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
@@ -43,7 +39,7 @@ impl Shell {
         Self { script: Script::new(stream, out), is_interactive, line, partial, whole, rebuilds }
     }
 
-    pub async fn run(mut self, input: impl AsyncRead + Unpin) -> Result<()> {
+    pub async fn run(mut self, input: impl Read) -> Result<()> {
         let ran =
             self.read(input).await.and_then(|()| match self.script.stream.is_in_transaction {
                 true => Err(self
@@ -58,13 +54,13 @@ impl Shell {
         })
     }
 
-    async fn read(&mut self, input: impl AsyncRead + Unpin) -> Result<()> {
+    async fn read(&mut self, input: impl Read) -> Result<()> {
         let mut input = BufReader::with_capacity(PIECE_BYTES, input);
         if self.is_interactive {
             remark(HELP);
         }
         loop {
-            let has_more = self.read_piece(&mut input).await;
+            let has_more = self.read_piece(&mut input);
             // What came before an error in the input runs first.
             self.send().await?;
             if !has_more.map_err(|error| self.stop(error))? {
@@ -73,13 +69,13 @@ impl Shell {
         }
     }
 
-    /// Reads what is to be sent together, and says whether the input goes on.
-    async fn read_piece(&mut self, input: &mut BufReader<impl AsyncRead + Unpin>) -> Result<bool> {
+    /// Reads what is there without waiting for more, and says whether the input goes on.
+    fn read_piece(&mut self, input: &mut BufReader<impl Read>) -> Result<bool> {
         let (mut line, mut bytes) = (String::new(), 0);
         loop {
             self.prompt();
             line.clear();
-            let read = input.read_line(&mut line).await;
+            let read = input.read_line(&mut line);
             if matches!(read, Ok(0)) {
                 break;
             }
@@ -94,12 +90,10 @@ impl Shell {
                 Some(_) if self.is_interactive => remark(HELP),
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
-            let is_whole = if self.rebuilds.may_go_on {
-                bytes > REBUILD_BYTES_MAX || timeout(REBUILD_WAIT, input.fill_buf()).await.is_err()
-            } else {
-                bytes > PIECE_BYTES || input.buffer().is_empty()
-            };
-            if is_whole {
+            let most = if self.rebuilds.may_go_on { REBUILD_BYTES_MAX } else { PIECE_BYTES };
+            // The last statement may be a rebuild's `DROP`, and lack its semicolon.
+            let may_drop = self.rebuilds.is_copying() && !self.partial.is_idle();
+            if (input.buffer().is_empty() && !may_drop) || bytes > most {
                 self.rebuilds.end_piece();
                 return Ok(true);
             }
