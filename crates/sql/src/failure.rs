@@ -4,11 +4,13 @@ use fencepost_core::{Commit, CommitId, Error, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::hrana;
+use crate::ids::Id;
 use crate::limits::RUN_TIME_MAX;
 
 /// No client sees these codes.
 const DECLINED: &str = "DECLINED";
 const COLD: &str = "COLD";
+const SEARCHING: &str = "SEARCHING";
 const LONG: &str = "LONG";
 const WORN: &str = "WORN";
 const NO_TURN: &str = "NO_TURN";
@@ -119,7 +121,16 @@ impl Failure {
     }
 
     pub(crate) fn is_cold(&self) -> bool {
-        self.code == COLD
+        self.code == COLD || self.code == SEARCHING
+    }
+
+    /// A request would have waited in its turn for the search for this id. No client is told this.
+    pub(crate) fn searching(id: &Id) -> Self {
+        Self { message: id.text.to_string(), code: SEARCHING.into(), ..Self::still_searching() }
+    }
+
+    pub(crate) fn searched_id(&self) -> Option<Id> {
+        Id::parse(&self.message).filter(|_| self.code == SEARCHING)
     }
 
     /// A request that ran as brief needs a thread of its own. No client is told this.

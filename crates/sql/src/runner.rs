@@ -27,7 +27,7 @@ use tokio::time::{Duration, Instant, timeout_at};
 
 use crate::Failure;
 use crate::hrana::{StreamRequest, StreamResult};
-use crate::ids::Ids;
+use crate::ids::{Id, Ids};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::pauses::Pauses;
@@ -248,6 +248,11 @@ impl Runner {
                     METERS.count_rerun("cold");
                     let prefetch = Box::pin(self.prefetch(next(None, Misses::Prefetch)));
                     timeout_at(deadline, prefetch).await.map_err(|_| Failure::late())??;
+                    if let Some(id) = failure.searched_id() {
+                        let search = Box::pin(timeout_at(deadline, await_search(&remote, &id)));
+                        // Its real run will meet whatever is wrong.
+                        drop(search.await.map_err(|_| Failure::late())?);
+                    }
                     (writes, prefetch_runs) = (true, prefetch_runs + 1);
                 }
                 Err(failure) if failure.is_for_want_of_turn() => METERS.count_rerun("no_turn"),
@@ -402,6 +407,11 @@ impl Runner {
         };
         Box::pin(self.threads.run(kind, &volume.threads, prepare)).await?
     }
+}
+
+/// Waits, with neither a turn nor a thread, until a turn can tell at once what became of an id.
+async fn await_search(remote: &Remote, id: &Id) -> Result<(), Error> {
+    remote.ids.find(remote, &*remote.latest().await?, id, u64::MAX).await.map(drop)
 }
 
 async fn turn(

@@ -392,21 +392,20 @@ impl Session {
     fn refuse_if_saved(&mut self, id: &Id) -> Result<(), Failure> {
         let disk = self.connection.disk();
         // Other writers wait for one round of reads at most, and only if it cannot start again.
-        let reads_max = match (self.is_prefetch, disk.gives_way) {
-            (true, _) => u64::MAX,
-            (_, true) => 0,
-            _ => ROUND_COMMITS,
-        };
+        let reads_max = if self.is_prefetch || disk.gives_way { 0 } else { ROUND_COMMITS };
         let turn = disk.source.as_mut().and_then(|source| source.turn.take());
         let turn = turn.expect("an id is looked for in a turn");
         let find = async |it: &Remote| it.ids.find(it, &*turn.transaction, id, reads_max).await;
         let if_confirmed = match disk.wait(find)? {
-            Found::Nothing => {
+            Found::NotYet if !self.is_prefetch && disk.gives_way => {
+                return Err(Failure::searching(id));
+            }
+            Found::NotYet if !self.is_prefetch => return Err(Failure::still_searching()),
+            // A prefetch run saves nothing, and must not keep its thread for a search.
+            Found::Nothing | Found::NotYet => {
                 disk.source.as_mut().expect("it had the turn").turn = Some(turn);
                 return Ok(());
             }
-            Found::NotYet if disk.gives_way => return Err(Failure::cold()),
-            Found::NotYet => return Err(Failure::still_searching()),
             Found::Unreadable => return Err(Failure::id_out_of_reach(&id.text)),
             Found::Durable(lsn) => return Err(Failure::already_saved(lsn)),
             Found::Provisional(lsn) => Failure::already_saved(lsn),

@@ -19,6 +19,8 @@ import fencepost
 UNREADABLE = r"OUTCOME_UNKNOWN.* deleted or damaged"
 # More than a node reads in a turn.
 LONG_COMMITS = 4800
+# Over twice a volume's places for prefetch runs, each of which may take 5 s.
+CROWD = 140
 
 
 def sale(name, base=0):
@@ -35,6 +37,12 @@ def restart_cold(cluster):
     node.stop()
     shutil.rmtree(cluster.folder / "node-0")
     node.start()
+
+
+def cold_reruns(url):
+    with HTTP.open(f"{url}/metrics") as answer:
+        counts = re.findall(r'reruns\w*{\w+="cold"} (\d+)', answer.read().decode())
+    return sum(map(int, counts))
 
 
 def with_clock(offset):
@@ -133,6 +141,24 @@ def test_a_long_search_keeps_nobody_waiting_and_serves_every_old_id(long_history
         till.run(*sale("d", base))
         assert saved_at(Stream(url, "shop"), *sale("d", base)) == till.lsn
     assert till.one(TEA) == -2
+
+
+def test_a_crowd_with_old_ids_keeps_no_cold_writer_waiting(long_history):
+    cluster, till = long_history
+    url = cluster.urls[0]
+    head = till.lsn
+    till.run(SELL)
+    cluster.set_store_faults({"kind": "hang", "path": "/shards/"})
+    before = cold_reruns(url)
+    with ThreadPoolExecutor(CROWD) as pool:
+        late = [pool.submit(Stream(url, "shop").run, *sale(n, base=1)) for n in range(CROWD)]
+        wait_until(lambda: cold_reruns(url) >= before + CROWD)
+        # The first sale with a recent id needs a prefetch run too, and nothing from the bucket.
+        till.run(*sale("b", base=head))
+        assert cold_reruns(url) > before + CROWD
+        assert not any(sending.done() for sending in late)
+        cluster.set_store_faults()
+    assert all(sending.result() for sending in late)
 
 
 def test_a_long_search_goes_on_between_the_sendings_of_an_open_transaction(long_history):

@@ -93,14 +93,19 @@ fn a_lane_leaves_a_shunned_hub_although_its_log_takes_seconds_to_read() {
     script(three_nodes, async |clients| {
         let (cluster, (slow, others)) = (&clients.cluster, open_shop(&clients).await);
         let reads_the_lane = move |request: Request<'_>| {
-            request.node != slow && request.kind == Kind::Get && request.key.starts_with("lanes/")
+            request.node != slow
+                && request.kind == Kind::Get
+                && request.key.starts_with("lanes/")
+                && !request.key.ends_with("/manifest")
         };
-        // The first reads after the manifest's bring the bulk of the log.
-        let bulk_at = Mutex::new(None);
+        // Each try begins with a trial put. No read of the log, and no repeat of one, is answered soon.
+        let read_at = Mutex::new(now());
         cluster.store.intercept(move |request| {
-            let bulk_at = &mut *reads_the_lane(request).then(|| bulk_at.lock())?;
-            *bulk_at = (!request.key.ends_with("/manifest")).then(|| bulk_at.unwrap_or(now()));
-            (*bulk_at == Some(now())).then_some(Fate::ReplyLate(ms(2400)))
+            if request.body.starts_with(b"A trial.") {
+                *read_at.lock() = now() + ms(2400);
+            }
+            let left = read_at.lock().checked_sub(now());
+            left.filter(|_| reads_the_lane(request)).map(Fate::ReplyLate)
         });
         shun(cluster, slow).await;
         let has_left = || trace::counted("left the lane: handed over") > 0;
