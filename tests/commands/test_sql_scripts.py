@@ -83,7 +83,8 @@ def test_nor_where_a_long_script_is_cut(commands, cut):
 
 def test_a_table_may_be_rebuilt_again_in_a_later_piece(commands):
     commands.values(SHOP)
-    script = COPY + SWAP + "-- a remark\n" * 100_000 + COPY + "DROP TABLE prices"
+    script = COPY + SWAP + "-- a remark\n" * 100_000 + COPY
+    script += "ALTER TABLE new ADD vat; DROP TABLE prices"
     assert run_file(commands, script.encode()) == (0, "")
 
 
