@@ -351,3 +351,24 @@ def test_a_cursor_outlasts_the_commits_and_rollbacks_of_its_loop(connect):
         db.rollback()
         unread.close()
     assert balances(connect()) == [5, 7]
+
+
+TWO_LOADS = """
+import sqlite3, sys, threading
+def load():
+    db = sqlite3.connect(":memory:")
+    db.enable_load_extension(True)
+    db.load_extension(sys.argv[1])
+def load_meanwhile(event, _):
+    if event == "gc.get_objects":
+        second.start()
+        second.join()
+second = threading.Thread(target=load)
+sys.addaudithook(load_meanwhile)
+load()
+assert second.ident
+"""
+
+
+def test_two_threads_can_load_it_at_once(extension):
+    subprocess.run([sys.executable, "-c", TWO_LOADS, extension], check=True, timeout=20)

@@ -21,6 +21,29 @@ const FREE_TURN_TIME: Duration = Duration::from_millis(100);
 /// A thread that may hold the turn itself takes a wait of this length for the proof.
 const OWN_TURN_TIME: Duration = Duration::from_millis(500);
 
+/// SQLite's busy handler sleeps for at most a second between two tries.
+const TRIES_APART_MAX: Duration = Duration::from_secs(2);
+
+/// The first and the last of SQLite's tries for a write lock that this very thread holds elsewhere.
+///
+/// Its busy handler counts them, but starts again at each statement that the extension runs.
+#[derive(Default)]
+pub struct OwnWait(Option<(Instant, Instant)>);
+
+impl OwnWait {
+    pub fn note_try(&mut self, connection: &Connection, is_busy: bool) {
+        let tries = self.0.take();
+        if is_busy {
+            let now = Instant::now();
+            let began = tries.filter(|it| now - it.1 < TRIES_APART_MAX).map_or(now, |it| it.0);
+            match now - began < Duration::from_millis(connection.busy_timeout_ms() as u64) {
+                true => self.0 = Some((began, now)),
+                false => connection.spend_busy_timeout(),
+            }
+        }
+    }
+}
+
 pub struct Patience<'a> {
     connection: &'a Connection,
     may_wait_for_itself: bool,

@@ -105,3 +105,14 @@ def test_a_reader_that_has_lost_a_race_does_not_wait_out_a_writer(connect, shop,
         began = time.monotonic()
         db.execute(begin)
         assert tea(db) == 9 and time.monotonic() - began < 10
+
+
+def test_a_wait_for_the_own_thread_ends_in_a_shop_with_full_text(shop, connect):
+    """There the extension runs a statement at each lock, which starts SQLite's own count again."""
+    shop.executescript("CREATE VIRTUAL TABLE search USING fts5(name); BEGIN IMMEDIATE")
+    second, rescue = connect(), threading.Timer(20, shop.rollback)
+    second.execute("PRAGMA busy_timeout = 100")
+    rescue.start()
+    with fails("SQLITE_BUSY"):
+        second.execute("BEGIN IMMEDIATE")
+    rescue.cancel()

@@ -28,7 +28,7 @@ use crate::{
     lens::{self, Lens},
     note::Note,
     options::Options,
-    patience::Patience,
+    patience::{OwnWait, Patience},
     pragma,
     process::{Bound, Claim, two_databases},
     read_ahead::ReadAhead,
@@ -73,6 +73,7 @@ pub struct Database {
     claim: Option<Bound<Claim>>,
     /// Set while the read lock may have outlived its transaction.
     leftover: Option<Leftover>,
+    own_wait: OwnWait,
     draft: Draft,
     lens: Lens,
     indexes: Indexes,
@@ -137,6 +138,7 @@ impl Database {
             phase: Phase::Unlocked,
             claim: None,
             leftover: None,
+            own_wait: OwnWait::default(),
             draft: Draft::default(),
             lens: Lens::default(),
             indexes: Indexes::default(),
@@ -378,7 +380,10 @@ impl Database {
         }
         self.connection.allow_unlocking();
         let tip = self.is_provisional().then(|| self.state().head.lsn);
-        let claim = self.remote.process().claim(self.connection.id(), &self.remote.options, tip)?;
+        let claim = self.remote.process().claim(self.connection.id(), &self.remote.options, tip);
+        let is_busy = claim.as_ref().is_err_and(|fault| fault.code == sys::SQLITE_BUSY);
+        self.own_wait.note_try(&self.connection, is_busy);
+        let claim = claim?;
         match &self.phase {
             Phase::Failed(fault) => return Err(fault.clone()),
             Phase::Turn(_) => {}

@@ -266,7 +266,7 @@ impl Connection {
         unsafe { (api().sqlite3_busy_handler)(self.db(), answer, Box::into_raw(setting).cast()) };
     }
 
-    fn busy_timeout_ms(&self) -> c_int {
+    pub fn busy_timeout_ms(&self) -> c_int {
         self.column("PRAGMA busy_timeout")
             .ok()
             .flatten()

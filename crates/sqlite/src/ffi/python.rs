@@ -11,7 +11,8 @@ use std::{
     mem::transmute,
     ops::RangeInclusive,
     ptr::null_mut,
-    sync::{Mutex, Once, OnceLock, mpsc},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{Mutex, OnceLock, mpsc},
     thread,
     time::Duration,
 };
@@ -60,8 +61,12 @@ thread_local! {
 
 /// Does nothing in any other process than such a Python.
 pub(super) fn watch() {
-    static ONCE: Once = Once::new();
-    ONCE.call_once(|| unsafe {
+    // A second load must not wait for the first, which needs Python's lock back from it.
+    static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
+    if HAS_BEGUN.swap(true, Relaxed) {
+        return;
+    }
+    unsafe {
         let version = symbol(c"Py_Version").cast::<c_ulong>().as_ref();
         if version.is_some_and(|version| VERSIONS.contains(&(version >> 16)))
             && let Some(add) =
@@ -73,7 +78,7 @@ pub(super) fn watch() {
             // Another hook may refuse this one, with an exception.
             if add(hear, null_mut()) != 0 { clear() } else { find_older() }
         }
-    });
+    }
 }
 
 /// Finds the connections that are open already, such as the one that loads us.
