@@ -5,7 +5,7 @@
 - **Causes:** A successor had 2 s to read the log, and needed 2.1 to 3.2 s over its thin link. Each try also made the planner forget that lanes were short.
 - **Fix:** After those 2 s the offer stays open for up to 30 s, while the lane sells and compacts (`engine/src/lanes/hand_over.rs`). The planner keeps its last look. And a lone lane that rations is split, although it refuses nothing yet.
 - **Tests:** `a_lane_leaves_a_shunned_hub_although_its_log_takes_seconds_to_read`, `a_lone_lane_that_rations_is_split_before_it_refuses_anything`, and
-  `a_hand_over_that_keeps_failing_does_not_keep_lanes_from_being_added`, which is back unchanged.
+  `a_hand_over_that_keeps_failing_does_not_keep_lanes_from_being_added`, which is back unchanged. The first passed without its fix, as it delayed no repeat of a read. It now does.
 
 These are the sales that failed in a whole run, of about 100,000. The seeds are four on which the lane begins on a starved hub.
 

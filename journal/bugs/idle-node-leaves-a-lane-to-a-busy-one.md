@@ -4,5 +4,5 @@
 - **How it showed:** One node took two lanes. One of them moved three seconds later, and the p99 was 110 ms against the usual 86.
 - **Cause:** A node that is taking one lane leaves the next to others for 700 ms. It went on waiting after it had lost the first.
 - **Fix:** The wait ends once the node has no lane.
-- **Test:** The same. It failed on 3 of 16 seeds, and now on none of them.
+- **Test:** The same. It failed on 3 of 16 seeds, and now on none of them. On a later tree without the fix, only seed 8 failed, and so not the one that CI runs. Two scripted outages did not show the bug either.
 - **Cost:** None.
