@@ -137,3 +137,14 @@ def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(start_
         assert b"the nodes may go on erasing" in first.stderr.read()
     with pytest.raises(AssertionError, match="already erasing all of shop before LSN 3"):
         cluster.run("erase", "shop", "--lsn", "2", "--wait", "1s")
+
+
+def test_erase_drops_nothing_while_a_fork_would_keep_the_row(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.run("sql", "shop", "CREATE TABLE customers AS SELECT 'ann' name")
+    cluster.run("fork", "shop", "copy")
+    for volume in ("shop", "copy"):
+        cluster.run("sql", volume, "DELETE FROM customers")
+    for volumes in (["shop"], ["copy", "shop"]):
+        with pytest.raises(AssertionError, match="nothing was erased: copy is or was a fork"):
+            cluster.run("erase", *volumes, "--wait", "1s")

@@ -9,4 +9,6 @@
 - **Cost:** 17 bytes for each frame, a second checksum when it is written, and one of the key when it is read. A backup seals the log's tail twice, since its name is a hash of its bytes.
 - **Left:** Bytes that 0.5 wrote have no label, so only `verify` finds them in a wrong place. Nothing stored says what one such block should hold, and only the hash of a whole upload, of up to 2 GiB, would. `an_upload_of_0_5_with_the_bytes_of_another_gives_no_wrong_page` is expected to fail.
 - **On the way:** The longer frames reshuffled the simulator, and in 1 of 2,000 seeds with forks a subscriber missed its 15 s. It was [the known case](../forks.md): with caches of 20 KiB, it read each fork commit through a long line of forks, at up to 2.4 s each. Other changes then reshuffled that seed again. Nothing was fixed, so it can come back.
-- **A review of the fix,** by another model, found that a node of 0.5 merges large blocks of the log by copying them, label and all. After a rolling upgrade, new nodes then called a sound shard damaged. Those blocks now have no label (`a_block_that_release_0_5_merges_unread_is_sound_in_any_object`). So a node that has a segment's index cached can still take such a block from a twin. They can get labels once the format's number is raised.
+- **A review of the fix,** by another model, found that a node of 0.5 merges large blocks of the log by copying them, label and all. After a rolling upgrade, new nodes then called a sound shard damaged. Those blocks now have no label (`a_block_that_release_0_5_merges_unread_is_sound_in_any_object`).
+- **Those blocks,** then, could still be taken from a twin by a node that had the index cached. Each block of the log now ends with a hash of its volume's name, which 0.5 does not read, and which stays true when it is copied. Reads and merges compare it, and a read checks the LSNs as before (`nor_does_it_give_another_volumes_commit`). That costs 8 bytes for each block.
+- **A test was replaced** with that. `a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` slept 10 s for a pass of retention, which in one seed was then in its last step. It now asks as soon as the pass is stored.

@@ -27,7 +27,7 @@ pub use consumers::Consumers;
 pub use expiry::{Oldest, check_expiry, expire, may_expire_before};
 pub use handover::Peers;
 pub use lanes::LanePlan;
-pub use lineage::{CopyId, mark_copied};
+pub use lineage::{CopyId, Witness, mark_copied};
 pub use packed::Packed;
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
 pub use retention::{

@@ -86,6 +86,28 @@ impl Record {
     }
 }
 
+/// A witness's key and date.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Witness(String, Timestamp);
+
+impl Witness {
+    /// The one that `lineage` names, if any.
+    pub async fn current(store: &Store) -> Result<Option<Self>> {
+        match Cell::<Record>::read(store, KEY.into()).await {
+            Err(Error::Damaged { .. }) => Ok(None),
+            cell => Ok(cell?.into_value().witness.map(|(key, date)| Self(key, date))),
+        }
+    }
+
+    /// Has the prefix count as a copy if this is a witness that was `replaced`, or is older than that.
+    pub async fn remove_unless_after(&self, store: &Store, replaced: &Self) -> Result<()> {
+        if self == replaced || self.1 < replaced.1 {
+            store.delete(std::slice::from_ref(&self.0)).await?;
+        }
+        Ok(())
+    }
+}
+
 /// Marks a prefix on which no node runs yet as a copy, for a tool that has brought no witness along.
 pub async fn mark_copied(store: &Store) -> Result<()> {
     let copied = Record::copied(store);

@@ -219,7 +219,7 @@ impl History {
                         rows.iter().filter_map(Row::upload).for_each(&mut note);
                     }
                     Section::Log => {
-                        let LogBlock(log) = frame::open(at, bytes)?;
+                        let log = frame::open::<LogBlock>(at, bytes)?.0;
                         for bulk in log.iter().filter_map(|it| it.commit.changes.bulk()) {
                             Layout::of(&run.volume, bulk)?.into_blocks().for_each(&mut note);
                         }

@@ -47,10 +47,41 @@ pub async fn read_states(
         }
         Ok(states)
     };
+    beside_nodes(read).await
+}
+
+/// A fork that would keep an earlier state although each volume's history were to start at one of these.
+pub async fn lasting_fork(store: &Store, kept: &BTreeMap<VolumeName, Head>) -> Result<Option<Pin>> {
+    let history = History::new(store.clone(), CACHE_BYTES, None);
+    let read = async || {
+        let (shards, mut pins) =
+            (read_shards(store, &history, Depth::Quick).await?, history.pins(None).await?);
+        pins.retain(|pin| kept.get(&pin.parent).is_some_and(|state| pin.at < state.lsn));
+        for pin in pins {
+            let shard = shards[&pin.child.shard()].as_ref().map_err(Error::clone)?;
+            let tail = history.tail(&shard.history, shard.logged.clone()).await?;
+            let is_made = history.forks(&shard.history).await?.contains_key(&pin)
+                || tail.forks().iter().any(|(made, _)| *made == pin);
+            let lasts = match kept.get(&pin.child).filter(|state| state.lsn >= pin.lsn) {
+                Some(state) => {
+                    history.shows_parent((&shard.history, &tail), &pin, state.lsn).await?
+                }
+                None => true,
+            };
+            if is_made && lasts {
+                return Ok(Some(pin));
+            }
+        }
+        Ok(None)
+    };
+    beside_nodes(read).await
+}
+
+async fn beside_nodes<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
     for _ in 1..TRIES_MAX {
         match read().await {
             Err(Error::Damaged { .. }) => {}
-            states => return states,
+            found => return found,
         }
     }
     read().await

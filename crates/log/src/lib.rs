@@ -23,7 +23,7 @@ mod watermark;
 
 pub use batch::PackedBatch;
 pub use collect::{collect_epoch, collect_lingering, list_traffic};
-pub use erasing::{Holder, Remains, read_states};
+pub use erasing::{Holder, Remains, lasting_fork, read_states};
 pub use fencepost_history::MIXED_TIMES;
 pub use fencepost_wire::{Batch, Epoch, Position, overlap};
 pub use giving::give_notice;

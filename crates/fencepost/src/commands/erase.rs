@@ -7,7 +7,7 @@ use fencepost_bucket::Store;
 use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_history::Pin;
-use fencepost_log::{Holder, Remains, read_states};
+use fencepost_log::{Holder, Remains, lasting_fork, read_states};
 use tokio::time::{Instant, sleep};
 
 use super::migrate::dry_runs_fork;
@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     let states = states_to_keep(&store, &args).await?;
     let mut remains =
         Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
-    if let Some(fork @ Holder::Fork(_)) = remains.holder().await? {
+    if let Some(fork) = lasting_fork(&store, &states).await?.map(Holder::Fork) {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
     }
     tokio::select! {

@@ -14,6 +14,10 @@ async fn copy(cluster: &mut Cluster, from: &str, to: &str) {
 }
 
 async fn copy_with(option: &str, cluster: &mut Cluster, from: &str, to: &str) {
+    copy_and_start(option, cluster, (from, to), Disk::Old).await;
+}
+
+async fn copy_and_start(option: &str, cluster: &mut Cluster, (from, to): (&str, &str), disk: Disk) {
     cluster.stop_nodes().await;
     let (from, to) = (cluster.dir().join(from), cluster.dir().join(to));
     if to.exists() {
@@ -21,7 +25,7 @@ async fn copy_with(option: &str, cluster: &mut Cluster, from: &str, to: &str) {
     }
     assert!(Command::new("cp").arg(option).args([from, to]).status().unwrap().success());
     cluster.restart_store().await.unwrap();
-    cluster.restart_all(Disk::Old).await.unwrap();
+    cluster.restart_all(disk).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -100,8 +104,17 @@ async fn a_consumer_whose_saved_cursor_outlives_its_history_is_told() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is given LSN 2 a second time")]
 async fn a_consumer_is_told_of_a_way_back_that_keeps_all_dates() {
+    go_back_with_all_dates(Disk::Old).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is given LSN 2 a second time")]
+async fn so_it_is_by_a_node_that_has_lost_its_disk() {
+    go_back_with_all_dates(Disk::Empty).await;
+}
+
+async fn go_back_with_all_dates(disk: Disk) {
     let mut cluster = start(StoreKind::Disk, 1).await;
     let client = client(&cluster, 0);
     let handle_a_sale = async |amount| {
@@ -111,7 +124,7 @@ async fn a_consumer_is_told_of_a_way_back_that_keeps_all_dates() {
     handle_a_sale(10).await;
     copy_with("-a", &mut cluster, "store", "copy").await;
     handle_a_sale(-7).await;
-    copy_with("-a", &mut cluster, "copy", "store").await;
+    copy_and_start("-a", &mut cluster, ("copy", "store"), disk).await;
     bump(&client, "shop", 1).await;
     let resumed = async { client.follow(Follow::new().consumer("audit")).await?.next().await };
     assert!(patiently(resumed).await.is_err(), "it is given LSN 2 a second time");

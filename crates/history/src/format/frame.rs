@@ -15,7 +15,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use fencepost_bucket::envelope::{FORMAT_VERSION, check_version, checksum, written_format};
-use fencepost_core::Result;
+use fencepost_core::{Result, VolumeName};
 use serde::Serialize;
 
 use super::{Extent, ObjectId, zstandard};
@@ -41,6 +41,30 @@ pub trait Block: Sized + Send + Sync + 'static {
 
     /// Roughly the memory that it takes.
     fn weight_bytes(&self) -> usize;
+
+    /// Whose it is, if it says so.
+    fn owner(&self) -> Option<Owner> {
+        None
+    }
+}
+
+/// A hash of a volume's name, with which a block of the log ends. Unlike a label, it stays true if the
+/// block is copied to another object. Releases before 0.6 neither write it nor look that far.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Owner(pub [u8; 8]);
+
+impl Owner {
+    pub fn of(volume: &VolumeName) -> Self {
+        Self(checksum(volume.as_str().as_bytes()).to_le_bytes())
+    }
+
+    /// Refuses a block that was found at the place of another volume's.
+    pub fn check(block: &impl Block, volume: &VolumeName, at: Extent) -> Result<()> {
+        let is_right = block.owner().is_none_or(|owner| owner == Self::of(volume));
+        is_right
+            .then_some(())
+            .ok_or_else(|| at.object.damaged("it has the bytes of another object"))
+    }
 }
 
 /// Frames a block: `fields` in postcard, then the `data` whose lengths they give.
@@ -154,6 +178,11 @@ impl Data {
     pub fn after<'a, F: serde::Deserialize<'a>>(plain: &'a Bytes) -> Option<(F, Self)> {
         let (fields, rest) = postcard::take_from_bytes(plain).ok()?;
         Some((fields, Self(plain.slice(plain.len() - rest.len()..))))
+    }
+
+    /// What follows the last write.
+    pub fn owner(self) -> Option<Owner> {
+        self.0.first_chunk().copied().map(Owner)
     }
 
     /// The next `len` bytes, if it has them.

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
     Attributes, Bulk, Changes, Checksum, Commit, Fork, Head, Lsn, PAGE_BYTES, PageNo, PageSet,
-    Patch, Timestamp, Write, Writes,
+    Patch, Timestamp, VolumeName, Write, Writes,
 };
 use serde::{Deserialize, Serialize};
 
-use super::frame::{self, Data};
+use super::frame::{self, Data, Owner};
 use super::{About, Block, Extent, Point, Row};
 
 /// A commit as the log holds it.
@@ -62,7 +62,7 @@ impl Logged {
 }
 
 /// Never empty.
-pub struct LogBlock(pub Vec<Logged>);
+pub struct LogBlock(pub Vec<Logged>, Option<Owner>);
 
 #[derive(Serialize, Deserialize)]
 struct Fields<'a> {
@@ -99,7 +99,7 @@ enum Body<'a> {
 
 impl LogBlock {
     /// `commits` must be consecutive, and at least one.
-    pub fn seal(commits: &[Logged]) -> (About, Bytes) {
+    pub fn seal(volume: &VolumeName, commits: &[Logged]) -> (About, Bytes) {
         let all = || commits.iter().map(|logged| &*logged.commit);
         let (first, last) = (&commits[0], &commits[commits.len() - 1]);
         let mut time = first.commit.head.time;
@@ -139,7 +139,8 @@ impl LogBlock {
             refers_to_patches: false,
         };
         let data = all().flat_map(|commit| commit.changes.inline()).map(|write| write.bytes);
-        (about, frame::seal::<Self>(&fields, data))
+        let Owner(owner) = Owner::of(volume);
+        (about, frame::seal::<Self>(&fields, data.chain([&owner[..]])))
     }
 
     /// What the index says of the [rows](Self::rows) of these commits' block, if they have any.
@@ -163,7 +164,7 @@ impl LogBlock {
     }
 
     /// A block's inline writes, by page and LSN.
-    pub fn rows(plain: &Bytes) -> Option<Vec<Row>> {
+    pub fn rows(plain: &Bytes) -> Option<(Vec<Row>, Option<Owner>)> {
         let (Fields { first, records, .. }, mut data) = Data::after(plain)?;
         let mut rows = Vec::new();
         for (lsn, record) in (first.lsn.0..=u64::MAX).zip(records) {
@@ -174,7 +175,7 @@ impl LogBlock {
             }
         }
         rows.sort_by_cached_key(|row| row.page);
-        Some(rows)
+        Some((rows, data.owner()))
     }
 }
 
@@ -235,7 +236,11 @@ impl Block for LogBlock {
                 Arc::new(Commit { head, page_count_before, id, digest, attributes, changes });
             commits.push(Logged { commit, paged });
         }
-        (!commits.is_empty()).then_some(Self(commits))
+        (!commits.is_empty()).then_some(Self(commits, data.owner()))
+    }
+
+    fn owner(&self) -> Option<Owner> {
+        self.1
     }
 
     fn weight_bytes(&self) -> usize {

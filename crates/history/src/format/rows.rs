@@ -124,6 +124,8 @@ pub struct RowBlock {
     /// If the block starts in the middle of a page's rows: the fold of those before it.
     pub carry: Vec<Row>,
     pub rows: Vec<Row>,
+    /// That of the block of the log which stands for it, if one does.
+    owner: Option<frame::Owner>,
 }
 
 /// Each field in a column of its own, which compresses better than rows do.
@@ -215,12 +217,20 @@ impl Block for RowBlock {
             };
             rows.push(Row { page, lsn, content });
         }
-        (carried < rows.len()).then(|| Self { carry: rows.drain(..carried).collect(), rows })
+        (carried < rows.len()).then(|| Self {
+            carry: rows.drain(..carried).collect(),
+            rows,
+            owner: None,
+        })
     }
 
     fn derive(kind: u8, plain: &Bytes) -> Option<Self> {
-        let rows = (kind == LogBlock::KIND).then(|| LogBlock::rows(plain))??;
-        (!rows.is_empty()).then_some(Self { carry: Vec::new(), rows })
+        let (rows, owner) = (kind == LogBlock::KIND).then(|| LogBlock::rows(plain))??;
+        (!rows.is_empty()).then_some(Self { carry: Vec::new(), rows, owner })
+    }
+
+    fn owner(&self) -> Option<frame::Owner> {
+        self.owner
     }
 
     fn weight_bytes(&self) -> usize {

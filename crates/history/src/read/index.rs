@@ -7,6 +7,7 @@ use fencepost_wire::segments::{Index, Segment};
 
 use super::Reader;
 use crate::fetch::{Form, Requester};
+use crate::format::frame::{Block, Owner};
 use crate::format::{
     Entry, Extent, Heads, Key, Leaf, Ledger, ObjectId, Point, Root, RowBlock, Section,
 };
@@ -180,9 +181,13 @@ impl Reader<'_> {
         self.entries_in(segment, Section::Cuts, Lsn::EMPTY..=at).await
     }
 
-    pub async fn blocks<B: Form>(self, entries: &[Entry]) -> Result<Vec<Arc<B>>> {
+    pub async fn blocks<B: Form + Block>(self, entries: &[Entry]) -> Result<Vec<Arc<B>>> {
         let extents: Vec<_> = entries.iter().map(|entry| entry.extent).collect();
-        self.load(&extents).await
+        let blocks = self.load::<B>(&extents).await?;
+        for (block, at) in blocks.iter().zip(extents) {
+            Owner::check(&**block, self.volume, at)?;
+        }
+        Ok(blocks)
     }
 
     async fn leaves(mut self, segment: &Segment, extents: &[Extent]) -> Result<Vec<Arc<Leaf>>> {

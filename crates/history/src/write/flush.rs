@@ -126,7 +126,7 @@ pub(crate) fn build_segment(
             commits.iter().map(|c| Logged::new(c, tuning.long_block_bytes())).collect();
         let about = LogBlock::about_rows(&logged).filter(|_| is_stored_once(&logged, tuning));
         match about {
-            Some(_) => writer.block(Section::Log, volume, LogBlock::seal(&logged)),
+            Some(_) => writer.block(Section::Log, volume, LogBlock::seal(volume, &logged)),
             None => writer.log(volume, &logged)?,
         }
         rows_in_log.push(about);

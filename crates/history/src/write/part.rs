@@ -108,7 +108,7 @@ impl PartWriter {
             }
             weight_bytes += logged.weight_bytes();
             if weight_bytes >= self.tuning.long_block_bytes() || end == commits.len() {
-                self.block(Section::Log, volume, LogBlock::seal(&commits[start..end]));
+                self.block(Section::Log, volume, LogBlock::seal(volume, &commits[start..end]));
                 (start, weight_bytes) = (end, 0);
             }
         }

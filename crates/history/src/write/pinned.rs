@@ -10,7 +10,8 @@ use fencepost_wire::segments::{Change, Segment};
 use itertools::Itertools;
 
 use super::few_at_once;
-use crate::{Edit, History, Pin, ShardHistory, format::Ledger};
+use crate::format::{Cut, Ledger};
+use crate::{Edit, History, Pin, ShardHistory, Tail};
 
 impl History {
     /// Whether an edit keeps every state that is pinned by now. Ask once its expiry is final.
@@ -25,6 +26,18 @@ impl History {
         };
         let (planned, kept) = (self.ledger(output).await?, self.trimmed(history).await?);
         Ok(spares(&self.pins(Some(shard)).await?, &planned, &kept))
+    }
+
+    /// Whether a fork's parent still shows in its state at `at`. The `tail` follows its `shard`.
+    pub async fn shows_parent(
+        &self,
+        (shard, tail): (&ShardHistory, &Tail),
+        Pin { child, lsn, .. }: &Pin,
+        at: Lsn,
+    ) -> Result<bool> {
+        let mut cuts = self.reader(child, crate::Priority::Live).cuts(&shard.segments).await?;
+        cuts.0.extend(tail.runs.get(child).into_iter().flatten().filter_map(|it| Cut::of(it)));
+        Ok(cuts.between(Lsn::EMPTY, at).last_cut(0) == Some(*lsn))
     }
 
     /// Adds to a pass's ledger the states that it keeps for `pins`, and the forks that still show.

@@ -58,8 +58,9 @@ pub fn rewrite(Work { runs, frames }: Work, tuning: Tuning) -> Result<PartWriter
     Ok(writer)
 }
 
-fn open<B: Block>(frames: &Frames, entry: &Entry) -> Result<B> {
-    frame::open(entry.extent, &frames[&entry.extent])
+fn open<B: Block>(frames: &Frames, volume: &VolumeName, entry: &Entry) -> Result<B> {
+    let block = frame::open(entry.extent, &frames[&entry.extent])?;
+    frame::Owner::check(&block, volume, entry.extent).map(|()| block)
 }
 
 impl RunWork {
@@ -74,7 +75,7 @@ impl RunWork {
                     None => writer.leave(&self.volume, *entry),
                 }
             } else {
-                let block = open::<LogBlock>(frames, entry)?.0.into_iter();
+                let block = open::<LogBlock>(frames, &self.volume, entry)?.0.into_iter();
                 commits.extend(block.filter(|logged| Some(logged.commit.lsn()) > self.oldest));
             }
         }
@@ -84,7 +85,7 @@ impl RunWork {
     fn cuts(self, frames: &Frames, writer: &mut PartWriter) -> Result<()> {
         let mut cuts = Vec::new();
         for entry in &self.entries {
-            cuts.extend(open::<Cuts>(frames, entry)?.0);
+            cuts.extend(open::<Cuts>(frames, &self.volume, entry)?.0);
         }
         let stairs = self.stairs();
         cuts.retain(|cut| Some(cut.lsn) > self.oldest || stairs.iter().any(|it| it.has(cut)));
@@ -95,7 +96,7 @@ impl RunWork {
     fn pages(self, frames: &Frames, writer: &mut PartWriter) -> Result<()> {
         let stairs = self.stairs();
         let Context { cuts, earlier, mut patches } = self.context;
-        let rows = rows_within(frames, &self.entries, (self.from, self.until))?;
+        let rows = rows_within(frames, &self.volume, &self.entries, (self.from, self.until))?;
         patches.oldest = self.oldest;
         let mut blocks = writer.rows(&self.volume, earlier, &cuts);
         let mut copied = Vec::new();
@@ -131,12 +132,13 @@ pub fn by_fold<'a>(mut chain: &'a [Row], folds: &[Lsn]) -> impl Iterator<Item = 
 /// The rows of one volume's blocks that belong to a step, by page and LSN.
 pub fn rows_within<'a>(
     frames: &Frames,
+    volume: &VolumeName,
     entries: impl IntoIterator<Item = &'a Entry>,
     step: (Option<Point>, Option<Point>),
 ) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     for entry in entries {
-        let block = open::<RowBlock>(frames, entry)?.rows.into_iter();
+        let block = open::<RowBlock>(frames, volume, entry)?.rows.into_iter();
         rows.extend(block.filter(|row| is_within(row, step)));
     }
     rows.sort_by_key(|row| row.page);

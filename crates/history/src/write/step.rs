@@ -199,7 +199,7 @@ fn plan_copies(
         let run = &blocks[0].first;
         let (oldest, entries) = (ledger.oldest(&run.volume).lsn, blocks.iter().map(|it| &it.entry));
         let step = (point_in(from.as_ref(), run), point_in(stop.as_ref(), run));
-        let mut rows = rows_within(frames, entries, step)?;
+        let mut rows = rows_within(frames, &run.volume, entries, step)?;
         rows.retain(|row| row.lsn <= oldest);
         let folds = ledger.folds(&run.volume);
         for chain in rows.chunk_by(|a, b| a.page == b.page) {

@@ -207,6 +207,39 @@ async fn a_segment_that_is_replaced_under_its_cached_index_gives_no_wrong_page()
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_it_give_another_volumes_commit() {
+    let tuning = Tuning { fanout: 2, youth: Default::default(), ..Tuning::default() };
+    let mut world = World::new(6, 12, tuning);
+    let mut states = Vec::new();
+    for volume in 0..12 {
+        for _ in 0..4 {
+            let writes = (0..20).map(|page| noise(&mut world, page)).collect();
+            world.commit(volume, writes, Resize::Fit);
+            world.compact().await;
+        }
+        states.push(std::mem::take(&mut world.state));
+    }
+    let (name, state, keys) = (&world.names[0], &states[0], world.keys().await);
+    let first = async |node: &History| {
+        node.commits(state, name, Lsn::EMPTY, 1, Priority::Live).await.map(|it| it[0].head)
+    };
+    let (key, own) = (state.segments[0].id().key(), first(&world.cold()).await.unwrap());
+    let sound = world.store.get(&key).await.unwrap().map(|it| it.bytes);
+    let objects = try_join_all(keys.iter().map(|key| world.store.get(key))).await.unwrap();
+    for object in objects.into_iter().flatten() {
+        replace(&world, &key, sound.clone()).await;
+        let node = world.cold();
+        node.pages(state, name, Lsn(4), &[19], Priority::Live).await.unwrap();
+        // As if its index were as long, so that its blocks start at the same place.
+        let index_bytes = |of: &[u8]| u32::from_le_bytes(of[3..7].try_into().unwrap()) as usize;
+        let mut twin = vec![0; index_bytes(sound.as_ref().unwrap())];
+        twin.extend(&object.bytes[index_bytes(&object.bytes)..]);
+        replace(&world, &key, Some(twin.into())).await;
+        assert!(first(&node).await.ok().is_none_or(|head| head == own), "a wrong commit");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "a wrong page")]
 async fn an_upload_of_0_5_with_the_bytes_of_another_gives_no_wrong_page() {
     let mut world = World::new(7, 1, Tuning::default());

@@ -5,6 +5,7 @@ mod first_token;
 mod hangup;
 mod identity;
 mod last_mark;
+mod last_witness;
 mod log;
 mod memory;
 mod options;
@@ -72,8 +73,8 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let (membership, address) = (Membership::new(store.clone()), args.address(server.address()));
     // A node without a disk does without it, and an upgrade may then need --gone.
     let mut note = last_mark::Note::open(&args.cache_dir, &address, &membership);
-    let (identity, tokens) = tokio::select! {
-        joined = join(&store, &membership, &address) => joined?,
+    let (identity, tokens, witness) = tokio::select! {
+        joined = join(&args, &store, &membership, &address) => joined?,
         () = &mut stop => return Ok(()),
     };
     let keys = Keys::new(&identity);
@@ -98,6 +99,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
         gate: gate.clone(),
         membership: membership.clone(),
     });
+    tokio::spawn(witness.clone().keep());
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
     if let Ok(note) = &mut note {
@@ -113,7 +115,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     tracing::info!("stopping: handing lanes over and finishing the requests in flight");
     engine.stop().await;
     server.stop().await;
-    membership.leave().await;
+    tokio::join!(membership.leave(), witness.close());
     ending
 }
 
@@ -157,10 +159,11 @@ fn machine(args: &Args) -> Option<u32> {
 /// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or
 /// that refuses this node's keys. Also reads what it says about tokens.
 async fn join(
+    args: &Args,
     store: &Store,
     membership: &Membership,
     address: &str,
-) -> anyhow::Result<(Identity, Tokens)> {
+) -> anyhow::Result<(Identity, Tokens, Arc<last_witness::Note>)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
         let settle = try_join(Identity::establish(store), Tokens::read(store));
@@ -175,14 +178,17 @@ async fn join(
         // An error that waiting cannot cure counts before one that it can.
         let error = errors.into_iter().flatten().min_by_key(|error| error.is_transient()).cloned();
         // The mark comes last, so that a node which exits here leaves none.
-        let error = match error {
-            None => try_join(membership.enter(address), store.read_clock()).await.err(),
-            error => error,
+        let enter = async {
+            let (identity, tokens) = error.map_or(settled, Err)?;
+            let witness = last_witness::Note::check(args, store, &identity);
+            let (.., witness) =
+                futures::try_join!(membership.enter(address), store.read_clock(), witness)?;
+            Ok((identity, tokens, witness))
         };
-        match error {
-            None => return Ok(settled?),
-            Some(Error::Unavailable(cause)) => tracing::warn!("waiting for the store: {cause}"),
-            Some(error) => return Err(error.into()),
+        match enter.await {
+            Ok(joined) => return Ok(joined),
+            Err(Error::Unavailable(cause)) => tracing::warn!("waiting for the store: {cause}"),
+            Err(error) => return Err(error.into()),
         }
         tokio::time::sleep(wait + store.host().jitter(wait)).await;
         wait = RETRY_WAIT_MAX.min(wait * 2);
