@@ -8,3 +8,4 @@
 - **Cost:** A node of 1 GiB serves about 1,200 busy connections in HTTP/2, or 3,500 in HTTP/1.1. With the budget for consumers, it takes an eighth from what the others grow by between 1 and 10 GiB.
 - **An independent check of that,** by a model, filled the busy connections with 1,230 quiet feeds, and every sale was refused. Feeds now leave a quarter of that room, as `feeds_leave_room_for_sales` tests.
 - **Idle gRPC streams could take that quarter.** A `FollowMany` now starts only where a feed would. A session keeps its connection busy only while it has calls or attempts, so an idle one can be closed. Refusing sessions as feeds are would have refused Python's sales, as each opens one. The test is `idle_sessions_and_streams_without_feeds_leave_room_for_sales`.
+- **A review of that,** by a model: an idle session was first subtracted from its connection's requests. When it was cancelled, a feed beside it lost its count, and such feeds filled the node. The session now holds the count itself. The test is `a_feed_keeps_its_connection_busy_after_a_session_there_is_cancelled`.

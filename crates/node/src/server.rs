@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, net::SocketAddr, pin::pin, time::Duration};
 
 use axum::body::Body;
+use fencepost_proto::frames::SESSION;
 use futures::FutureExt;
 use hyper::{Request, StatusCode, Version, body::Incoming, header, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -179,6 +180,7 @@ async fn serve(
     let stopping = shared.stopping.child_token();
     let service = service_fn(|mut request: Request<Incoming>| {
         let busy = client.seat.begin(request.version() == Version::HTTP_2, client.encrypted);
+        let is_session = request.uri().path() == SESSION.grpc_path;
         pings.note(request.headers());
         request.extensions_mut().insert(task.clone());
         if request.headers().contains_key(header::UPGRADE) {
@@ -195,6 +197,7 @@ async fn serve(
             if response.status() == StatusCode::SWITCHING_PROTOCOLS {
                 client.read_buffer.end();
             }
+            let busy = Some(busy).filter(|_| !is_session);
             Ok::<_, Infallible>(response.map(|body| Outgoing::new(body, &client, busy)))
         })
     });

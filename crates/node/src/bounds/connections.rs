@@ -47,17 +47,12 @@ struct State {
     hold: Option<Hold>,
     bytes: usize,
     requests: usize,
-    /// Those of them that are idle sessions.
-    resting: usize,
     /// While it has requests of a client.
     ticket: Option<Ticket>,
 }
 
 /// Keeps a connection from being idle until it is dropped.
 pub struct Busy(Arc<Seat>);
-
-/// Makes up for one [`Busy`] until it is dropped.
-pub struct Resting(Arc<Seat>);
 
 impl Connections {
     pub fn new(limit_bytes: usize) -> Self {
@@ -82,13 +77,7 @@ impl Connections {
         let hold = self.all.hold(address, &evicted);
         hold.set(CONNECTION_BYTES);
         hold.wait();
-        let state = State {
-            hold: Some(hold),
-            bytes: CONNECTION_BYTES,
-            requests: 0,
-            resting: 0,
-            ticket: None,
-        };
+        let state = State { hold: Some(hold), bytes: CONNECTION_BYTES, requests: 0, ticket: None };
         Arc::new(Seat { connections: self.clone(), address, evicted, state: state.into() })
     }
 }
@@ -113,6 +102,11 @@ impl Seat {
         Busy(self.clone())
     }
 
+    /// Notes work within a request whose answer does not keep the connection busy.
+    pub fn work(self: &Arc<Self>) -> Busy {
+        self.begin(false, false)
+    }
+
     /// For a request that has begun, and is a client's.
     pub fn admit(&self) -> Result<()> {
         let state = &mut *self.state.lock();
@@ -135,23 +129,6 @@ impl Seat {
         Ok(())
     }
 
-    /// For a request that stays open, and has nothing to do. It must be admitted again afterwards.
-    pub fn rest(self: &Arc<Self>) -> Resting {
-        self.recount(|state| state.resting += 1);
-        Resting(self.clone())
-    }
-
-    fn recount(&self, change: impl FnOnce(&mut State)) {
-        let state = &mut *self.state.lock();
-        change(state);
-        if state.requests > state.resting {
-            state.hold.as_ref().inspect(|hold| hold.work());
-        } else {
-            state.ticket = None;
-            state.hold.as_ref().inspect(|hold| hold.wait());
-        }
-    }
-
     /// HTTP has let go of the connection.
     pub fn leave(&self) {
         self.state.lock().hold = None;
@@ -160,13 +137,12 @@ impl Seat {
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        self.0.recount(|state| state.requests -= 1);
-    }
-}
-
-impl Drop for Resting {
-    fn drop(&mut self) {
-        self.0.recount(|state| state.resting -= 1);
+        let state = &mut *self.0.state.lock();
+        state.requests -= 1;
+        if state.requests == 0 {
+            state.ticket = None;
+            state.hold.as_ref().inspect(|hold| hold.wait());
+        }
     }
 }
 

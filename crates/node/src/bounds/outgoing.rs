@@ -22,7 +22,7 @@ pub struct Outgoing {
     uncounted_bytes: usize,
     is_first: bool,
     client: Arc<Client>,
-    _busy: Busy,
+    _busy: Option<Busy>,
 }
 
 /// A frame's data. The connection drops it once it is written.
@@ -33,7 +33,7 @@ struct Queued {
 }
 
 impl Outgoing {
-    pub fn new(body: Body, client: &Arc<Client>, _busy: Busy) -> Self {
+    pub fn new(body: Body, client: &Arc<Client>, _busy: Option<Busy>) -> Self {
         let (hold, client) = (Arc::new(client.buffer(0)), client.clone());
         Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true, client, _busy }
     }

@@ -40,10 +40,10 @@ async fn run(
     sender: mpsc::Sender<Result<Batch, Status>>,
 ) {
     let (mut gone, mut failure) = (pin!(sender.closed()), None);
-    let (seat, mut resting) = (&caller.client().seat, None);
+    let (seat, mut busy) = (&caller.client().seat, None);
     while !session.is_over() {
         if session.is_idle() {
-            resting.get_or_insert_with(|| seat.rest());
+            busy = None;
         }
         let (has_news, wants_calls) = (session.has_news(), session.wants_calls());
         let changed = poll_fn(|cx| {
@@ -62,7 +62,7 @@ async fn run(
             }
             message = calls.next_calls(), if wants_calls => match message {
                 Ok(Some(requests)) => {
-                    resting = None;
+                    busy.get_or_insert_with(|| seat.work());
                     let seated = seat.admit();
                     for call in requests {
                         session.take(Request { admitted: seated.clone().and(call.admitted), ..call });

@@ -223,12 +223,16 @@ async fn idle_connections_buffers_give_way_to_a_request_that_is_arriving() {
     }
 }
 
+fn quiet() -> proto::FollowRequest {
+    let cursors = vec![proto::Cursor { volume: "quiet".into(), ..Default::default() }];
+    proto::FollowRequest { cursors, ..Default::default() }
+}
+
 /// As many as the node takes, each on a connection of its own. They leave room for 307 busy ones.
 async fn quiet_feeds(node: &Node) -> Vec<impl Sized + use<>> {
     fencepost_bucket::raise_open_file_limit();
-    let cursors = vec![proto::Cursor { volume: "quiet".into(), ..Default::default() }];
-    let (request, mut feeds) = (proto::FollowRequest { cursors, ..Default::default() }, Vec::new());
-    while let Ok(feed) = node.grpc().await.follow(request.clone()).await {
+    let mut feeds = Vec::new();
+    while let Ok(feed) = node.grpc().await.follow(quiet()).await {
         feeds.push(feed);
     }
     feeds
@@ -250,4 +254,15 @@ async fn idle_sessions_and_streams_without_feeds_leave_room_for_sales() {
         failures.extend(session.failures(1, begin()).await);
     }
     assert_eq!(failures, ["overloaded"; 3], "an open attempt keeps a connection busy");
+}
+
+#[tokio::test]
+async fn a_feed_keeps_its_connection_busy_after_a_session_there_is_cancelled() {
+    let node = Node::within(Budgets::LEAST, None, "");
+    let mut till = node.grpc().await;
+    let _feed = till.follow(quiet()).await.unwrap();
+    let without_session = node.server.counted_bytes();
+    drop(Session::open(till.clone()).await.unwrap());
+    eventually("it ends", async || node.server.counted_bytes() <= without_session).await;
+    assert_eq!(quiet_feeds(&node).await.len(), 920);
 }
