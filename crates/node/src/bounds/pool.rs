@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Result, limits::REQUEST_TIME_MAX};
+use fencepost_core::{Error, Result};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::time::Instant;
@@ -131,8 +131,8 @@ impl Pool {
         // in a flood it can be the oldest only because the node has not got round to it.
         slow.sort_by_cached_key(|(waited, share)| {
             let state = share.state.lock();
-            let is_ordinary = (state.is_spared && *waited < REQUEST_TIME_MAX)
-                || (*waited < self.patience && state.bytes <= ORDINARY_BYTES);
+            let is_ordinary =
+                state.is_spared || (*waited < self.patience && state.bytes <= ORDINARY_BYTES);
             (share.evicted.is_cancelled(), !is_ordinary, *waited)
         });
         let target_bytes = target_bytes.saturating_sub(self.limit_bytes / SLACK_SHARE);
@@ -216,7 +216,7 @@ impl Hold {
         (state.waits_since, state.is_spared) = (Some(Instant::now()), false);
     }
 
-    /// For as long as a request may take, it is among the last to be evicted, whatever its size.
+    /// Until it rests, it is among the last to be evicted, whatever its size.
     pub fn spare(&self) {
         self.share.state.lock().is_spared = true;
     }
@@ -301,10 +301,13 @@ mod tests {
         let pool = Pool::new(32 * MIB, SECOND);
         let idle = Vec::from_iter((0..64).map(|_| waiting(&pool, MIB)));
         idle.iter().for_each(|(buffer, _)| buffer.spare());
+        advance(SECOND).await;
+        idle[1..].iter().for_each(|(buffer, _)| buffer.rest());
         advance(60 * SECOND).await;
         let (request, evicted) = waiting(&pool, 0);
         request.set(MIB);
         assert!(!evicted.is_cancelled(), "the request was cut");
+        assert!(!idle[0].1.is_cancelled(), "an answer that goes on was cut");
     }
 
     #[tokio::test(start_paused = true)]
