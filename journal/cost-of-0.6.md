@@ -65,3 +65,36 @@ The same method, with `ebc81281`. The host was noisy at times, so read each figu
 
 Past capacity, no run with the fixes had a quiet host. The quietest slid from 90,000 sales a second to 60,000, while 0.5 stayed level. That may be the price of [taking the oldest sale first](bugs/backlog-fails-its-sales.md), and is not settled.
 The slower export was not traced. Large reads now have [smaller frames](bugs/read-never-crosses-a-thin-link.md).
+
+## Past capacity, again
+
+`--scale 2.5 --pages 64 --warmup 24` ran once for each row, unaudited and without link-time optimisation. The first four shared a machine. Rates are thousands of sales a second, over up to 3 s.
+
+| | CPU withheld, % | the best once the client sheds | 19 s after the warm-up |
+|---|---|---|---|
+| 0.5 | 6-12 | 71 | 48 |
+| With the fixes | 0-1 | 82 | 54 |
+| Without the spreading of a backlog | 2-9 | 75 | 50 |
+| Without it only while shedding, and with fewer searches of the queue | 0-4 | 81 | 57 |
+| With the fixes, on another machine | 0-12 | 78 | 50 |
+| A client that refuses a start as it comes | 14-30 | 56 | 44 |
+| Without checkpoints of the disk cache | 0-2 | 91 | 69 |
+
+0.5 slides too, and so does a client that does not spread its backlog. No sale of ours ran out of time: all but five were shed before they were sent. So the slide is not the price of taking the oldest first.
+No pair had equally quiet hosts, so a small cost is not ruled out. In a profile, writes to files grew most during the slide, and the last row points to checkpoints for a part of it.
+
+## The peak with the later fixes
+
+`fencepost bench --scale 1 --warmup 30 --seconds 15` ran in turn on 0.5 and on `f07ecee9`, both without link-time optimisation. The latter also had [attempt A](bugs/catching-up-fails-sales.md#attempts), which was not kept. No answer was wrong.
+
+| | 0.5 | with the fixes |
+|---|---|---|
+| CPU that the host withheld, % | 0.3, 30.4, 1.6 | 49.8, 24.0, 2.9 |
+| Failed sales | 0, 122,087, 0 | **620,256, 54,709**, 0 |
+| The nodes' CPU for a commit, µs | 216, 213, 220 | 315, 221, 228 |
+| p99 of a commit, ms | 92.7, failed, 97.3 | failed, failed, **114** |
+| p99 of a contended commit, ms | 152, failed, 192 | failed, failed, **274** |
+| Median read of a head, ms | 3.0, 25.8, 3.2 | 70.8, 18.9, 4.1 |
+| Reads of the bucket a second | 105, 100, 102 | 130, 115, 114 |
+
+The fixes took about 4% more CPU in the last two pairs. None of their runs had a quiet host, so the longer p99 is not settled.

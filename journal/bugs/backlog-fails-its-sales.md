@@ -59,11 +59,11 @@ Sales that all write one page run one after another, each for a round trip to it
 and 140 to 200 while the other volumes' backlog drained. They get 300. `a_backlog_on_one_page_outruns_a_hot_shop_although_round_trips_are_long` is expected to fail.
 
 **Subscribers that catch up can still make sales fail.** With `--settle 50` they filled the processor for 30 s, and the nodes saved 42,000 to 55,000 of 60,000 sales a second.
-The 20 s that a client allows after an outage were over, so it shed the rest as `overloaded`. Feeds' threads of low priority do not prevent that, at least while the subscribers share the nodes' machine. We did not run 0.5 that way, and no test shows it.
+The 20 s that a client allows after an outage were over, so it shed the rest as `overloaded`. Feeds' threads of low priority do not prevent that, at least while the subscribers share the nodes' machine. We did not run 0.5 that way.
 
 We tried one cure, once. After each batch of a backlog, a feed's connection rested for 50 times as long as a task then took to pass the node's loop, up to 0.5 s.
 After the subscribers' return 118,375 sales were shed, all in the first 10 s, and none in the next 26 s. In those first seconds the nodes were probably full with fetching and decoding, which that rest does not hold back.
-It was not kept: the run's time limit came before the subscribers were level, and the rest also delays current feeds on that connection. The next thing to try is the same rest in the fetch queue.
+It was not kept: the run's time limit came before the subscribers were level, and the rest also delays current feeds on that connection. [Later attempts](catching-up-fails-sales.md) held the fetches back.
 
 The nodes also still refused about 5,000 sales after the outage at `--scale 0.25`, in one run of the fix. That was not traced.
 

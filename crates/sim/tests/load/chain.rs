@@ -23,6 +23,8 @@ pub struct Shape {
     pub sale_bytes: usize,
     /// Without relays, hot shops make most of what the sequencer sends.
     pub has_relays: bool,
+    /// Without one, feeds that are behind read the archive.
+    pub has_long_window: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +45,7 @@ pub const SMALL: Shape = Shape {
     ordinary: Shops { count: 60, sales_per_s: 3.0, nodes: 2 },
     sale_bytes: 3000,
     has_relays: true,
+    has_long_window: true,
 };
 
 pub struct Chain {
@@ -68,6 +71,9 @@ impl Shape {
             config.lanes_min = self.lanes_min;
             config.tuning.lane_aim = self.lane_aim;
             config.disk = None;
+            if !self.has_long_window {
+                config.window_bytes = 256 << 10;
+            }
             if !self.has_relays {
                 config.tuning.fan_out.followers = usize::MAX;
             }

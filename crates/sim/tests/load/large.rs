@@ -14,6 +14,7 @@ const CHAIN: Shape = Shape {
     ordinary: Shops { count: 700, sales_per_s: 3.2, nodes: 3 },
     sale_bytes: 400,
     has_relays: true,
+    has_long_window: true,
 };
 
 /// What one of eight lanes has to carry at the peak.

@@ -3,6 +3,7 @@
 //! With `--nocapture` each test prints a table with a row for each second.
 //! `FENCEPOST_SIM_FROM` chooses another seed.
 
+mod catching_up;
 mod chain;
 mod failures;
 mod full_links;

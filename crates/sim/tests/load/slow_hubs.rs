@@ -55,3 +55,10 @@ fn a_lane_that_refuses_sales_leaves_for_an_idle_hub() {
 fn without_an_idle_hub_the_other_lanes_take_its_shards() {
     assert!(refusals_last(NO_IDLE_HUB) < ms(20_000));
 }
+
+#[test]
+#[should_panic(expected = "the known miss")]
+fn a_lane_leaves_a_slow_hub_before_a_sale_fails() {
+    let time = refusals_last(Shape { sequencers: 8, ..NO_IDLE_HUB });
+    assert!(time.is_zero(), "the known miss: sales failed for {time:?}");
+}

@@ -4,7 +4,7 @@ use fencepost_core::{Error, Lsn, PAGE_BYTES, Proposal, VolumeName};
 use fencepost_engine::Config;
 use fencepost_service::{At, FeedItem, Follow, Service};
 use fencepost_sim::world::{Fate, Kind, ms, trace};
-use fencepost_sim::{Clients, Setup, sale, trial};
+use fencepost_sim::{Clients, Follower, Setup, sale, trial};
 use futures::{StreamExt, future::join_all, join};
 use tokio::time::sleep;
 
@@ -151,4 +151,23 @@ fn a_slow_load_serves_its_miss_though_commits_have_gone_on() {
         assert_eq!(trace::counted("read pages from the bucket alone"), 0);
         slow.release().await;
     });
+}
+
+#[test]
+#[should_panic(expected = "the known miss")]
+fn no_feed_of_a_mass_replay_ends_because_its_reads_queue() {
+    let ended = trial(0, setup(), async |clients| {
+        let (volumes, slow) = start_cold(&clients, 1500, 1000).await;
+        let replay = async |volume: &VolumeName| {
+            let mut follower = Follower::of([(volume.clone(), Some(Lsn::EMPTY))]);
+            follower.connect(&clients, clients.cluster.node(0)).await;
+            while follower.is_connected() && follower.cursor(volume) == Some(Lsn::EMPTY) {
+                follower.next(&clients).await;
+            }
+        };
+        join_all(volumes.iter().map(replay)).await;
+        slow.release().await;
+        trace::counted("feed: unavailable")
+    });
+    assert!(ended == 0, "the known miss: {ended} feeds ended as unavailable");
 }
