@@ -82,6 +82,7 @@ The slower export was not traced. Large reads now have [smaller frames](bugs/rea
 
 0.5 slides too, and so does a client that does not spread its backlog. No sale of ours ran out of time: all but five were shed before they were sent. So the slide is not the price of taking the oldest first.
 No pair had equally quiet hosts, so a small cost is not ruled out. In a profile, writes to files grew most during the slide, and the last row points to checkpoints for a part of it.
+The simulator does not show the loss: offered about three times their capacity, its nodes saved at least nine tenths of it. Nor did its hot shops fail a sale while hosts withheld two fifths of the CPU.
 
 ## The peak with the later fixes
 

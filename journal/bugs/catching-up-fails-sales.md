@@ -23,6 +23,7 @@ Each row is one run on 32 cores, without link-time optimisation or an audit. Non
 In the last run 4,250 more ran out of time in the client's queue. B's runs say little, as that host failed sales without subscribers too.
 B and C kept five more cores busy for as long as we watched.
 
-A is the one to go on with. In the simulator it cut the longest sale only from 4.2 s to 3.0, where C gave 0.7. At a node that is always late, subscribers took 40 s with it, 112 with C, and 26 with neither.
+A is the one to go on with. It showed no gain in the simulator: the longest sale took 3.0 s, against 2.4 and 4.2 in two builds without it, and 0.7 with C.
+`a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` also failed in its build, which was not traced. At a node that is always late, subscribers took 40 s with it, 112 with C, and 26 with neither.
 
 **Tests.** `subscribers_that_catch_up_hold_up_no_sale` is expected to fail. It shows the wait, as the simulator's tills do not shed. A cure must also pass `subscribers_catch_up_although_their_node_is_always_late`.

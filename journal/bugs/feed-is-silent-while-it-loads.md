@@ -11,7 +11,7 @@ HTTP, gRPC and frames share that code.
 **Tests.** `a_feed_whose_pages_are_queued_sends_heartbeats_until_they_come` and `a_feed_that_gets_neither_its_pages_nor_a_head_ends_with_the_cause`.
 
 **Not changed.** A read that takes over 8 s still ends the feed as `unavailable`. To try it again there would keep the client at a node that has lost the bucket.
-`no_feed_of_a_mass_replay_ends_because_its_reads_queue` is expected to fail: 869 of its 1,500 feeds end so.
+`no_feed_of_a_mass_replay_ends_because_its_reads_queue` is expected to fail: over 800 of its 1,500 feeds end so.
 A feed can also still be silent for the 8 s in which a live sequencer leaves a question about a new volume unanswered. It then ends with an error.
 
 **Cost.** One question every 2 s for each feed that waits. If all nodes get heads but no pages, a client keeps trying them past its timeout, as it does for a feed of rows.
