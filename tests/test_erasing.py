@@ -125,7 +125,10 @@ def test_erase_names_a_fork_and_succeeds_only_once_no_object_has_the_row(start_c
     assert restore_twice() == [4, 5]
 
 
-def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(start_cluster, binary):
+@pytest.mark.parametrize("end", ["kill", "terminate"])
+def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(
+    start_cluster, binary, end
+):
     cluster = start_cluster(nodes=1)
     for table in "abc":
         cluster.run("sql", "shop", f"CREATE TABLE {table}(x)")
@@ -133,8 +136,8 @@ def test_erase_does_not_promise_a_state_that_an_interrupted_one_will_drop(start_
     env = cluster.env | {"FENCEPOST_STORE": cluster.store_url}
     with subprocess.Popen([binary, "erase", "shop"], env=env, stderr=subprocess.PIPE) as first:
         assert first.stderr.readline().startswith(b"Waiting")
-        first.terminate()
-        assert b"the nodes may go on erasing" in first.stderr.read()
+        getattr(first, end)()
+        assert (b"the nodes may go on erasing" in first.stderr.read()) == (end == "terminate")
     with pytest.raises(AssertionError, match="already erasing all of shop before LSN 3"):
         cluster.run("erase", "shop", "--lsn", "2", "--wait", "1s")
 

@@ -72,3 +72,21 @@ def test_it_is_named_at_once_unless_another_node_serves(cluster, volume, caplog,
         assert caplog.text.count(cause) == 1
         with fencepost.Client([url, cluster.urls[0]]) as client:
             assert client.commit(volume, 0, [fencepost.Write(0, bytes(4096))]) == 1
+
+
+class HasASorryPage(TakesOnlySmallRequests):
+    """A balancer whose node is away for its second and third connections."""
+
+    def handle(self):
+        self.server.count = getattr(self.server, "count", 0) + 1
+        (SpeaksOnlyHttp1 if self.server.count in (2, 3) else TakesOnlySmallRequests).handle(self)
+
+    def answer(self, stream, size):
+        if self.server.count == 1 and stream != (1).to_bytes(4, "big"):
+            raise OSError
+        return super().answer(stream, size)
+
+
+def test_an_address_that_has_served_is_waited_for():
+    with proxy(HasASorryPage) as url, fencepost.Client(url) as client:
+        assert [client.consumers(), client.consumers()] == [{}, {}]

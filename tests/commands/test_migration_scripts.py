@@ -106,13 +106,7 @@ def test_a_folder_with_a_file_that_undoes_a_migration_is_refused(shop, name):
         ("1_make", "1_undo"),
         ("1_make", "rollback_1"),
         ("1_cards", "1_drop_cards_down"),
-        pytest.param(
-            "1_make",
-            "1_drop_it_down",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it shares only a number with its twin"
-            ),
-        ),
+        ("1_make", "1_drop_it_down"),
         ("1_make", "1_makeDown"),
     ],
 )

@@ -155,7 +155,10 @@ impl Nodes {
             (Fault::Answered(ErrorKind::Unavailable(cause)), _) => {
                 tries.cause = Some(cause.clone())
             }
-            (Fault::Blocked { .. }, _) => _ = tries.blocked.insert(index),
+            // If nothing at all passes, that may be a balancer's own page while its node is away.
+            (Fault::Blocked { .. }, _) if !self.is_away(index, tries.volume.clone()).await => {
+                tries.blocked.insert(index);
+            }
             // The deadline often cuts the last try short, and its silence would hide the cause.
             (Fault::Lost(why), Some(cause)) => *why += &format!("; the last answer was: {cause}"),
             _ => {}
@@ -195,6 +198,11 @@ impl Nodes {
             async move { Some(nodes?.head(index, volume).await) }
         };
         tokio::spawn(async move { retries.probe(probe, head).await });
+    }
+
+    async fn is_away(&self, index: usize, volume: Option<VolumeName>) -> bool {
+        let Some(volume) = volume else { return false };
+        Box::pin(self.head(index, volume)).await.is_err_and(|it| it.is_transient())
     }
 
     async fn head(&self, index: usize, volume: VolumeName) -> Result<(), ErrorKind> {

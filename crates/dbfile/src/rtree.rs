@@ -10,7 +10,9 @@ pub fn clear_unused(name: &str, sql: &str) -> Option<String> {
     let columns = list(words.get(using + 3..).unwrap_or_default());
     let coordinates = match &*folded(words.get(using + 1)?) {
         "geopoly" => 4,
-        "rtree" | "rtree_i32" => columns[1..].iter().filter(|it| it.first() != Some(&"+")).count(),
+        "rtree" | "rtree_i32" => {
+            columns[1..].iter().filter(|it| it.first().is_some_and(|word| *word != "+")).count()
+        }
         _ => return None,
     };
     // The fourth byte counts the cells, of which there are at most 51.

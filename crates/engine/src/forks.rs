@@ -132,8 +132,6 @@ fn reused_id() -> Error {
 
 /// A fork that has stored its pin may commit at any later time, through a node of any release. Only
 /// another commit at its LSN rules that out, and so lets the pin go. A deletion leaves the name free.
-///
-/// The fork of a dry run that was killed is deleted in the same way.
 pub async fn fence_abandoned(
     lanes: Arc<Lanes>,
     reads: Arc<Reads>,
@@ -144,29 +142,24 @@ pub async fn fence_abandoned(
         // Their states have expired, so no new sending gets far. This lets the last ones finish.
         sleep(REQUEST_TIME_MAX).await;
         for pin in pins {
-            if let Err(error) = fence(&lanes, &reads, &transactions, &pin).await {
-                tracing::warn!("{} stays for now, though it is not needed: {error}", pin.key());
+            if let Err(error) = fence(&reads, &transactions, &pin).await {
+                tracing::warn!("{} stays for now, though it has no fork: {error}", pin.key());
             }
         }
     }
 }
 
-async fn fence(
-    lanes: &Lanes,
-    reads: &Reads,
-    transactions: &Arc<Transactions>,
-    pin: &Pin,
-) -> Result<()> {
+async fn fence(reads: &Reads, transactions: &Arc<Transactions>, pin: &Pin) -> Result<()> {
     let head = in_time(reads.fresh_head(&pin.child)).await?;
-    let mut fence = Proposal { base: head.into(), ..Fork::fence(&pin.child, head.lsn) };
-    if lanes.retention.pins.is_left_by_a_dry_run(pin, &head) {
-        fence.attributes = Attributes::with_note("a dry run has left this fork");
-    } else if head.lsn.next() != pin.lsn || head.exists() {
+    if head.lsn.next() != pin.lsn || head.exists() {
         return Ok(());
     }
+    let fence = Proposal { base: head.into(), ..Fork::fence(&pin.child, head.lsn) };
     match transactions.commit(fence, Instant::now() + REQUEST_TIME_MAX).await {
         Err(error) if error.is_conflict() => Ok(()),
-        saved => saved.map(|_| tracing::info!(volume = %pin.child, "gave up on an abandoned fork")),
+        saved => {
+            saved.map(|_| tracing::info!(volume = %pin.child, "fenced a fork that had failed"))
+        }
     }
 }
 

@@ -303,6 +303,8 @@ class Feed:
                 lease = self._saver
                 if not isinstance(lease, Lease) or not (saved := lease.handled_past(self._cursors)):
                     raise
+                if self._begun.keys() & saved.keys():
+                    raise  # The consumer would take the parts that it has for a later commit's.
                 self._skip_to(saved)
                 self._stream.close()
                 connected = False
@@ -400,8 +402,8 @@ class Feed:
     def _skip_to(self, saved: Mapping[str, int]) -> None:
         for volume, lsn in saved.items():
             self._cursors[volume] = Cursor(lsn, "")
-            for of_the_old_place in self._troubles, self._snapshots, self._begun:
-                of_the_old_place.pop(volume, None)
+            self._troubles.pop(volume, None)
+            self._snapshots.pop(volume, None)
 
     def _part_of_a_commit(self, part: pb.Event) -> _Due:
         # Or a worker would resume a new volume at the saved cursor, which another may have moved.

@@ -12,7 +12,16 @@ from typing import TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import Blocked, Error, Invalid, NoSuchVolume, Unavailable, Unreachable, from_status
+from ._errors import (
+    Blocked,
+    Error,
+    Invalid,
+    NoGrpc,
+    NoSuchVolume,
+    Unavailable,
+    Unreachable,
+    from_status,
+)
 from ._stream import Stream
 from ._values import MESSAGE_PAGES_MAX, PAGE_BYTES
 from .v1 import fencepost_pb2 as pb
@@ -89,7 +98,7 @@ class Node:
         self._main = self._open(_MAIN_OPTIONS)
         self._bulk, self._bulk_until = self._open(_BULK_OPTIONS), 0.0
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
-        self._answered = False
+        self._answered = self.has_ever_answered = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
         self._silences: list[float] = []
 
@@ -104,7 +113,7 @@ class Node:
             answer = call(request, timeout=_ANSWER_TIME_MAX_S, metadata=self._metadata)
         except grpc.RpcError as status:
             raise self.error_of(status) from None
-        self._answered = True
+        self._answered = self.has_ever_answered = True
         return answer
 
     def transfer(
@@ -113,7 +122,7 @@ class Node:
         """A call with one answer, which may take long on a slow link."""
         with closing(self.stream(method, requests, reply, parts)) as answers:
             for answer in answers:
-                self._answered = True
+                self._answered = self.has_ever_answered = True
                 return answer
         raise Unreachable(f"{self.url} ended the call with no answer")
 
@@ -228,7 +237,9 @@ class Nodes:
                 is_working = stay and time.monotonic() - began > _REQUEST_TIME_MAX_S
                 if isinstance(error, Unreachable) or not is_working:
                     self.leave(node, error)
-                if isinstance(error, Blocked):
+                # Where gRPC has worked, that is a balancer's own page while its node is away.
+                is_away = isinstance(error, NoGrpc) and node.has_ever_answered
+                if isinstance(error, Blocked) and not is_away:
                     blocked.add(node)
                     if len(blocked) == len(self._all):
                         raise

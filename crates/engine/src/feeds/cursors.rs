@@ -180,13 +180,7 @@ impl Feeds {
         };
         let head = match known {
             known if covers(&known) => known,
-            _ => match Box::pin(self.reads.head_reaching(&volume, cursor.lsn)).await {
-                // With its checksum, a cursor at 0 has come from a node, and is no misspelt name.
-                Err(Error::NoSuchVolume { .. }) if cursor == Head::default().into() => {
-                    Head::default()
-                }
-                head => head?,
-            },
+            _ => Box::pin(self.reads.head_reaching(&volume, cursor.lsn)).await?,
         };
         match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
             Some(state) => {

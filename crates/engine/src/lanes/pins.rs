@@ -1,18 +1,14 @@
 //! Frees the states that retention has kept for forks which are gone, or were never made.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
-use fencepost_core::{Head, Result, Shard};
-use fencepost_history::{Horizon, Periods, Pin, ShardHistory};
+use fencepost_core::{Result, Shard};
+use fencepost_history::{Horizon, Pin, ShardHistory};
 use fencepost_log::read_histories;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{env::Env, waiting::wait_for};
-
-/// A dry run's fork goes after this many of retention's looks without a commit, which is a day.
-const DRY_RUN_LOOKS: u32 = 1440;
 
 pub struct Pins {
     env: Arc<Env>,
@@ -64,28 +60,6 @@ impl Pins {
         review.await.inspect_err(warn).unwrap_or(true)
     }
 
-    /// Looks for forks in `history` whose dry runs were killed.
-    pub(super) async fn review_dry_runs(&self, history: &ShardHistory) -> Result<()> {
-        let mut forks = self.env.history.forks(history).await?;
-        forks.retain(|pin, _| is_of_a_dry_run(pin));
-        if !forks.is_empty() {
-            let heads = BTreeMap::from_iter(self.env.history.catalog(history).await?);
-            let is_left = |pin: &Pin| {
-                heads.get(&pin.child).is_some_and(|it| self.is_left_by_a_dry_run(pin, it))
-            };
-            self.abandoned.lock().extend(forks.into_keys().filter(is_left));
-            self.found_abandoned.notify_waiters();
-        }
-        Ok(())
-    }
-
-    /// `head` is the fork's. A dry run that still lives notices a deletion, and starts again.
-    pub fn is_left_by_a_dry_run(&self, pin: &Pin, head: &Head) -> bool {
-        let idle = Duration::from_micros(self.env.host.now().0.saturating_sub(head.time.0));
-        let patience = self.env.config.tuning.retention_gap.saturating_mul(DRY_RUN_LOOKS);
-        is_of_a_dry_run(pin) && head.exists() && idle > patience
-    }
-
     /// The horizon of a pass that only drops states without a pin, if a review has called for one.
     pub(super) async fn horizon(
         &self,
@@ -103,16 +77,11 @@ impl Pins {
         (!kept.is_subset(&horizon.pins.iter().map(Pin::state).collect())).then(|| horizon.into())
     }
 
-    /// Waits for pins that keep an expired state, though their forks seem never to have been made,
-    /// and for those of killed dry runs.
+    /// Waits for pins that keep an expired state, though their forks seem never to have been made.
     pub async fn abandoned(&self) -> BTreeSet<Pin> {
         let take = || Some(mem::take(&mut *self.abandoned.lock())).filter(|it| !it.is_empty());
         wait_for(&self.found_abandoned, take).await
     }
-}
-
-fn is_of_a_dry_run(pin: &Pin) -> bool {
-    pin.child.as_str() == Periods::dry_runs_fork(&pin.parent)
 }
 
 fn warn(error: &fencepost_core::Error) {

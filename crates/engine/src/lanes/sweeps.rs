@@ -112,8 +112,6 @@ impl Compactor {
             let suspects = sweep(&env, &held, inherited, &fenced).await;
             let keeps_pinned_states =
                 suspects.is_ok() && retention.pins.review(held.shard, &held.history).await;
-            // The sweep has read the same objects, and reports what is wrong with them.
-            _ = retention.pins.review_dry_runs(&held.history).await;
             Done::Swept(Swept { held, was_sequel, suspects, keeps_pinned_states })
         });
     }

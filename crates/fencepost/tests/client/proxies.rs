@@ -49,3 +49,37 @@ async fn a_proxy_that_limits_requests_is_named() {
     });
     assert_eq!(named.await.code(), "unavailable");
 }
+
+#[tokio::test]
+async fn a_balancers_own_page_is_waited_out_while_its_node_is_away() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let node = cluster.node(0).url().replace("http://", "");
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let client = Client::with_options(&url, Default::default()).unwrap();
+    let serve = async |mut pages: u32| {
+        let mut connections = tokio::task::JoinSet::new();
+        loop {
+            let (mut from, node, is_away) =
+                (listener.accept().await.unwrap().0, node.clone(), pages > 0);
+            pages = pages.saturating_sub(1);
+            connections.spawn(async move {
+                if is_away {
+                    from.read_exact(&mut [0; 24]).await?;
+                    from.write_all(b"HTTP/1.1 503 Sorry\r\ncontent-length: 0\r\n\r\n").await?;
+                    return from.read_to_end(&mut Vec::new()).await.map(drop);
+                }
+                let mut to = tokio::net::TcpStream::connect(node).await?;
+                tokio::io::copy_bidirectional(&mut from, &mut to).await.map(drop)
+            });
+        }
+    };
+    for pages in [0, 4] {
+        tokio::select! {
+            read = client.read("shop", At::Head, &[0]) => {
+                assert_eq!(read.unwrap_err().code(), "no_such_volume");
+            }
+            _ = serve(pages) => {}
+        }
+    }
+}

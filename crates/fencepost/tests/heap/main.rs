@@ -190,7 +190,10 @@ fn commits_that_wait_for_compaction() {
         let saved = stream::iter(0..1200).map(commit).buffer_unordered(16);
         let until_refused = async {
             node.bucket.takes_no_segments.store(true, Relaxed);
-            saved.take_while(|saved| ready(saved.is_ok())).count().await
+            let is_saved = |saved: &fencepost_core::Result<_>| {
+                saved.as_ref().inspect_err(|it| assert_eq!(it.code(), "overloaded")).is_ok()
+            };
+            saved.take_while(|saved| ready(is_saved(saved))).count().await
         };
         let bytes = LANES_BYTES + 16 * (REQUEST_BYTES + 64 * PAGE_BYTES);
         assert!(node.stays_within(bytes, until_refused).await > 100);

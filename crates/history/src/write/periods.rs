@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use fencepost_core::{Head, Lsn, VolumeName, limits::NAME_CHARS_MAX};
-use xxhash_rust::xxh3::xxh3_64;
+use fencepost_core::{Head, Lsn, VolumeName};
 
 /// A retention, or `None` for ever.
 pub type Period = Option<Duration>;
@@ -23,16 +22,6 @@ impl Periods {
     /// A dry run's fork has this before its parent's name. It gets that parent's period, as it would
     /// otherwise keep a state that the operator means to erase.
     pub const DRY_RUN_PREFIX: &str = "fencepost-dry-run.";
-
-    /// The name of that fork. A deleted volume's name is kept for ever, so each run uses the same.
-    pub fn dry_runs_fork(volume: &VolumeName) -> String {
-        let mut name = format!("{}{volume}", Self::DRY_RUN_PREFIX);
-        if name.len() > NAME_CHARS_MAX {
-            let hash = format!("{:016x}", xxh3_64(name.as_bytes()));
-            name.replace_range(NAME_CHARS_MAX - hash.len().., &hash);
-        }
-        name
-    }
 
     /// That of one volume.
     pub fn of(&self, volume: &VolumeName) -> Period {

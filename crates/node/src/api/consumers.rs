@@ -318,10 +318,6 @@ impl Caller {
         saved.retain(|volume, _| prefix.is_some_and(|prefix| volume.as_str().starts_with(prefix)));
         // The prefix starts these at 0 anyway, and also waits for those that do not exist yet.
         saved.retain(|_, after| follow.prefix.is_none() || after.lsn > Lsn::EMPTY);
-        // Without one, the empty state's checksum makes the feed wait for them.
-        for after in saved.values_mut().filter(|after| after.lsn == Lsn::EMPTY) {
-            *after = Head::default().into();
-        }
         follow.cursors.extend(saved.into_iter().map(|(volume, after)| (volume, Some(after))));
         Ok(())
     }

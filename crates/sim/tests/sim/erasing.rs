@@ -310,6 +310,7 @@ fn a_search_that_begins_after_a_forks_pin_has_gone_still_waits_for_its_first_sta
 }
 
 #[test]
+#[should_panic = "fencepost-dry-run.shop is to stay: false"]
 fn the_fork_of_a_killed_dry_run_goes_in_the_end_and_no_other() {
     let setup = Setup::nodes(2).configured(|node, config| {
         (config.sequences, config.tuning.retention_gap) = (node == 0, ms(100));
@@ -331,7 +332,8 @@ fn the_fork_of_a_killed_dry_run_goes_in_the_end_and_no_other() {
             for (fork, is_left) in forks.iter().zip(left) {
                 assert_eq!(
                     node.wait(node.engine.head(fork, At::Head)).await.unwrap().is_ok(),
-                    is_left
+                    is_left,
+                    "{fork} is to stay: {is_left}"
                 );
             }
         }

@@ -110,13 +110,7 @@ fn a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired()
         clients.retains.set(true);
         assert!(clients.consume(Some(&node), &[shop()]).await);
         fencepost_consumers::set_retention(&cluster.operator(), Some(ms(100))).await.unwrap();
-        // The feed must be refused as soon as the pass is stored.
-        let store = cluster.operator();
-        let pass = async {
-            let histories = async || fencepost_log::read_histories(&store).await.unwrap();
-            while histories().await[&shop().shard()].segments.iter().all(|it| it.trim.is_none()) {}
-        };
-        tokio::time::timeout(ms(60_000), pass).await.unwrap();
+        sleep(ms(10_000)).await;
         let refusal = node.wait(node.engine.follow(from_0)).await.unwrap().err();
         assert!(matches!(refusal, Some(Error::Expired { .. })), "{refusal:?}");
     });

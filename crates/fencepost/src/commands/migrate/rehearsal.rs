@@ -4,8 +4,10 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
 use fencepost::{Client, ErrorKind, Lsn, VolumeName};
+use fencepost_core::limits::NAME_CHARS_MAX;
 use fencepost_history::Periods;
 use tokio::time::{Duration, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// No feed of the volumes' own prefix gets these.
 pub const PREFIX: &str = Periods::DRY_RUN_PREFIX;
@@ -71,8 +73,14 @@ pub async fn tidy(client: &Client, prefix: Option<&str>, volumes: &[VolumeName])
     Ok(())
 }
 
+/// A deleted volume's name is kept for ever, so each run uses the same.
 pub fn name_for(volume: &VolumeName) -> String {
-    Periods::dry_runs_fork(volume)
+    let mut name = format!("{PREFIX}{volume}");
+    if name.len() > NAME_CHARS_MAX {
+        let hash = format!("{:016x}", xxh3_64(name.as_bytes()));
+        name.replace_range(NAME_CHARS_MAX - hash.len().., &hash);
+    }
+    name
 }
 
 async fn delete(client: &Client, name: &str) -> fencepost::Result<()> {

@@ -51,15 +51,22 @@ pub fn check_name(file: &Path, names_beside: &HashSet<String>) -> Result<()> {
 }
 
 /// Whether `name` is `other`'s, or only its number, with a word for the way back. It may have more
-/// words if that one is last. A number alone proves little, as it may be a date.
+/// words if that one is last. A long number alone proves little, as it may be a date.
 fn undoes(name: &str, other: &str) -> bool {
     let (all, stem, twin) = (parts(name, &[]), parts(name, &BACK), parts(other, &FORTH));
     let is_number = |part: &&str| part.bytes().all(|it| it.is_ascii_digit());
     let has_its_name = stem == twin || stem == parts(other, &[]);
     let has_its_number = !stem.is_empty() && stem.iter().all(is_number) && twin.starts_with(&stem);
+    let is_serial = |part: &&&str| part.parse().is_ok_and(|number: u32| number < 1000);
+    let has_its_serial = stem.first().filter(is_serial).is_some()
+        && stem
+            .iter()
+            .copied()
+            .take_while(is_number)
+            .eq(twin.iter().copied().take_while(is_number));
     let has_more_words = all.last() != stem.last()
         && twin.iter().any(is_number)
-        && twin.iter().all(|part| stem.contains(part));
+        && (has_its_serial || twin.iter().all(|part| stem.contains(part)));
     (stem != all && (has_its_name || has_its_number || has_more_words))
         || name.strip_prefix(other).is_some_and(|rest| BACK.contains(&rest))
 }
