@@ -341,7 +341,6 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [One feed by prefix took a node past its memory](prefix-feed-passes-the-memory.md)
 - [Lost attempts filled a node's memory](refused-proposals-stay-in-memory.md)
 - [A feed of rows sends gRPC messages over 4 MiB (open)](row-passes-grpcs-usual-limit.md)
-- [The manual promised gRPC messages of at most 4 MiB, and a row can be larger](row-passes-the-grpc-limit.md)
 - [Saves of one cursor took a node past its memory](saves-of-cursors-pass-the-memory.md)
 - [Many scans at once take the extension past its `page_cache` (open)](scans-pass-the-page-cache.md)
 - [One schema took a node past its memory](schema-multiplies-in-the-catalog.md)

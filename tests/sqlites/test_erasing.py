@@ -101,7 +101,11 @@ def test_it_names_an_index_that_it_cannot_clear(commands, till):
 
 @pytest.mark.parametrize(
     ("module", "columns"),
-    [("rtree(id, a, b, +note)", "i, i, 'x'"), ('RTREE_I32(id, a, b, "c, d", e)', "i, i, -i, -i")],
+    [
+        ("rtree(id, a, b, +note)", "i, i, 'x'"),
+        ('RTREE_I32(id, a, b, "c, d", e)', "i, i, -i, -i"),
+        ("rtree(id, a, b,)", "i, i"),
+    ],
 )
 def test_an_r_tree_keeps_no_cell_of_it(commands, module, columns):
     first, path = 0x1234_5678_9ABC_0000, commands.folder / "head.db"

@@ -201,7 +201,8 @@ impl Nodes {
     }
 
     async fn is_away(&self, index: usize, volume: Option<VolumeName>) -> bool {
-        let Some(volume) = volume else { return false };
+        // A refusal shows as well that the node is there, so any name will do.
+        let volume = volume.unwrap_or_else(|| "any".parse().expect("it is a name"));
         Box::pin(self.head(index, volume)).await.is_err_and(|it| it.is_transient())
     }
 
