@@ -52,13 +52,16 @@ By a second reader, a model, that wrote none of the code. A verdict that changed
 | The two sums in `bounds/sizes.rs` | As strict. Each budget rounds down by less than 1 MiB, and there are nine where there were seven. The upper bound is the same, and the other sum is still exact. |
 | `end_tokens` | **It was looser,** as it killed the command. The checks still begin after 10 s, but the command must not have returned by then, and must succeed in the end. `test_nothing_is_saved_for_a_token_once_its_revocation_has_returned` and the rotation by a wrong clock ask after its success. |
 | The audit's fence for a fork | **It was looser.** Now it needs a run with a retention, and a sending that did not succeed. The audit still does not ask whether the parent's state had expired. |
-| `1_drop_it_down.sql` beside `1_make.sql` | **An easier case had taken its place,** in 537a248c. `migrate` runs that file. The case is back, and is expected to fail. |
+| `1_drop_it_down.sql` beside `1_make.sql` | **An easier case had taken its place,** in 537a248c. `migrate` runs that file. The case is back, and passes since a shared number below 1,000 makes a twin. |
 | The reads of `ADD COLUMN` | Looser, but the old bound demanded a wrong answer. An index and a second table keep the new one from hiding other reads. |
 | Tills that sell again | Right: it excuses one error, and only where the manual allows it. A pause counts from 0.4 s, so one of under 0.5 s could excuse a sale wrongly. |
 | `test_writes_and_rows_of_other_pages_do_not_wait` | Rightly narrow. The wide fault would demand a turn from a sequencer that cannot show that it is in charge. The writes that left it must now wait, which other cases check. |
 | The late generation | As strict where its objects have gone, and on real objects. One that is whole may stay, and must be recoverable and expire. |
 | Copied bytes in warming | Stricter: the same upper bound on the right count, and a lower one. |
-| Answers outside a block; a view of no table; a missing table; a wrapper that is cut short | Stricter: expected failures now pass, with more cases. The case of a trigger went with the code that counted changes. |
+| Answers outside a block; a missing table | Stricter: expected failures now pass, with more cases. The case of a trigger went with the code that counted changes. |
 | Stopped readers on the shelf | As strict. Its wait of a second has moved to a test of its own. |
 | A recovery that is run again | A refusal became a success, whose volumes must equal the source's. |
-| An interrupted `erase` | It gets SIGTERM, not SIGKILL, to show a new message. The later assertions are the same. |
+| An interrupted `erase` | **It was looser,** with SIGTERM for SIGKILL. It now gets both. |
+| A feed of rows whose states have expired | **It was looser,** with 60 s for 10, after seed 5 had missed. The test is as it was, and passes since the search for dry runs' forks was undone. |
+| `commits_that_wait_for_compaction` | A valid new test, but not as strict as the expected failure, which allowed lanes no memory. Only `overloaded` may now end its load. |
+| A shunned hub whose log is slow | Stricter: repeated reads are delayed too. Before, it passed without its fix. |

@@ -5,16 +5,17 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 ## Possible losses and wrong answers
 
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
-- A backup can take in an upload that was replaced by another sound one, and can lack an object for a while if its source is put back during a second backup's sweep. [By reading](backup.md).
+- A backup can take in an upload that was replaced by another sound one. [By reading](backup.md).
 
 ## Possible stalls
+
+[Seven of these](bugs/seven-stalls-seen-once.md) were tried again, and did not show.
 
 - Under overlapping faults, a new volume once reached a feed by prefix 31 s late. With a cache of 48 MiB on a loaded machine, a feed of rows once caught up at a commit a second.
 - On nodes with a tenth of a core each, [8,000 HTTP clients](bugs/short-of-cpu.md#a-crowd-of-http-clients) waited up to 11.3 s for an answer.
 - On a machine whose free memory is fragmented, [a cold start](sale-threads-and-turns.md#the-cold-start-of-many-shops) spends much of its time getting huge pages. Admission does not see the wait for prefetch runs.
 - Seen on separate machines, and not reproduced on one: SQL on hubs of two cores that did not recover, a collapse at twice the peak on 400 nodes, [one stall at the peak](bugs/stall-at-the-peak.md), and one listing without an answer.
 - With a third of three shared cores to spare, the backlog of a bucket that was stopped for 6 s [once took over 13 s](bugs/stall-at-the-peak.md) to drain.
-- Sales whose ids are far behind wait in rehearsals, of which a volume has 64. More than that at once could keep a writer with cold pages waiting. By reading.
 - Through a proxy of 1 Mbit/s, a Python commit of 1.2 MB always ended with a ping's timeout. The proxy's buffers may be the cause.
 - A link or a proxy between nodes that holds bytes back for over 3 s may be taken for dead.
 - With a node killed every 2 s, short turns and a cache of 2 MiB, throughput once fell from 120 to 3 operations a second. Page sales alone did not repeat it.
@@ -31,18 +32,17 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## From the checks of 0.6's fixes
 
-- One Python script ended with a segmentation fault, and 16 more runs did not.
-- By reading, a put of an abandoned recovery can land after the next one has tidied up.
-- On a lone node, one writer that takes turns made half as many commits as with 0.5, in one run.
+- One Python script ended with a segmentation fault, and about 700 more processes did not.
 - With a load of about 100 on 32 cores, three tests of `network.rs` missed their 2 s, `random_faults_overlap_under_heavy_load` did not catch up, and two answers of the outside check took 10.2 s.
   `sales_wait_out_an_outage_but_not_past_their_timeout` got "too many writers wait", and `a_waiter_keeps_its_place_for_longer_than_one_request` another order.
 - With a load of 100 to 220, `a_restore_gets_in_among_the_turns_of_its_own_node` and `imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once` failed once each.
-- On one tree that only drew other random numbers, the simulator's `frozen_store` stalled a lane for 10 s, and `rush_on_thin_hubs` missed its bound.
+- The simulator's `frozen_store` [stalls a lane](bugs/frozen-keys-stop-a-lane.md) on about one seed in 100, so any change of random numbers can fail it. `rush_on_thin_hubs` has missed its bound so, and seed 5 of `a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` its 10 s.
 - One run with nodes of 0.5, and errors in listings, lost a fork's parent state and history that a consumer held. That fits 0.5's own bugs, which was not proved. Runs with new nodes alone passed.
-- By reading, `fencepost sql` sends a script in pieces, at 256 KiB or when a pipe pauses. A sale could come between the statements of a table's rebuild that has no `BEGIN`.
-- By reading, a take-over drops the backup's last good copy of a damaged setting, and an offer of a lane that is still open keeps a stopping node from offering it to its standby.
-- A syntax error now counts as a read, so a transaction that cannot be replayed once got `SQLITE_BUSY` after one. A node of 0.5 gives `INVALID` for the baton after a refused `ROLLBACK`.
-- Behind proxies that speak only HTTP/1.1, or take only 1 MB, `import`, `replica` and Python's `Client` had not ended after 15 s.
-- By reading, a Kafka broker's hang-up does not halve the request, and a large read that breaks after its timeout is not sent again.
-- By reading, large reads of an object that hangs could take all the room for cold reads, and so stall other shops. Attempts each count the commits that they share, so a hot shop with large commits could be refused.
-- A warm node of 0.5 once served an erased state, and a woken one of this release did for under 2 s. Receipts keep the ids that clients chose, which could name a person.
+- Behind a proxy that turns HTTP/2 into HTTP/1.1, Python's `transact` had not ended after 50 s.
+- By reading, two objects that hang can fill the room for cold reads. Turns of a node's own SQL keep uncounted commits, and shared ones stay charged to a client that has left. About 200 live feeds on connections that once sent 240 kB can get a request cut.
+- A woken node served an erased state for under 2 s. Beside frequent large commits `erase` took 53-90 s, against 35, so endless uploads might starve it. A killed node of 0.5 blocks it even once replaced, until `--gone` names it.
+- A new consumer whose first feed fails on an erased shop stays registered. `status` does not name a quarantined shard.
+- A worker that wakes inside a large commit that has expired still gets `expired`. By reading, a Rust worker of 0.5 that has reconnected [misses the skip of a snapshot](bugs/old-worker-misses-a-moved-snapshot.md).
+- A running worker once took 12 s past two frozen nodes, against 6 s on 0.5. One row past a Kafka broker's limit ended a sink with only "unexpected end of file".
+- On a full machine, up to 199 of the Rust client's sales got `overloaded` within 2 s of the bucket's return. `an_edge_loses_every_peer` took 2.06 s of its 2 at a load of 50.
+- `test_a_commit_that_waits_behind_the_next_turn_is_not_in_doubt` can take 123 s, as its rival's `BEGIN` waits.

@@ -105,6 +105,10 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [A turn showed a state from before acknowledged commits](turn-shows-an-old-state.md)
 - [An unfinished cursor kept a whole connection in the past](unfinished-cursor-keeps-a-snapshot.md)
 - [A volume that was attached to itself lost updates](volume-attached-to-itself.md)
+- [A failed `ALTER TABLE` left its schema on a node's connection](failed-alter-stays-on-the-node.md)
+- [After a failed write to an R-tree or to FTS5, the next read was stale](failed-write-keeps-a-read-lock.md)
+- [After a replay, `changes()` was that of the run that was dropped](replay-keeps-the-old-count.md)
+- [`PRAGMA temp.user_version` passed to the next client](temporary-number-passes-to-the-next-client.md)
 
 ## A transaction that ended elsewhere than its program thought
 
@@ -136,6 +140,9 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [After a signal, `with` blocks succeeded and saved nothing](signal-leaves-a-block-open.md)
 - [A node that was stopping let a sale begin, and then dropped it](stopping-node-drops-a-new-sale.md)
 - [What a driver loses on a volume as on a file (open)](traps-of-a-file.md)
+- [A `with` block ignored `PRAGMA foreign_keys`, and a rebuild deleted child rows](block-ignores-foreign-keys-pragma.md)
+- [libSQL's clients closed a stream whose transaction was to go on](driver-closes-an-open-transaction.md)
+- [`fencepost sql` lost a sale in the middle of a table's rebuild](rebuild-is-sent-in-pieces.md)
 
 ## Two versions that disagree
 
@@ -173,6 +180,7 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [Nodes of two peer protocols took lanes from each other](two-protocols-take-lanes.md)
 - [A shop in UTF-16 got other results on a node than on a file](utf16-shop-gets-other-results.md)
 - [A node's `VACUUM` undid `ANALYZE`, and failed on some FTS4 tables](vacuum-undoes-analyze.md)
+- [A worker of 0.5 did not notice that a skip had moved its snapshot](old-worker-misses-a-moved-snapshot.md)
 
 ## A history that was copied, put back or removed
 
@@ -230,6 +238,10 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A backup that was taken over kept settings that a recovery had undone](take-over-keeps-undone-settings.md)
 - [`verify` gave no cure for a left-over lane](verify-hides-a-left-over-lane.md)
 - [A way back that keeps all dates warns no consumer (open)](way-back-with-dates-is-unnoticed.md)
+- [`erase` dropped history although a fork was sure to keep the row](erase-drops-history-in-vain.md)
+- [An erased row stayed in an R-tree](erased-row-stays-in-an-r-tree.md)
+- [A late put of an abandoned recovery damaged the next one's cluster](late-put-of-an-abandoned-recovery.md)
+- [A recovery that was killed near its end needed a new prefix](nearly-finished-recovery-needs-a-new-prefix.md)
 
 ## One bad part that stopped the rest
 
@@ -269,6 +281,10 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A sink that retried a row never noticed its skip](retrying-sink-misses-a-skip.md)
 - [The Kafka sink stalled while the brokers of its URL were down](sink-stops-with-its-first-broker.md)
 - [A skipped volume that was no database failed every `sink --once`](skipped-volume-fails-a-backfill.md)
+- [A cursor for a shop that was yet to be made stopped its consumer's feed](future-shop-stops-a-consumers-feed.md)
+- [A home that could not write the bucket failed every large write of its shops](home-that-cannot-write-keeps-its-shops.md)
+- [An open offer kept a stopping node from handing over to its standby](open-offer-shuts-out-the-standby.md)
+- [Two fixes of the extension could hang a program](extension-hangs-under-stress.md)
 
 ## Something changed while it was being read
 
@@ -354,6 +370,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [A stall left a node over its memory](threads-after-a-stall.md)
 - [The threads of a burst of SQL never ended](threads-of-sql-never-end.md)
 - [Feeds by prefix were counted too late, or never](volumes-of-prefix-feeds-pass-the-memory.md)
+- [Sessions in frames kept their largest answer's buffer](frames-keep-their-buffers.md)
 
 ## One kind of work that starved another
 
@@ -403,6 +420,10 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A plain commit broke into a turn after 3 s](turn-passed-after-3s.md)
 - [Turns that a statement did not need held up writers](turns-that-were-not-needed.md)
 - [A worker kept all shops while any large commit was open](worker-keeps-all-shops.md)
+- [Subscribers that catch up make sales fail (open)](catching-up-fails-sales.md)
+- [A crowd of sales with old ids held up a cold writer](old-ids-hold-up-a-cold-writer.md)
+- [Seven stalls that were each seen once (not reproduced)](seven-stalls-seen-once.md)
+- [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)
 
 ## Slow taken for dead, or dead for slow
 
@@ -463,6 +484,7 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 - [A role's credentials stayed expired after the machine had slept](role-expires-in-sleep.md)
 - [A slow clock and erasing dropped another shop's history](slow-clock-shortens-a-longer-period.md)
 - [A sequencer whose clocks stood still gives an old head](stopped-clock-gives-an-old-head.md)
+- [On a lone node, a writer that takes turns is half as fast (a cost)](lone-node-halves-turns.md)
 
 ## A cursor that did not match what was handled
 
@@ -499,6 +521,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 - [A worker got commits again that it had marked](worker-repeats-handled-commits.md)
 - [A Python worker waited for a commit that another had finished](worker-waits-for-a-finished-commit.md)
 - [Workers voided each other's snapshots](workers-void-each-others-snapshots.md)
+- [A worker that woke from a pause died of `expired`](woken-worker-dies-of-expired.md)
 
 ## Rows that changed on their way out
 
@@ -583,6 +606,9 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A volume's URI was taken for a local file's name](uri-taken-for-a-file.md)
 - [A `VACUUM` that lost its turn gave `SQLITE_BUSY`](vacuum-shortens-its-code.md)
 - [With a wrong region a node waited for ever](wrong-region-waits.md)
+- [An empty `FENCEPOST_ERASE_LSN` erased up to the head](empty-variable-erases-all-history.md)
+- [A proxy that could not pass a call on was taken for an outage](proxy-passes-for-an-outage.md)
+- [Workers that appended to one file joined their lines](workers-join-their-lines.md)
 
 ## A check that let things pass
 

@@ -6,3 +6,5 @@
 - **Fix:** A node's `VACUUM` first zeroes those bytes, for `rtree`, `rtree_i32` and `geopoly`. The last is untested, as the nodes' SQLite cannot make one.
 - **Test:** `test_an_r_tree_keeps_no_cell_of_it`.
 - **Cost:** One more scan of each R-tree, and a commit if it had such bytes. Through the extension, the table must be made anew.
+
+A review by a model found that a trailing comma counted as a coordinate. The test has that case now.

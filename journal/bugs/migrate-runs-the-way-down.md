@@ -19,3 +19,5 @@ Now the name must have only that number, or all of its twin's words.
 
 **Cost.** A script with a line such as `-- Rollback:` between its statements is refused until that line is reworded. Comments are not in a script's checksum, so that is safe for one that has run.
 A down file that is meant to run must be copied under another name.
+
+**Later,** a second reader found that a case had left the test, and that `1_drop_it_down.sql` beside `1_make.sql` was run. A shared number below 1,000 cannot be a date, so it now makes a twin.
