@@ -73,3 +73,5 @@ A panic in a story skips the audit, and is reported together with every other vi
 | `removed_slots_are_noticed_although_no_node_outlives_them` | The removed commit is lost | The one before is not |
 
 `half_the_packets_by_delay_on_400_nodes` had come to miss its other target, so it failed outright on e3a11ba. Either is now its known miss.
+
+**Since 36699c58,** `cut_off` and `power_loss` meet their limits on all 24 seeds, with 50-59 reads a second, so they are no longer expected to fail. We did not trace which change did that, and one seed has no room at all: 55 against 55.

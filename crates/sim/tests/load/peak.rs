@@ -99,7 +99,6 @@ fn power_loss_on_four_lanes() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn cut_off() {
     holds_on_every_seed("cut-off --scale 0.01 --warmup 6 --seconds 9", "store reads", 120.0);
 }
@@ -111,7 +110,6 @@ fn cut_off_in_full() {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn power_loss() {
     holds_on_every_seed("power-loss --scale 0.01 --warmup 6 --seconds 9", "store reads", 120.0);
 }
