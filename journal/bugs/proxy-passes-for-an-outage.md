@@ -7,8 +7,18 @@
 - **Fix:** Both clients name these two causes, and end a call once each node's address has shown one. A 413 leaves no doubt, as the proxy has not passed the request's end on.
   The error stays `unavailable`, so feeds and replicas outlive a proxy that is wrong for a while.
 - **Test:** `proxies.rs` among the Rust client's tests, and `python/tests/test_proxies.py`. With nginx, each now ends within a second.
-- **What is left:** The libraries tell these causes only in words, and Rust's sometimes says only "connection closed". A small import that had left whole before the answer in HTTP/1.1 stays in doubt. A proxy that takes HTTP/2, and passes it on as HTTP/1.1, looks like a broken connection.
-  So `replica` took its timeout there, and Python's `transact` had not ended after 50 s, as it [allows for a slow link](commit-times-out-on-a-slow-link.md).
+- **What is left:** The libraries tell these causes only in words, and Rust's sometimes says only "connection closed". A small import that had left whole before the answer in HTTP/1.1 stays in doubt. To Rust, a proxy that takes HTTP/2 and passes it on as HTTP/1.1 looks like a broken connection, so calls take their timeout.
 - **Cost:** A call no longer waits for such a proxy to be mended.
 
 **The fix went too far,** as a review by a model found: a balancer's own 503 during a restart ended calls at once. Rust now gives up only if the node answers a question by another way, and Python only at an address that has never served. `a_balancers_own_page_is_waited_out_while_its_node_is_away` and `test_an_address_that_has_served_is_waited_for` failed before.
+
+**That mend missed streams,** as a rerun of the review's script showed: a Python client that had only called `transact` counted as never served. Any answer now counts. `test_so_is_one_that_has_served_only_a_stream` failed before.
+
+## A proxy that passes calls on as HTTP/1.1
+
+- **How it showed:** Behind nginx 1.22 with `proxy_pass`, Python's `transact` took 88 s of its 30, and said only that the node was silent.
+- **Cause:** Such a proxy holds a stream back until its request ends. The node seemed alive, as a refusal has no trailers to lose, so each silence [doubled the next limit](commit-times-out-on-a-slow-link.md).
+- **Fix:** An answer without trailers names the proxy and ends the call, unless that address has passed trailers before. At a stream's first limit, a listing of one volume finds that out. With nginx, `transact` ends after 13 s, and `head` at once.
+- **Not chosen:** To have nodes refuse gRPC over HTTP/1.1. Some calls work through a proxy that does not buffer.
+- **Test:** `test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_failure`, which failed before.
+- **Cost:** That listing, which can put off a try on another node by 3.5 s.

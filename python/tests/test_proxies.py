@@ -2,14 +2,17 @@
 
 import socketserver
 import threading
+from base64 import b64encode
+from collections import Counter
 from contextlib import contextmanager, suppress
 
 import pytest
 
 import fencepost
+from fencepost.v1 import fencepost_pb2 as pb
 
 HTTP_1 = b"HTTP/1.1 400 Bad Request\r\ncontent-length: 0\r\n\r\n"
-DATA, HEADERS, SETTINGS = 0, 1, 4
+DATA, HEADERS, SETTINGS, PING = 0, 1, 4, 6
 END_STREAM = ACK = 1
 END_HEADERS = 4
 
@@ -90,3 +93,54 @@ class HasASorryPage(TakesOnlySmallRequests):
 def test_an_address_that_has_served_is_waited_for():
     with proxy(HasASorryPage) as url, fencepost.Client(url) as client:
         assert [client.consumers(), client.consumers()] == [{}, {}]
+
+
+def test_so_is_one_that_has_served_only_a_stream():
+    with proxy(HasASorryPage) as url, fencepost.Client(url) as client:
+        request = pb.FollowRequest()
+        next(client._nodes.current.stream("Follow", [request], pb.FeedMessage))
+        assert client.consumers() == {}
+
+
+class PassesCallsOnAsHttp1(TakesOnlySmallRequests):
+    """Like nginx's `proxy_pass`, it waits for a request's end, and drops an answer's trailers."""
+
+    def handle(self):
+        self.rfile.read(24)
+        self.wfile.write(frame(SETTINGS, 0) + frame(SETTINGS, ACK))
+        sizes = Counter()
+        with suppress(OSError):
+            while head := self.rfile.read(9):
+                body, stream = self.rfile.read(int.from_bytes(head[:3], "big")), head[5:]
+                if head[3:5] == bytes([PING, 0]):
+                    self.wfile.write(frame(PING, ACK, body=body))
+                sizes[stream] += len(body) if head[3] == DATA else 0
+                if head[3] == DATA and head[4] & END_STREAM:
+                    self.wfile.write(self.answer(stream, sizes[stream]))
+
+    def answer(self, stream, size):
+        start = header(b":status", b"200") + header(b"content-type", b"application/grpc")
+        if size > 5:
+            body = frame(DATA, END_STREAM, stream, bytes(5))
+            return frame(HEADERS, END_HEADERS, stream, start) + body
+        # A refusal has no body, so it passes.
+        why = b64encode(pb.Failure(code="invalid").SerializeToString())
+        refusal = header(b"grpc-status", b"3") + header(b"fencepost-failure-bin", why)
+        return frame(HEADERS, END_HEADERS | END_STREAM, stream, start + refusal)
+
+
+@pytest.mark.parametrize("call", ["transact", "head"])
+def test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_failure(
+    monkeypatch, caplog, call
+):
+    caplog.set_level("INFO", "fencepost")
+    if call == "transact":
+        monkeypatch.setattr("fencepost._nodes._ANSWER_TIME_MAX_S", 0.4)
+        monkeypatch.setattr("fencepost._stream._QUIET_S", 0.2)
+    with (
+        proxy(PassesCallsOnAsHttp1) as url,
+        fencepost.Client(url, timeout=2) as client,
+        pytest.raises(fencepost.Unavailable, match="passes calls on as HTTP"),
+    ):
+        client.transact("shop", print) if call == "transact" else client.head("shop")
+    assert caplog.text.count("failed") == 1

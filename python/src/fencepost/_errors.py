@@ -135,6 +135,10 @@ class NoGrpc(Blocked, Unreachable):
     """What answers at the node's address speaks only HTTP/1.1."""
 
 
+class NoTrailers(Blocked, Unreachable):
+    """A proxy passes calls on as HTTP/1.1. It cuts their answers short, and holds streams back."""
+
+
 class OutcomeUnknown(Error):
     """The commit `id` may yet appear, whole. Do not run its transaction again before you know.
 
@@ -169,7 +173,7 @@ def from_failure(failure: pb.Failure) -> Error:
     return error
 
 
-def from_status(url: str, status: grpc.RpcError) -> Error:
+def from_status(url: str, status: grpc.RpcError, passes_trailers: bool = True) -> Error:
     trailers = dict(cast(Iterable[tuple[str, bytes]], status.trailing_metadata() or ()))
     if _FAILURE_TRAILER in trailers:
         return from_failure(pb.Failure.FromString(trailers[_FAILURE_TRAILER]))
@@ -181,5 +185,10 @@ def from_status(url: str, status: grpc.RpcError) -> Error:
         return NoGrpc(
             f"what answers at {url} speaks only HTTP/1.1; give a Fencepost node's own address, or "
             "that of a proxy which passes gRPC or TCP"
+        )
+    if "Data frame with END_STREAM" in cause and not passes_trailers:
+        return NoTrailers(
+            f"a proxy at {url} passes calls on as HTTP/1.1; give a Fencepost node's own address, "
+            "or that of a proxy which passes gRPC or TCP"
         )
     return Unreachable(f"no answer from {url}: {cause}")

@@ -18,6 +18,7 @@ from ._errors import (
     Invalid,
     NoGrpc,
     NoSuchVolume,
+    NoTrailers,
     Unavailable,
     Unreachable,
     from_status,
@@ -99,6 +100,8 @@ class Node:
         self._bulk, self._bulk_until = self._open(_BULK_OPTIONS), 0.0
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = self.has_ever_answered = False
+        # Once a whole answer has come, one that is cut short is only a failure like any other.
+        self._passes_trailers = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
         self._silences: list[float] = []
 
@@ -113,7 +116,7 @@ class Node:
             answer = call(request, timeout=_ANSWER_TIME_MAX_S, metadata=self._metadata)
         except grpc.RpcError as status:
             raise self.error_of(status) from None
-        self._answered = self.has_ever_answered = True
+        self._answered = self.has_ever_answered = self._passes_trailers = True
         return answer
 
     def transfer(
@@ -122,7 +125,7 @@ class Node:
         """A call with one answer, which may take long on a slow link."""
         with closing(self.stream(method, requests, reply, parts)) as answers:
             for answer in answers:
-                self._answered = self.has_ever_answered = True
+                self._answered = True
                 return answer
         raise Unreachable(f"{self.url} ended the call with no answer")
 
@@ -151,6 +154,8 @@ class Node:
                 return
             # The probe may be behind a transfer, whose bytes stay in the sockets when it ends.
             self._main = self._open([*_MAIN_OPTIONS, _UNSHARED])
+        elif not self._passes_trailers:
+            self._check_trailers()
         # Calls that fall silent together count once.
         now = time.monotonic()
         if quiet_s >= limit_s and all(now - at > limit_s / 2 for at in self._silences):
@@ -161,7 +166,7 @@ class Node:
         raise Unreachable(f"{self.url} was silent for over {quiet_s:.0f} s")
 
     def error_of(self, status: grpc.RpcError) -> Error:
-        error = from_status(self.url, status)
+        error = from_status(self.url, status, self._passes_trailers)
         self._answered &= not isinstance(error, Unavailable)
         if isinstance(error, Unreachable):
             self._bulk_until = time.monotonic() + _SLOW_LINK_S
@@ -170,6 +175,16 @@ class Node:
     def close(self) -> None:
         self._main.close()
         self._bulk.close()
+
+    def _check_trailers(self) -> None:
+        """Behind a proxy that drops them, more patience would be in vain."""
+        call = self._main.unary_unary(_path("List"), _encode, pb.ListReply.FromString)
+        try:
+            call(pb.ListRequest(limit=1), _PROBE_TIME_MAX_S, self._metadata)
+            self._passes_trailers = True
+        except grpc.RpcError as status:
+            if isinstance(error := self.error_of(status), NoTrailers):
+                raise error from None
 
     def _lives(self) -> bool:
         """A node refuses a call that names no volume at once, and needs no bucket for that."""

@@ -110,6 +110,7 @@ class _Call(Generic[M]):
     def _read(self, answers: Iterator[M]) -> None:
         try:
             for answer in answers:
+                self._node.has_ever_answered = True
                 self.answers.append(answer)
                 if self.news.empty():
                     self.news.put(None)
