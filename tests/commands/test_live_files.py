@@ -242,10 +242,13 @@ def test_a_file_in_its_first_transaction_is_not_imported(
     assert empty.stat().st_size == 0
 
 
-def test_python_imports_on_a_system_that_has_no_tools(client, volume, tmp_path, monkeypatch):
+@pytest.mark.parametrize("lacking", ["os.defpath", "sys.base_exec_prefix"], ids=["bare", "frozen"])
+def test_python_imports_on_a_system_that_has_no_tools(
+    client, volume, tmp_path, monkeypatch, lacking
+):
     (path := tmp_path / "pages").write_bytes(b"".join(b"%4d" % page * 1024 for page in range(600)))
     monkeypatch.setenv("PATH", str(tmp_path))
-    monkeypatch.setattr("os.defpath", str(tmp_path))
+    monkeypatch.setattr(lacking, str(tmp_path))
     assert client.import_file(volume, path) == 1
     client.snapshot(volume).export(tmp_path / "copy")
     assert (tmp_path / "copy").read_bytes() == path.read_bytes()
