@@ -5,6 +5,7 @@ A signal's handler may raise at the start or the end of any call. So a setting i
 """
 
 import functools
+import re
 import sqlite3
 import threading
 from collections.abc import Callable
@@ -15,6 +16,10 @@ from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, assigns, quoted, ve
 
 _EFFECTS = "fencepost_effects"
 _TEMP = 1
+_ERROR = 1
+_NEEDS_NO_SCHEMA = re.compile(
+    "syntax error$|^(incomplete input|unrecognized token|database is locked|disk I/O|interrupted)"
+)
 
 T = TypeVar("T")
 
@@ -103,6 +108,31 @@ class Asking(sqlite3.Connection):
             writes_other=bool(writes - volumes.keys()),
             gets=dict(words).get("get"),
             sets=dict(words).get("set"),
+        )
+
+    def _renew_schema(self) -> None:
+        """SQLite checks its copy of the schema as it misses a table, and then keeps no snapshot."""
+        self._past_authorizer(lambda: self._effects("SELECT 1 FROM fencepost_no_such_table"))
+
+    def _renew_schema_for(self, sql: str) -> bool:
+        """Does so if SQLite refuses to prepare the statement, and returns whether it does."""
+        is_refused = self._effects(sql).is_invalid
+        if is_refused:
+            self._renew_schema()
+        return is_refused
+
+    def _may_be_outdated(self, error: sqlite3.OperationalError, statement: Statement) -> bool:
+        """Whether the statement has not run, and is to be tried again with the current schema.
+
+        For such errors as "duplicate column name", SQLite does not check its copy of the schema.
+        """
+        return (
+            # Python 3.10 tells no code.
+            getattr(error, "sqlite_errorcode", _ERROR) == _ERROR
+            and not _NEEDS_NO_SCHEMA.search(str(error))
+            and statement.verb != "PRAGMA"
+            and self._renew_schema_for(statement.sql)
+            and not (statement.may_change and self._effects(statement.sql).is_invalid)
         )
 
     def _volumes(self) -> dict[int, str]:

@@ -9,6 +9,7 @@ from typing import Any, cast
 
 from ._asking import Statement
 from ._fetching import Replayed, Rows, own_fetches
+from ._statements import names_tables
 
 
 class Statements(sqlite3.Cursor):
@@ -19,19 +20,37 @@ class Statements(sqlite3.Cursor):
         run = functools.partial(super().execute, sql, *more, **named)
         statement = Statement(db, sql, may_change=not isbuiltin(run.func))
         with db._lock:
-            return db._call(lambda: self._execute_guarded(statement, run), statement)
+            had_transaction = db.in_transaction
+            try:
+                return db._call(lambda: self._execute_guarded(statement, run), statement)
+            except sqlite3.OperationalError as error:
+                if db.in_transaction != had_transaction or not db._may_be_outdated(
+                    error, statement
+                ):
+                    raise
+            again = Statement(db, sql, may_change=statement.may_change)
+            return db._call(lambda: self._execute_guarded(again, run), again)
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
         statement = Statement(db, sql, may_change=True)
         run = functools.partial(super().executemany, sql, *more, **named)
-        return db._call(lambda: db._apply(statement, run), statement)
+
+        def work() -> Any:
+            # A second try could not give back the rows that the first took from an iterator.
+            db._renew_schema_for(sql)
+            return db._apply(statement, run)
+
+        return db._call(work, statement)
 
     def executescript(self, script: str, /) -> Any:
         db, run = self._start()._db, super().executescript
 
         def work() -> Any:
-            if not db._start_script(script):
+            has_reads = db._start_script(script)
+            if names_tables(script):
+                db._renew_schema()
+            if not has_reads:
                 return run(script)
             db._run_checked(script)
             return self

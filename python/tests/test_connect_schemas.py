@@ -1,0 +1,70 @@
+"""SQLite refuses many a statement by its copy of the schema, which may be out of date."""
+
+import sqlite3
+from contextlib import closing, nullcontext
+
+import pytest
+
+import fencepost
+
+# Another's change, and a statement that only that change allows.
+CHANGES = {
+    "values": ("ALTER TABLE stock ADD price", "INSERT INTO stock VALUES (1, 2, 3)"),
+    "column": ("ALTER TABLE stock DROP count", "ALTER TABLE stock ADD count"),
+    "index": ("DROP INDEX items", "CREATE INDEX items ON stock(count)"),
+    "query": ("ALTER TABLE stock ADD price", "SELECT * FROM stock UNION SELECT 1, 2, 3"),
+}
+
+
+@pytest.fixture
+def shop(extension, cluster, volume):
+    with closing(fencepost.connect(volume, cluster.urls)) as db:
+        db.executescript("CREATE TABLE stock(item, count); CREATE INDEX items ON stock(item)")
+        yield db
+
+
+@pytest.fixture
+def change(shop, cluster, volume):
+    with closing(fencepost.connect(volume, cluster.urls)) as db:
+        yield db.executescript
+
+
+@pytest.mark.parametrize("case", CHANGES)
+@pytest.mark.parametrize("way", ["execute", "block", "executescript"])
+def test_no_error_comes_from_an_old_schema(shop, change, case, way):
+    earlier, sql = CHANGES[case]
+    change(earlier)
+    with shop if way == "block" else nullcontext():
+        shop.executescript(sql) if way == "executescript" else shop.execute(sql).fetchall()
+    shop.commit()
+    assert shop.execute("SELECT count(*) FROM stock").fetchall() == [(case == "values",)]
+
+
+def test_nor_for_many_rows(shop, change):
+    change("ALTER TABLE stock ADD price")
+    shop.executemany("INSERT INTO stock VALUES (?, 0, 0)", iter([[1], [2]]))
+    assert shop.execute("SELECT item FROM stock").fetchall() == [(1,), (2,)]
+
+
+def test_an_error_is_that_of_the_current_schema(shop, change):
+    change("DROP TABLE stock")
+    with pytest.raises(sqlite3.OperationalError, match="no such table"):
+        shop.execute("ALTER TABLE stock ADD count")
+
+
+def test_a_statement_that_fails_as_it_runs_is_not_run_again(shop):
+    calls = []
+    shop.create_function("fail", 0, lambda: calls.append(1) or 1 / 0)
+    with pytest.raises(sqlite3.OperationalError, match="function raised"):
+        shop.execute("INSERT INTO stock VALUES (1, fail())")
+    assert calls == [1]
+
+
+def test_a_refused_statement_lets_no_sale_fail_its_transaction(shop, change):
+    shop.execute("BEGIN")
+    with pytest.raises(sqlite3.OperationalError, match="duplicate column"):
+        shop.execute("ALTER TABLE stock ADD count")
+    change("INSERT INTO stock VALUES (1, 1)")
+    shop.execute("INSERT INTO stock VALUES (2, 2)")
+    shop.commit()
+    assert shop.execute("SELECT item FROM stock").fetchall() == [(1,), (2,)]
