@@ -167,16 +167,19 @@ else:
 """
 
 
-@pytest.mark.parametrize("load", ["call", "call in a thread", "SQL", "SQL in a thread"])
-def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume, load):
-    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
-    command = [sys.executable, "-c", LOADER, fencepost.extension_path(), uri, load]
+def run_and_overtake(program, load, uri, overtake):
+    command = [sys.executable, "-c", program, fencepost.extension_path(), uri, load]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as loader:
         loader.stdout.readline()
         overtake()
         loader.communicate(b"\n")
     if loader.returncode:
         pytest.fail("the program has failed")
+
+
+@pytest.mark.parametrize("load", ["call", "call in a thread", "SQL", "SQL in a thread"])
+def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume, load):
+    run_and_overtake(LOADER, load, fencepost.sqlite_uri(volume, cluster.urls, turn=0.01), overtake)
     assert balances(connect()) == [5, 5]
 
 
@@ -253,6 +256,33 @@ db.load_extension(sys.argv[1])
 
 def test_a_program_that_allows_no_audit_hook_can_load_the_extension(extension):
     subprocess.run([sys.executable, "-c", GUARDED, extension], check=True)
+
+
+REFUSES = """
+import sys
+def refuse(event, _):
+    if event == "{}":
+        raise {}
+sys.addaudithook(refuse)
+"""
+
+
+@pytest.mark.parametrize(
+    "refusal",
+    [
+        ("sys.addaudithook", "PermissionError"),
+        ("sys.addaudithook", "RuntimeError"),
+        ("gc.get_objects", "PermissionError"),
+    ],
+    ids="-".join,
+)
+def test_such_a_program_saves_no_half_of_a_transaction(connect, overtake, cluster, volume, refusal):
+    again = f"db.executescript({f'BEGIN; {DEBIT}; {CREDIT}; COMMIT; {CREDIT}'!r})"
+    program = REFUSES.format(*refusal) + LOADER.replace("\n\nif", f"\n    {again}\n\nif")
+    run_and_overtake(
+        program, "call", fencepost.sqlite_uri(volume, cluster.urls, turn=0.01), overtake
+    )
+    assert balances(connect()) == [4, 7]
 
 
 def test_the_program_may_leave_the_mode(connect, overtake):

@@ -80,7 +80,7 @@ impl Connection {
         !self.is_in_transaction() && self.running().count() == 1
     }
 
-    /// Whether it is Python's, with `autocommit=False`.
+    /// Whether it may be Python's, with `autocommit=False`.
     pub fn is_autocommit_off(&self) -> bool {
         unsafe { self.db.as_ref() }.is_some_and(|db| python::is_autocommit_off(*db))
     }

@@ -3,6 +3,9 @@
 //! SQLite is not told of it. But Python shows each new connection's object to its audit hooks.
 //! The attribute is read from the object's memory, since taking Python's lock while SQLite holds
 //! the connection's mutex could deadlock with another thread.
+//!
+//! A program may refuse the hook, and a later Python may have other objects. A connection whose object
+//! is not known is then taken to have `autocommit=False`, which at worst refuses a write.
 
 use std::{
     cell::Cell,
@@ -27,6 +30,8 @@ const VERSIONS: RangeInclusive<c_ulong> = 0x030C..=0x030F;
 const HEADER_MAX: usize = 4;
 /// How long a load waits for Python's lock.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
+/// Gives a state in any thread of Python's, even while that lacks Python's lock.
+const OWN_STATE: &CStr = c"PyGILState_GetThisThreadState";
 
 /// How `pysqlite_Connection` goes on after its header.
 #[repr(C)]
@@ -52,6 +57,8 @@ static GET_ITEM: OnceLock<GetItem> = OnceLock::new();
 /// The address of each connection's [`Fields`], by its own. An object closes its connection before
 /// it is freed, and an entry goes when the address is used again.
 static OBJECTS: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+/// Whether Python has the attribute, and has not shown the hook all its connections.
+static IS_BLIND: AtomicBool = AtomicBool::new(false);
 /// The connections whose transaction a failure has ended. It is set at the first such failure.
 static LOST: OnceLock<Mutex<BTreeSet<usize>>> = OnceLock::new();
 
@@ -67,8 +74,9 @@ pub(super) fn watch() {
         return;
     }
     unsafe {
-        let version = symbol(c"Py_Version").cast::<c_ulong>().as_ref();
-        if version.is_some_and(|version| VERSIONS.contains(&(version >> 16)))
+        let version = symbol(c"Py_Version").cast::<c_ulong>().as_ref().map_or(0, |it| it >> 16);
+        IS_BLIND.store(version >= *VERSIONS.start() && has_state(OWN_STATE), Relaxed);
+        if VERSIONS.contains(&version)
             && let Some(add) =
                 transmute::<*mut c_void, Option<AddHook>>(symbol(c"PySys_AddAuditHook"))
             && let Some(get) = transmute::<*mut c_void, Option<GetItem>>(symbol(c"PyTuple_GetItem"))
@@ -81,16 +89,19 @@ pub(super) fn watch() {
     }
 }
 
+unsafe fn has_state(getter: &CStr) -> bool {
+    unsafe {
+        transmute::<*mut c_void, Option<State>>(symbol(getter)).is_some_and(|it| !it().is_null())
+    }
+}
+
 /// Finds the connections that are open already, such as the one that loads us.
 unsafe fn find_older() {
     let names = [c"PyThreadState_GetUnchecked", c"_PyThreadState_UncheckedGet"];
     unsafe {
-        let has_state = |name| {
-            transmute::<*mut c_void, Option<State>>(symbol(name)).is_some_and(|it| !it().is_null())
-        };
-        if names.into_iter().any(has_state) {
+        if names.into_iter().any(|name| has_state(name)) {
             show_connections();
-        } else if has_state(c"PyGILState_GetThisThreadState")
+        } else if has_state(OWN_STATE)
             && let Some(lock) = transmute::<*mut c_void, Option<Lock>>(symbol(c"PyGILState_Ensure"))
             && let Some(unlock) =
                 transmute::<*mut c_void, Option<Unlock>>(symbol(c"PyGILState_Release"))
@@ -115,7 +126,8 @@ unsafe fn show_connections() {
     const SCRIPT: &CStr = c"__import__('builtins').exec(\"import gc, sys; [sys.audit(\
         'fencepost.older', id(it) + object.__basicsize__) \
         for module in [sys.modules.get('_sqlite3')] if module \
-        for it in gc.get_objects() if issubclass(type(it), module.Connection)]\", {})";
+        for it in gc.get_objects() if issubclass(type(it), module.Connection)]; \
+        sys.audit('fencepost.shown')\", {})";
     unsafe {
         if let Some(run) = transmute::<*mut c_void, Option<Run>>(symbol(c"PyRun_SimpleString")) {
             run(SCRIPT.as_ptr());
@@ -125,7 +137,7 @@ unsafe fn show_connections() {
 
 /// SQLite is opening a connection, for any driver.
 pub(super) fn note_opening(db: *mut sys::sqlite3) {
-    if GET_ITEM.get().is_some() {
+    if GET_ITEM.get().is_some() || IS_BLIND.load(Relaxed) {
         OBJECTS.lock().unwrap().remove(&db.addr());
         note_lost_transaction(db, false);
         LAST_OPENED.set(db);
@@ -164,14 +176,18 @@ unsafe extern "C" fn hear(event: *const c_char, arguments: *mut c_void, _: *mut 
             && !fields.is_null()
         {
             OBJECTS.lock().unwrap().insert((*fields).db.addr(), fields.expose_provenance());
+        } else if event == c"fencepost.shown" {
+            IS_BLIND.store(false, Relaxed);
         }
     }
     0
 }
 
-/// Whether the connection has `autocommit=False` at this moment.
+/// Whether the connection may have `autocommit=False` at this moment.
 pub(super) fn is_autocommit_off(db: *mut sys::sqlite3) -> bool {
-    let Some(fields) = OBJECTS.lock().unwrap().get(&db.addr()).copied() else { return false };
+    let Some(fields) = OBJECTS.lock().unwrap().get(&db.addr()).copied() else {
+        return IS_BLIND.load(Relaxed);
+    };
     let fields = std::ptr::with_exposed_provenance::<Fields>(fields);
     unsafe {
         // A statement can outlive a closed connection, whose object may then be gone.
