@@ -155,20 +155,12 @@ def test_a_read_counts_however_it_is_worded(connect, read, text_factory):
         assert db.text_factory is text_factory
 
 
-LOADS_THE_SCHEMA = pytest.mark.xfail(
-    sqlite3.sqlite_version_info >= (3, 54),
-    strict=True,
-    raises=sqlite3.OperationalError,
-    reason="this SQLite loads the schema for any query, until it has seen a table",
-)
-
-
 @pytest.mark.parametrize(
     ("question", "tables"),
     [
         ("PRAGMA fencepost_error", 0),
         ("SELECT fencepost_error()", 200),
-        pytest.param("SELECT fencepost_error()", 0, marks=LOADS_THE_SCHEMA),
+        ("SELECT fencepost_error()", 0),
     ],
 )
 def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(
@@ -184,3 +176,18 @@ def test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers(
             db.execute("CREATE TABLE stock(count)")
         [(cause,)] = db.execute(question)
         assert cluster.urls[0] in cause
+
+
+def test_an_outage_leaves_no_empty_schema_behind(extension, start_cluster):
+    cluster = start_cluster(nodes=1)
+    with closing(fencepost.connect("shop", cluster.urls, timeout=1)) as db:
+        cluster.nodes[0].kill()
+        for _ in range(2):
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                sqlite3.Cursor(db).execute("SELECT * FROM stock")
+        assert cluster.urls[0] in db.execute("SELECT fencepost_error()").fetchone()[0]
+        cluster.nodes[0].start()
+        cluster.run("sql", "shop", "CREATE TABLE stock(count)")
+        assert sqlite3.Cursor(db).execute("SELECT name FROM sqlite_master").fetchall() == [
+            ("stock",)
+        ]

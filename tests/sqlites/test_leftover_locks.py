@@ -7,11 +7,25 @@ import pytest
 
 MODULES = {"rtree(id, west, east)": "new.id, 1, 2", "fts5(name)": "new.id"}
 PRICE = "SELECT pence FROM prices"
+STOCK = "SELECT name FROM sqlite_schema WHERE name = 'stock'"
+
+
+def refuse_schema_pragmas(action, name, *_):
+    is_refused = action == sqlite3.SQLITE_PRAGMA and name.startswith("schema")
+    return sqlite3.SQLITE_DENY if is_refused else sqlite3.SQLITE_OK
+
+
+@pytest.fixture
+def authorizers():
+    """Those that the program sets before its write."""
+    return []
 
 
 @pytest.fixture(params=MODULES)
-def failed(request, commands, till):
+def failed(request, commands, till, authorizers):
     """A till whose last statement has failed, before the price rose to 2."""
+    for authorizer in authorizers:
+        till.set_authorizer(authorizer)
     commands.values(f"""CREATE TABLE prices AS SELECT 1 AS pence; CREATE TABLE items(id UNIQUE);
         CREATE VIRTUAL TABLE search USING {request.param};
         CREATE TRIGGER added AFTER INSERT ON items BEGIN
@@ -30,6 +44,26 @@ def failed(request, commands, till):
 def test_the_next_read_is_not_stale(failed, first, query):
     failed.execute(first)
     assert failed.execute(query).fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("authorizers", [[refuse_schema_pragmas], [None]], ids=["own", "none"])
+@pytest.mark.parametrize("first", ["", "BEGIN"])
+def test_nor_with_another_authorizer(commands, failed, authorizers, first):
+    commands.values("CREATE TABLE stock(count)")
+    failed.execute(first)
+    assert failed.execute(STOCK).fetchall() == [("stock",)]
+    assert failed.execute(PRICE).fetchall() == [(2,)]
+    if any(authorizers):
+        with pytest.raises(sqlite3.DatabaseError, match="not authorized"):
+            failed.execute("PRAGMA schema_version")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite asks no file for it")
+@pytest.mark.parametrize("failed", ["rtree(id, west, east)"], indirect=True)
+def test_nor_with_one_that_is_set_after_the_failure(commands, failed):
+    failed.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+    commands.values("CREATE TABLE stock(count)")
+    assert failed.execute(STOCK).fetchall() == [("stock",)]
 
 
 @pytest.mark.parametrize("first", ["", "BEGIN"])

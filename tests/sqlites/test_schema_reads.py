@@ -6,6 +6,8 @@ import pytest
 
 import fencepost
 
+from .builds import BUILDS, run
+
 STOCK, TABLES = "CREATE TABLE stock(id INTEGER PRIMARY KEY)", "SELECT name FROM sqlite_schema"
 
 
@@ -45,6 +47,42 @@ def test_a_pragma_knows_of_a_new_table(commands, till, pragma):
 def miss(till):
     with pytest.raises(sqlite3.OperationalError, match="no such table"):
         till.execute("SELECT * FROM stock")
+
+
+WAYS = {
+    "query_only": ("PRAGMA query_only = 1; BEGIN", ""),
+    "savepoint": ("BEGIN; SAVEPOINT probe", "ROLLBACK TO probe"),
+    "only a savepoint": ("SAVEPOINT probe", "ROLLBACK TO probe"),
+    "two volumes": ("ATTACH '{}' AS shop; SELECT * FROM prices; BEGIN", ""),
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_missed_table_stays_missing_in_other_transactions(commands, till, cluster, volume, way):
+    commands.values("CREATE TABLE sales(item)")
+    cluster.run("sql", f"{volume}-shop", "CREATE TABLE prices(pence)")
+    begin, then = WAYS[way]
+    till.executescript(begin.format(fencepost.sqlite_uri(f"{volume}-shop", cluster.urls)))
+    miss(till)
+    till.execute(then)
+    commands.values(STOCK)
+    miss(till)
+    assert till.execute("PRAGMA query_only").fetchall() == [(way == "query_only",)]
+    till.commit()
+    assert till.execute("SELECT * FROM stock").fetchall() == []
+
+
+@pytest.mark.parametrize("build", BUILDS)
+@pytest.mark.parametrize("setting", ["temp_store = MEMORY", "temp.journal_mode = MEMORY"])
+def test_a_journal_in_memory_keeps_no_later_transaction_back(
+    commands, extension, cluster, volume, build, setting
+):
+    commands.values("CREATE TABLE sales(item)")
+    uri = fencepost.sqlite_uri(volume, cluster.urls)
+    script = f"""CREATE TEMP TABLE early(text); PRAGMA {setting}; CREATE TEMP TABLE notes(text);
+        BEGIN; SELECT * FROM stock; ROLLBACK; ATTACH '{uri}' AS same; CREATE TABLE same.stock(id);
+        DETACH same; BEGIN; INSERT INTO notes VALUES (1); SELECT * FROM stock"""
+    assert run(build, extension, uri, [(sql,) for sql in script.split(";")])[-1] == []
 
 
 @pytest.mark.parametrize("before", [[], [("sales",)]], ids=["empty", "made"])

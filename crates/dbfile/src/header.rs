@@ -65,9 +65,13 @@ pub fn is_blank(first: &[u8]) -> bool {
 
 /// Whether the database with this first page has no schema, and neither of the application's numbers.
 pub fn holds_nothing(first: &[u8]) -> bool {
+    has_no_schema(first) && [USER_VERSION, APPLICATION_ID].iter().all(|at| number(first, *at) == 0)
+}
+
+/// Whether the database with this first page has no table or view.
+pub fn has_no_schema(first: &[u8]) -> bool {
     // The schema's root follows the header, and counts its cells in its fourth and fifth byte.
     first[HEADER_BYTES + 3..][..2] == [0, 0]
-        && [USER_VERSION, APPLICATION_ID].iter().all(|at| number(first, *at) == 0)
 }
 
 /// Whether the page starts as every SQLite database does.

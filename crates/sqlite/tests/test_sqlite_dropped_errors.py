@@ -79,6 +79,18 @@ def test_an_outage_is_not_called_a_missing_table(start_cluster, connect, was_emp
     assert one(db, "SELECT item FROM recalls") == "jam"
 
 
+def test_nor_is_a_second_outage_of_an_empty_volume(start_cluster, connect):
+    cluster = start_cluster(nodes=1, latency="0")
+    db = connect(on=cluster, timeout=1)
+    for _ in range(2):
+        assert one(connect(on=cluster), "SELECT count(*) FROM sqlite_schema") == 0
+        assert one(db, "SELECT count(*) FROM sqlite_schema") == 0
+        cluster.nodes[0].kill()
+        with fails("SQLITE_IOERR"):
+            one(db, "SELECT item FROM recalls")
+        cluster.nodes[0].start()
+
+
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
 def test_serialize_outlasts_an_outage(start_cluster, connect, begin):
     cluster = start_cluster(nodes=1, latency="0")

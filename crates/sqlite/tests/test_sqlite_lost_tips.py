@@ -248,7 +248,7 @@ def test_outside_a_block_no_answer_rests_on_a_lost_commit(tip, answer):
         assert tip.before(work) == saved
 
 
-@pytest.mark.parametrize("answer", ["count", "none", "row"])
+@pytest.mark.parametrize("answer", ["count", "none", "row", "returned"])
 def test_nor_does_one_during_the_block_of_another_thread(tip, answer):
     with closing(fencepost.connect("shop", tip.node, timeout=2, check_same_thread=False)) as db:
         tip.before(db.__enter__)

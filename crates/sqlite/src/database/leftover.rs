@@ -22,7 +22,8 @@ impl Database {
         }
     }
 
-    /// SQLite is about to use a page. Under the program's own authorizer, no statement is heard earlier.
+    /// SQLite is about to use a page. If the program has set an authorizer since the failure, no
+    /// statement is heard earlier.
     pub(super) fn check_leftover(&mut self) -> Result<()> {
         if self.leftover.is_some()
             && !self.connection.has_open_blob()

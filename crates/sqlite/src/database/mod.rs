@@ -309,7 +309,7 @@ impl Database {
     }
 
     fn begin(&mut self) -> Result<Phase> {
-        if !self.is_live() || self.is_opening {
+        if !self.is_live() || self.is_opening || self.reloads_empty_schema() {
             return Ok(Phase::Reading);
         }
         let spare_wait = self.spare_wait();

@@ -1,6 +1,6 @@
 //! Failures that SQLite or a driver would drop, and how the application hears of them all the same.
 
-use fencepost_dbfile::header::{TEXT_ENCODING, number};
+use fencepost_dbfile::header::{self, TEXT_ENCODING, number};
 use libsqlite3_sys as sys;
 
 use super::{Database, Phase};
@@ -19,6 +19,8 @@ pub struct Untold {
     statement: Option<Progress>,
     /// Why the last lock failed, which showed a decoy and did not say so.
     deferred: Option<Fault>,
+    /// Whether an I/O error has been told since the last lock began.
+    is_in_outage: bool,
 }
 
 impl Database {
@@ -89,13 +91,16 @@ impl Database {
             return Err(fault);
         }
         (self.sqlite_has_pages, self.sqlite_is_mistaken) = (Some(true), false);
+        // With an empty volume in between, SQLite would take its cache for that of the last decoy.
+        self.sqlite_is_stale = true;
         (self.untold.deferred, self.phase) = (Some(fault.clone()), Phase::Failed(fault));
         Ok(())
     }
 
     /// A failure is on its way to the application, so nothing need be deferred.
-    pub fn drop_deferred(&mut self) {
+    pub fn note_told(&mut self, fault: &Fault) {
         self.untold.deferred = None;
+        self.untold.is_in_outage = fault.code & 0xff == sys::SQLITE_IOERR;
     }
 
     pub(super) fn shows_decoy(&self) -> bool {
@@ -105,6 +110,16 @@ impl Database {
     pub(super) fn tell_deferred(&mut self) -> Result<()> {
         let fault = self.untold.deferred.take();
         fault.filter(|_| self.connection.is_loading_schema()).map_or(Ok(()), Err)
+    }
+
+    /// Until it has seen a table, a newer SQLite loads the schema even for `SELECT fencepost_error()`.
+    /// So after an I/O error it gets the last one again if that is empty, as if it had kept it. Any
+    /// statement that uses or misses a table still checks it under a lock of its own.
+    pub(super) fn reloads_empty_schema(&mut self) -> bool {
+        std::mem::take(&mut self.untold.is_in_outage)
+            && self.durable.state.first.as_deref().is_none_or(header::has_no_schema)
+            && self.connection.is_idle()
+            && self.connection.is_loading_schema()
     }
 
     /// SQLite's own error blames attached databases.

@@ -13,6 +13,7 @@ pub struct Leftover(usize);
 
 impl Connection {
     pub fn note_leftover_lock(&self) -> Leftover {
+        self.chain_authorizer();
         lock(CONNECTIONS.get_or_init(Mutex::default)).push(self.id());
         Leftover(self.id())
     }
@@ -23,7 +24,7 @@ impl Connection {
         if is_listed && self.is_idle() && !self.is_in_transaction() {
             forget(self.id());
             // Any read ends all locks. This one leaves the schema alone, which the parser is using.
-            _ = self.column("PRAGMA schema_version");
+            self.run_unasked(c"PRAGMA schema_version");
         }
     }
 }

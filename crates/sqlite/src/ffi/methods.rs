@@ -19,7 +19,7 @@ impl Reporting for Database {
         if fault.code == sys::SQLITE_SCHEMA {
             return fault.code;
         }
-        self.drop_deferred();
+        self.note_told(&fault);
         self.note_failure(&fault);
         let code = if self.should_rerun(&fault) {
             // SQLite answers this code by rolling back and running the statement again.

@@ -5,6 +5,7 @@
 
 mod authorizer;
 pub mod callers;
+mod chained;
 mod connection;
 mod databases;
 mod decimals;
@@ -13,7 +14,6 @@ mod functions;
 pub mod javascript;
 mod leftover;
 mod methods;
-mod one_pool;
 mod python;
 mod routines;
 mod schema;

@@ -1,13 +1,16 @@
-//! Gives the extension's [authorizer](super::authorizer) to a connection that lacks it, in a SQLite
-//! whose connections share one pool of pages.
+//! Gives the extension's [authorizer](super::authorizer) to a connection that lacks it, where
+//! nothing else would notice a lock that is kept.
 //!
-//! There `cache_size` does not drop a volume's first page, so nothing else notices a lock that is
-//! kept. No call tells a connection's authorizer, so it is read from the connection's memory, at
-//! the place where another connection has ours. The program's own is then called after ours.
+//! That is so for a [lock that is left over](super::leftover). It is also so in a SQLite whose
+//! connections share one pool of pages, since `cache_size` does not drop a volume's first page there.
+//!
+//! No call tells a connection's authorizer, so it is read from the connection's memory, at the place
+//! where another connection has ours. The program's own is then called after ours.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
-    ffi::{c_char, c_int, c_void},
+    ffi::{CStr, c_char, c_int, c_void},
     ptr::{null_mut, with_exposed_provenance_mut},
     sync::{LazyLock, Mutex},
 };
@@ -43,12 +46,33 @@ static PLACE: LazyLock<Option<usize>> = LazyLock::new(|| unsafe {
 /// The programs' authorizers and their arguments, by their connections.
 static THEIRS: Mutex<BTreeMap<usize, (Authorizer, usize)>> = Mutex::new(BTreeMap::new());
 
+thread_local! {
+    /// Whether the statement that is being prepared is one of [`Connection::run_unasked`].
+    static IS_OWN: Cell<bool> = const { Cell::new(false) };
+}
+
 impl Connection {
     /// A statement is locking a live volume that is attached.
     pub fn keep_authorizer(&self) {
-        if !may_have_one_pool() || self.main_is_a_volume() || self.is_loading_schema() {
-            return;
+        if may_have_one_pool() && !self.main_is_a_volume() && !self.is_loading_schema() {
+            self.chain_authorizer();
         }
+    }
+
+    /// Runs a statement that gives the program nothing, and that its authorizer need not allow.
+    pub(super) fn run_unasked(&self, sql: &CStr) {
+        IS_OWN.set(true);
+        let prepared = self.prepare(sql);
+        IS_OWN.set(false);
+        if let Ok(statement) = prepared {
+            unsafe {
+                (api().sqlite3_step)(statement);
+                (api().sqlite3_finalize)(statement);
+            }
+        }
+    }
+
+    pub(super) fn chain_authorizer(&self) {
         let (db, Some(place)) = (self.db(), *PLACE) else { return };
         let ours = [authorize as *const (), both as *const ()];
         unsafe {
@@ -84,7 +108,9 @@ unsafe extern "C" fn both(
     let (theirs, argument) = lock(&THEIRS)[&db.addr()];
     let argument = with_exposed_provenance_mut(argument);
     match unsafe { authorize(db, action, name, value, schema, trigger) } {
-        sys::SQLITE_OK => unsafe { theirs(argument, action, name, value, schema, trigger) },
-        refused => refused,
+        sys::SQLITE_OK if !IS_OWN.get() => unsafe {
+            theirs(argument, action, name, value, schema, trigger)
+        },
+        answer => answer,
     }
 }
