@@ -9,3 +9,4 @@
 - **Tests:** `crates/sim/tests/load/spares.rs`, for a busy client and a quiet one. No sale fails now.
 - **A flaw in it:** An independent test of the fix, by a model, kept a client on a spare that had just stopped, for up to 0.8 s. A refused connection now cancels a node's last commit. The test is `a_spare_that_has_just_stopped_is_left_at_once`.
 - **Not built:** Learning further spares from the cluster. A node's advertised address need not be one that its clients can reach, so a client with all its nodes in one zone still fails with it.
+- **Cost:** The probe after a failed call of the last spare. Nothing was measured.

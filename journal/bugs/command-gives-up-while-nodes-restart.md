@@ -1,6 +1,8 @@
 # A command that started while its nodes restarted gave up at once
 
-**Found by** a model that ran earlier checks on 0.5. A worker with `--timeout 30` exited with 1 within a second.
+**Found by** a model that ran earlier checks on 0.5.
+
+**How it showed.** A worker with `--timeout 30` exited with 1 within a second.
 
 **Cause.** A client whose nodes have never answered takes their addresses for mistyped, and tries each once.
 

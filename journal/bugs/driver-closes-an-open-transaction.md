@@ -15,3 +15,5 @@ A review by a model then found two flaws. A whole script whose `COMMIT` failed g
 And a script with work after its `SAVEPOINT` still passed. Both are mended, and tested in the same file.
 
 **Test.** `test_a_savepoint_whose_stream_the_python_client_closes_is_refused` and `test_the_python_client_saves_no_rest_of_a_transaction_whose_commit_failed` in `crates/sql/tests/test_sql_gaps.py`.
+
+**Cost.** A request that opens a transaction and closes its stream used to succeed, and is now refused.

@@ -1,6 +1,8 @@
 # The dump of a current `sqlite3` was refused
 
-**Found by** a trial by the manual, by a model. Any table with `AUTOINCREMENT` and rows gave "cannot change that setting".
+**Found by** a trial by the manual, by a model.
+
+**How it showed.** Any table with `AUTOINCREMENT` and rows gave "cannot change that setting".
 
 **Cause.** That shell now sets `writable_schema`, to create `sqlite_sequence` if it is missing. A node allows neither.
 

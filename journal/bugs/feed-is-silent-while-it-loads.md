@@ -1,6 +1,8 @@
 # A feed was silent while it waited for pages
 
-**Found by.** The benchmark's audit, run by a model [on 400 nodes](../fleet-of-0.5.md#the-release). It replayed 14,000 shops at once, and the feeds of at least 16 fell silent.
+**Found by.** The benchmark's audit, run by a model [on 400 nodes](../fleet-of-0.5.md#the-release).
+
+**How it showed.** It replayed 14,000 shops at once, and the feeds of at least 16 fell silent.
 
 **Cause.** Heartbeats come from the engine's feed, which a node does not read while it loads the pages of an upload or of shifted bytes. Such reads queue in a mass replay.
 Each may take 8 s, a part may need several, and a client takes 7 s for silence. We found this by reading, and reproduced it on one node. The run on 400 was not repeated.

@@ -1,6 +1,8 @@
 # A hot shop with tills of both kinds fell behind
 
-**Found by** a model that compared 0.5 with 0.4. At 300 sales a second with real baskets, half through the extension and half over HTTP, the p99 was 12 s in place of 121 ms. All tills had opted in to unsaved commits.
+**Found by** a model that compared 0.5 with 0.4.
+
+**How it showed.** At 300 sales a second with real baskets, half through the extension and half over HTTP, the p99 was 12 s in place of 121 ms. All tills had opted in to unsaved commits.
 
 **Cause.** A node stores an insert into an index as a [shift](../shifts.md), and a client's cache drops each page that has one. So the extension fetched about six pages in each sale, one by one, in its turn.
 In 10 s the nodes counted 7,250 reads, against 167 on 0.4.

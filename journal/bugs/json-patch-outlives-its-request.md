@@ -1,6 +1,8 @@
 # `json_patch` and `snippet` ran on after their request had ended
 
-**Found by** an independent test under stress, by a model. Merges of two objects with 200,000 keys kept all of a node's cores busy 20 s after their refusals, and another shop's report got `SQLITE_NOMEM`.
+**Found by** an independent test under stress, by a model.
+
+**How it showed.** Merges of two objects with 200,000 keys kept all of a node's cores busy 20 s after their refusals, and another shop's report got `SQLITE_NOMEM`.
 
 **Cause.** Both take quadratic time within one call, and neither allocates nor looks for an interruption meanwhile.
 

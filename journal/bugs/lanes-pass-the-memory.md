@@ -2,6 +2,7 @@
 
 - **Found by:** a reading of the code, by a model.
 - **How it showed:** Each lane could hold 192 MiB of commits that waited for compaction, 96 MiB that waited for the bucket, and their segments, whatever the node's size. Four lanes that could not compact took all 300 MiB that a test offered. Each running thread of SQL took 1.6 to 2.4 MiB, and a node of 1 GiB could have 256.
+- **Cause:** Those limits were fixed for each lane and each pool, and no budget counted them.
 - **Fix for lanes:** They share 192 MiB and half of the cache, in `engine/src/lanes/memory.rs`. Each gets an equal part, and its limits follow from what its table of volumes leaves of that. What they hold past 192 MiB counts in the cache, so pages give way.
 - **Fix for threads:** Past 16 in each of the two pools, one starts only while the process is 192 MiB below its limit. Above that they end after their work.
 - **Options:** A fixed budget for threads would have cut a node of 4 GiB from 200 writers to about 50, although its memory is mostly free. Charging them to SQL's budget would have refused sales.

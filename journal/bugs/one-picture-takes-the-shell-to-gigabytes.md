@@ -1,6 +1,8 @@
 # One picture took the shell to gigabytes
 
-**Found by** a trial by the manual, by a model: 20,000 rows, one with a blob of 30 KB, took 2.4 GiB and printed 1.1 GiB of blanks.
+**Found by** a trial by the manual, by a model.
+
+**How it showed.** 20,000 rows, one with a blob of 30 KB, took 2.4 GiB and printed 1.1 GiB of blanks.
 
 **Cause.** Each cell was padded to its column's widest.
 

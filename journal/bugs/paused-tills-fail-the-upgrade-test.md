@@ -13,6 +13,8 @@ That such a pause happened in CI is an inference. In one run of the whole suite,
 **Fix.** The test was wrong, and not the system. A thread now watches for pauses of the tills' own process. A till runs a sale again only if its `COMMIT` got `SQLITE_BUSY` and the process stood still inside that sale.
 A stall of a node, and any other error, fails the test as before. With twelve pauses of 0.6 to 2.8 s, 4 runs of 4 pass.
 
+**Test.** The same one, `test_no_sale_fails_in_an_upgrade_or_on_its_way_back`. The pauses were only a trial.
+
 **Cost.** None.
 
 A second reader, a model, [closed two gaps](../loosened-tests.md#tills-that-sell-again) in that watch.

@@ -9,3 +9,5 @@
 **Fix.** The replay's counts stay. One that the client had been told is among the results that must be equal.
 
 **Test.** `test_the_count_of_changes_is_that_of_the_run_that_commits` in `crates/sql/tests/test_sql_replays.py`.
+
+**Cost.** None is known.

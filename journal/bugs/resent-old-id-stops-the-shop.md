@@ -1,6 +1,8 @@
 # A sale that was sent again after its commit had expired stopped its shop
 
-**Found by** an independent test of SQL, by a model. Each resend held the turn for 5 s, and then got `UNAVAILABLE`.
+**Found by** an independent test of SQL, by a model.
+
+**How it showed.** Each resend held the turn for 5 s, and then got `UNAVAILABLE`.
 
 **Cause.** Before it trusts a cached search, a node checks that the search's last state is in the history. That check took "expired" for "still on its way", and waited for the turn that its own request held.
 

@@ -1,6 +1,8 @@
 # Short SQL failed on every shop of a small node
 
-**Found by** a trial by the manual, by a model. On two cores, `sql --prefix` with a report of 0.25 s failed on all 64 shops, and `migrate` with a script of 1 s on all 32. Each was told to divide its work.
+**Found by** a trial by the manual, by a model.
+
+**How it showed.** On two cores, `sql --prefix` with a report of 0.25 s failed on all 64 shops, and `migrate` with a script of 1 s on all 32. Each was told to divide its work.
 
 **Cause.** The node ran them all at once, and their 5 s went by the clock. Each got a sliver of a core, so none finished, and all that work was thrown away.
 

@@ -1,6 +1,7 @@
 # A sweep could delete an object that a bucket which was put back needed again
 
 - **Found by:** reading, by the model that wrote the backup. It was never seen.
+- **How it would show:** The backup's newest generation names an object that is gone.
 - **Cause:** A sweep trusts that the source never takes an object back. A source that is put back to the same heads in older segments does, and a second backup would then name an object that the sweep is about to delete.
 - **Fix:** Such a source is now [another copy](backup-mixes-two-histories.md), even before a node has started on it, as the backup reads the witness's date itself.
 - **Test:** `a_bucket_that_was_put_back_with_every_commit_is_refused_before_any_node_runs`.

@@ -9,3 +9,5 @@
 **Fix.** Setting it there is refused, as is `application_id`.
 
 **Test.** `test_no_number_stays_in_the_temporary_database_of_a_shared_connection` in `crates/sql/tests/test_sql_guards.py`.
+
+**Cost.** A client can no longer set either number in the temporary database.

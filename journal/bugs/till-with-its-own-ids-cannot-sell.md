@@ -1,6 +1,8 @@
 # A till that made its own ids could never sell after a recovery
 
-**Found by** a model that followed up open leads. The recovery lost a shop's last three sales, and none of 20 new ones was saved.
+**Found by** a model that followed up open leads.
+
+**How it showed.** The recovery lost a shop's last three sales, and none of 20 new ones was saved.
 
 **Cause.** The till takes each id's LSN from the last `Fencepost-Lsn`. That was now past the head, so the sale was refused, and a refusal had no such header.
 By reading, the same befell a till whose last LSN had expired.

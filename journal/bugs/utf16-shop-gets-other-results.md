@@ -1,6 +1,8 @@
 # A shop in UTF-16 got other results on a node than on a file
 
-**Found by** an independent test of SQL, by a model. `instr('green tea', CAST('tea' AS BLOB))` was 0 and not 7, so a `DELETE` removed a row that the file kept.
+**Found by** an independent test of SQL, by a model.
+
+**How it showed.** `instr('green tea', CAST('tea' AS BLOB))` was 0 and not 7, so a `DELETE` removed a row that the file kept.
 
 **Cause.** Six functions have stand-ins that bound their work. Those ran the real function in a second database, which was always UTF-8.
 

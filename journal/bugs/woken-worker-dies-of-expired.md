@@ -13,3 +13,5 @@
 **Why not on the node,** which could move such a cursor itself: clients of 0.5 would take that for a gap.
 
 **Test.** `test_workers_that_wake_go_on_past_handled_history_that_has_expired` in `python/tests/test_retention.py`. It failed without either half.
+
+**Cost.** One read of the consumer's cursors at that error.

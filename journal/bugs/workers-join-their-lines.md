@@ -9,3 +9,5 @@
 **Fix.** They are one write.
 
 **Test.** `test_a_long_line_is_one_write_so_that_workers_can_share_a_file` in `python/tests/test_workers.py`.
+
+**Cost.** None is known.
