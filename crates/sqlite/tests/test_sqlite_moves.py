@@ -84,7 +84,8 @@ def test_a_commit_that_waits_behind_the_next_turn_is_not_in_doubt(start_cluster,
     till.executescript("CREATE TABLE sales(x); BEGIN IMMEDIATE; INSERT INTO sales VALUES (1)")
     cluster.nodes[0].kill()
     cluster.nodes[0].start()
-    rival = connect(1, "shop", cluster, turn=120)
+    # On the till's own node it would wait for that transaction to end.
+    rival = connect(0, "shop", cluster, turn=120)
     in_another_thread(rival.execute, "BEGIN IMMEDIATE")
     with fails("SQLITE_BUSY_SNAPSHOT"):
         till.commit()
