@@ -9,6 +9,7 @@
 mod audit;
 mod batch;
 mod collect;
+mod draining;
 mod erasing;
 mod forks;
 mod giving;
@@ -23,6 +24,7 @@ mod watermark;
 
 pub use batch::PackedBatch;
 pub use collect::{collect_epoch, collect_lingering, list_traffic};
+pub use draining::drain_lanes;
 pub use erasing::{Holder, Remains, lasting_fork, read_states};
 pub use fencepost_history::MIXED_TIMES;
 pub use fencepost_wire::{Batch, Epoch, Position, overlap};

@@ -123,7 +123,16 @@ impl Takeover {
     }
 
     /// Fences the log, unless that is done, and claims it for `address`. `None` if another has it.
-    pub async fn finish(mut self, address: &str) -> Result<Option<Taken>> {
+    pub async fn finish(self, address: &str) -> Result<Option<Taken>> {
+        self.claim(Some(address)).await
+    }
+
+    /// The same for nobody, so that any node may take the lane at once.
+    pub(crate) async fn vacate(self) -> Result<()> {
+        self.claim(None).await.map(drop)
+    }
+
+    async fn claim(mut self, address: Option<&str>) -> Result<Option<Taken>> {
         if self.walk.next.epoch == self.deposing && self.deposing.number > 0 {
             // A skim makes a hundred reads, and a lone node that starts takes every lane at once.
             if !self.is_quiet {
@@ -142,7 +151,7 @@ impl Takeover {
                 return Ok(None);
             }
             (manifest.epoch, manifest.inbox) = (epoch, 0);
-            (manifest.sequencer, manifest.standby) = (Some(address.into()), None);
+            (manifest.sequencer, manifest.standby) = (address.map(Into::into), None);
             self.unchecked.iter().for_each(|shard| manifest.put_in_doubt(*shard));
             // The write succeeds only if the floor is where the walk began, so no slot that it
             // read was collected. It also ends the old sequencer's right to write the manifest.

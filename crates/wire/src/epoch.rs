@@ -35,6 +35,11 @@ impl Epoch {
     pub fn folder(self, lane: Lane) -> String {
         format!("lanes/{lane}/{self}/")
     }
+
+    /// The key of an entry of this epoch's inbox.
+    pub fn inbox_key(self, lane: Lane, entry: u64) -> String {
+        format!("{}inbox/{entry:012}", self.folder(lane))
+    }
 }
 
 impl fmt::Display for Epoch {

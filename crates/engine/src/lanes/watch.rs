@@ -131,7 +131,10 @@ impl Running {
                     tracing::warn!(lane = %self.lane, node = hello.from, "a node reaches this one only through the bucket");
                     self.attach(hello, Pipe::over(connection));
                 }
-                Err(Error::Damaged { .. }) => {}
+                // It may be a knock of `fencepost_log::drain_lanes`.
+                Err(Error::Damaged { .. }) => {
+                    self.drained(self.with(|core| core.sequencer.slots_needed())).await;
+                }
                 Ok(None) | Err(_) => {
                     pause.await;
                     continue;

@@ -120,13 +120,13 @@ pub async fn ring(
     let ring = Ring::new(mailbox, &hello).seal();
     // An error ends the attempt: in two entries, the mailbox would be read twice.
     let (mut entry, mut began) = (manifest.inbox, Instant::now());
-    while let Race::Lost(_) = store.create(&inbox_key(lane, epoch, entry), ring.clone()).await? {
+    while let Race::Lost(_) = store.create(&epoch.inbox_key(lane, entry), ring.clone()).await? {
         entry += 1;
         // When many nodes ring at once, racing for each entry costs the square of their number.
         if entry > manifest.inbox + RACES_UNPAUSED {
             crowded.notify_one();
             sleep(store.host().jitter(crowded_pause)).await;
-            entry = end_of_run(store, entry, |entry| inbox_key(lane, epoch, entry)).await?;
+            entry = end_of_run(store, entry, |entry| epoch.inbox_key(lane, entry)).await?;
         }
         began = Instant::now();
     }
@@ -143,14 +143,10 @@ pub async fn answer(
     epoch: Epoch,
     entry: u64,
 ) -> Result<Option<(Hello, Connection)>> {
-    let key = inbox_key(lane, epoch, entry);
+    let key = epoch.inbox_key(lane, entry);
     let Some((ring, _)) = store.load::<Ring>(&key).await? else { return Ok(None) };
     let [down, up] = ["down", "up"].map(|way| folder(lane, epoch, ring.mailbox, way));
     Ok(Some((ring.hello(&key)?, open(store, mailboxes, down, up))))
-}
-
-fn inbox_key(lane: Lane, epoch: Epoch, entry: u64) -> String {
-    format!("{}inbox/{entry:012}", epoch.folder(lane))
 }
 
 fn folder(lane: Lane, epoch: Epoch, mailbox: u64, direction: &str) -> String {

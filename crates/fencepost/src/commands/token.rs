@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
+use fencepost_bucket::Store;
 use fencepost_core::{Author, VolumeName};
 use fencepost_node::access::{self, Grant, Keys, Scope};
 
@@ -36,7 +37,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_CA", group = "what", value_parser = BoolishValueParser::new())]
     ca: bool,
 
-    /// Issue no token, but have every node refuse this one. It takes 19 seconds.
+    /// Issue no token, but have every node refuse this one. It takes about 20 seconds.
     #[arg(long, env = "FENCEPOST_TOKEN_REVOKE", group = "what", value_name = "TOKEN")]
     #[arg(hide_env_values = true)]
     revoke: Option<String>,
@@ -54,7 +55,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_OVERLAP", requires = "rotate", value_parser = values::period)]
     overlap: Option<Duration>,
 
-    /// Issue no token, but end that overlap. It takes 19 seconds.
+    /// Issue no token, but end that overlap. It takes about 20 seconds.
     #[arg(long, env = "FENCEPOST_TOKEN_RETIRE", group = "what", value_parser = BoolishValueParser::new())]
     retire: bool,
 
@@ -89,14 +90,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, identity) = args.store.open_to_change().await?;
     let keys = Keys::new(&identity);
     if let Some(token) = args.revoke {
-        return change(access::revoke(&store, &keys, token.trim()))
+        change(access::revoke(&store, &keys, token.trim()))
             .await
-            .context("cannot revoke the token");
+            .context("cannot revoke the token")?;
+        return settle_last_commits(&store).await;
     }
     if let Some(subject) = args.revoke_subject {
-        return change(access::revoke_subject(&store, &subject))
+        change(access::revoke_subject(&store, &subject))
             .await
-            .context("cannot revoke the tokens");
+            .context("cannot revoke the tokens")?;
+        return settle_last_commits(&store).await;
     }
     if let Some(overlap) = args.overlap.filter(|_| args.rotate) {
         let end = change(access::rotate(&store, &identity, overlap)).await?;
@@ -108,6 +111,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     if args.retire {
         change(access::retire(&store, &identity)).await?;
+        settle_last_commits(&store).await?;
         return show_setting("Nodes now accept only the newest secret.", true);
     }
     let scope = match (args.volume, args.prefix) {
@@ -135,4 +139,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ..Grant::new(scope, expires.as_secs_f64().ceil() as u64)
     };
     Ok(writeln!(stdout(), "{}", keys.issue(&grant))?)
+}
+
+/// A request that has timed out may have left its commit on the way to the bucket.
+async fn settle_last_commits(store: &Store) -> anyhow::Result<()> {
+    fencepost_log::drain_lanes(store).await.context(
+        "nodes now refuse new requests, but a commit that was sent earlier may still be saved, so \
+         run this again once the bucket is in order",
+    )
 }

@@ -99,23 +99,27 @@ def test_nothing_is_saved_for_a_token_once_its_revocation_has_returned(
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a node can fence it")
-def test_nor_by_a_put_that_the_bucket_has_held_back(start_cluster, eventually):
+@pytest.mark.parametrize("client", ["test", None], ids=["of the node", "of all"])
+def test_nor_by_a_put_that_the_bucket_has_held_back(start_cluster, client):
     cluster = start_cluster(nodes=1)
     [node] = cluster.nodes
     cluster.run("sql", "shop", "CREATE TABLE sales(pence)")
     leaked = cluster.run("token", "--all", "--write").strip()
     assert post(node, COMMITS, {"base": 1, "page_count": 3}, leaked) == 200
-    cluster.set_store_faults({"kind": "hang", "path": "lanes/00/0"})
+    cluster.set_store_faults({"kind": "hang", "path": "lanes/00/0", "client": client})
     assert post(node, COMMITS, {"base": 2, "page_count": 4}, leaked) >= 500
     node.kill()
+    cluster.env["AWS_ACCESS_KEY_ID"] = "operator"
+    if client is None:
+        with pytest.raises(AssertionError, match="may still be saved"):
+            cluster.run("token", "--revoke", leaked)
+        return
     cluster.run("token", "--revoke", leaked)
-    stored = cluster.keys("lanes/")
     cluster.set_store_faults()
-    eventually(lambda: cluster.keys("lanes/") != stored)
     time.sleep(1)
-    if json.loads(cluster.run("verify", "--json"))["commits"] > 2:
-        pytest.fail("the sale was saved")
+    assert json.loads(cluster.run("verify", "--json"))["commits"] == 2
+    node.start()
+    assert post(node, COMMITS, {"base": 2, "page_count": 4}, leaked) == 401
 
 
 @pytest.mark.parametrize("undo_later", [False, True])

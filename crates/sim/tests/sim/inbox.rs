@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use fencepost_core::Error;
+use fencepost_log::drain_lanes;
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{Fate, Kind, Request, Weather, ms};
 use fencepost_sim::{Setup, sale, script, trial};
@@ -154,6 +155,51 @@ fn a_sequencer_of_another_protocol_keeps_no_lane_in_a_bucket_that_it_does_not_re
             assert_eq!(sequencer(cluster).await, 1);
             cluster.kill(0);
             elsewhere.release().await;
+        },
+    );
+}
+
+#[test]
+fn a_knock_is_answered_once_the_lanes_commits_are_saved_and_deposes_nobody() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, _)) = (&clients.cluster, open_shop(&clients).await);
+        let (epoch, operator) = (manifest(cluster).await.epoch, cluster.operator());
+        drain_lanes(&operator).await.unwrap();
+        sleep(ms(2000)).await;
+        let held = Trap::hold(cluster, puts_commits);
+        let knock = async {
+            held.sprung().await;
+            timed(drain_lanes(&operator)).await
+        };
+        let release = async {
+            held.sprung().await;
+            sleep(ms(800)).await;
+            held.release().await;
+        };
+        let (_, (drained, took), ()) = futures::join!(sell(&clients, sequencer), knock, release);
+        assert!(drained.is_ok() && took >= ms(800), "{drained:?} after {took:?}");
+        assert_eq!(manifest(cluster).await.epoch, epoch);
+    });
+}
+
+#[test]
+fn a_lane_that_answers_no_knock_is_fenced_before_its_held_put_lands() {
+    script(
+        || Setup::nodes(1),
+        async |clients| {
+            let cluster = &clients.cluster;
+            open_shop(&clients).await;
+            let (saved, held) = (sell(&clients, 0).await, Trap::hold(cluster, puts_commits));
+            let kill = async {
+                held.sprung().await;
+                cluster.kill(0);
+            };
+            join(clients.sell(&cluster.node(0), &shop()), kill).await;
+            drain_lanes(&cluster.operator()).await.unwrap();
+            held.release().await;
+            cluster.start(0).await.unwrap();
+            assert_eq!(sell(&clients, 0).await, saved.next());
+            verify(cluster).await;
         },
     );
 }

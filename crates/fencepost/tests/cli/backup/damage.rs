@@ -146,7 +146,8 @@ async fn a_damaged_lane_keeps_no_revocation_out_of_the_backup() {
     shell.succeeds(&spare.backup());
     let (saved, manifest) = (shell.volumes(), flipped(&shell.objects().await[MANIFEST]));
     shell.overwrite(&Objects::from([(MANIFEST.into(), manifest)])).await;
-    shell.ok("fencepost token --store $STORE --revoke $(fencepost token --store $STORE --all)");
+    let revoke = "fencepost token --store $STORE --revoke $(fencepost token --store $STORE --all)";
+    shell.fails(revoke, "a commit that was sent earlier may still be saved");
     shell.fails(&spare.backup(), &format!("{MANIFEST} is damaged"));
     spare.0.succeeds(RECOVER);
     assert_eq!(spare.0.volumes(), saved);
