@@ -33,6 +33,7 @@ mod spares;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod vetting;
 
 pub use backup::{Backup, Options};
 pub use progress::Progress;

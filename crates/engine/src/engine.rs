@@ -155,6 +155,7 @@ impl Engine {
             damage: None,
             shards: report.serving.len(),
             shard_numbers: report.serving.clone(),
+            damaged_shards: report.damaged.0.clone(),
             volumes: report.load.volumes,
             commits_per_s: report.load.commits_per_s,
             uncompacted_bytes: report.load.uncompacted_bytes,

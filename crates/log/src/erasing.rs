@@ -116,6 +116,9 @@ pub struct Remains {
 struct Suspects {
     /// Those that have been neither deleted nor named since.
     keys: BTreeSet<String>,
+    /// The only objects that an earlier look could not clear. If the histories come to name them all,
+    /// they were of later commits, and the bucket was clean at that look.
+    doubtful: Vec<ObjectId>,
     /// The epoch's number and the slot up to which each lane may repeat an earlier commit.
     last_slots: BTreeMap<Lane, (u32, u64)>,
 }
@@ -128,7 +131,8 @@ impl Suspects {
             let (epoch, slot) = known.fold((of.epoch.number, 0), Ord::max);
             (of.lane, (epoch, slot + REACH))
         };
-        Self { keys: unnamed.clone(), last_slots: view.manifests.iter().map(last_slot).collect() }
+        let last_slots = view.manifests.iter().map(last_slot).collect();
+        Self { keys: unnamed.clone(), doubtful: Vec::new(), last_slots }
     }
 
     fn update(&mut self, unnamed: &BTreeSet<String>) {
@@ -328,13 +332,14 @@ impl Remains {
         unnamed.extend(strays.iter().map(ObjectId::key));
         let suspects = self.suspects.get_or_insert_with(|| Suspects::new(view, &unnamed));
         suspects.update(&unnamed);
-        if suspects.keys.is_empty() {
+        if suspects.keys.is_empty() && !all_named(&self.history, view, &suspects.doubtful).await? {
             // A busy shard always has new strays, and an old put may have landed among them.
+            let mut doubtful = Vec::new();
             for stray in strays {
-                suspects
-                    .keys
-                    .extend(self.history.may_have(stray, &states).await?.then(|| stray.key()));
+                doubtful.extend(self.history.may_have(stray, &states).await?.then_some(stray));
             }
+            suspects.keys.extend(doubtful.iter().map(ObjectId::key));
+            suspects.doubtful = doubtful;
         }
         Ok(suspects.keys.last().cloned().map(Holder::Object))
     }
@@ -345,4 +350,15 @@ impl Remains {
         let objects = listed.iter().filter_map(|object| ObjectId::parse(shard, &object.key));
         Ok(objects.filter(|object| !named.contains(object)).collect())
     }
+}
+
+/// Whether there are any, and each is a part of its shard's history.
+async fn all_named(history: &History, view: &View, objects: &[ObjectId]) -> Result<bool> {
+    for of_shard in objects.chunk_by(|a, b| a.shard == b.shard) {
+        let named = history.objects(view.claim(of_shard[0].shard)?.1).await?;
+        if !of_shard.iter().all(|object| named.contains(object)) {
+            return Ok(false);
+        }
+    }
+    Ok(!objects.is_empty())
 }

@@ -7,6 +7,7 @@
 
 mod homes;
 mod network;
+mod pauses;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ pub use fencepost_outcome::Permit;
 pub use fencepost_wire::{Activity, Versions};
 pub use homes::{Home, Homes};
 pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
+pub use pauses::Pauses;
 pub use status::{LaneStatus, Member, Status};
 
 /// Which state of a volume to read.

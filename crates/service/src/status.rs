@@ -45,7 +45,10 @@ pub struct LaneStatus {
     pub shards: usize,
     /// Which those are.
     pub shard_numbers: Vec<Shard>,
-    /// How many volumes those hold.
+    /// Those of them that are damaged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub damaged_shards: Vec<Shard>,
+    /// How many volumes its shards hold.
     pub volumes: usize,
     /// Its recent rate.
     pub commits_per_s: f64,

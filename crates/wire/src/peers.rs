@@ -9,7 +9,7 @@ use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::requests::{Reply, Request};
-use crate::{Epoch, Load, Versions, segments::ShardHistory};
+use crate::{Epoch, Load, Versions, encoding::Added, segments::ShardHistory};
 
 /// The first frame of a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +148,13 @@ pub struct Report {
     pub load: Load,
     /// Whether the lane rations just now. `load` may be a second old.
     pub is_rationing: bool,
+    /// The shards that answer everything with their damage.
+    #[serde(skip_serializing_if = "is_empty")]
+    pub damaged: Added<Vec<Shard>>,
+}
+
+fn is_empty(shards: &Added<Vec<Shard>>) -> bool {
+    shards.0.is_empty()
 }
 
 impl Report {

@@ -109,6 +109,7 @@ fn report() -> Arc<Report> {
         claims: vec![Placement { shard: shard(), moves: 2, lane: Lane(1) }],
         load,
         is_rationing: false,
+        damaged: Default::default(),
     })
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use fencepost_core::Lane;
 use fencepost_log::{Epoch, Manifest, Revision};
 use fencepost_sequencer::{Hub, LinkId, Load, Request, Sequencer, Serial};
+use fencepost_wire::encoding::Added;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -225,6 +226,7 @@ impl Running {
             claims: core.claims.clone(),
             load: core.load.clone(),
             is_rationing: core.sequencer.is_rationing(),
+            damaged: Added(core.sequencer.damaged_shards().collect()),
         })
     }
 }

@@ -154,7 +154,9 @@ fn lanes(report: &Report) -> String {
     let stopped = report.cluster.lanes.iter().filter_map(|lane| {
         Some(format!("\nLane {} has stopped: {}", lane.lane, printable(lane.damage.as_ref()?)))
     });
-    table(heading, rows) + &String::from_iter(stopped)
+    let damaged = report.cluster.lanes.iter().flat_map(|lane| &lane.damaged_shards);
+    let damaged = damaged.map(|it| format!("\nShard {it} is damaged: run `fencepost verify`"));
+    table(heading, rows) + &String::from_iter(stopped.chain(damaged))
 }
 
 fn hottest(report: &Report) -> String {

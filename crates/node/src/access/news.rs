@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
+use fencepost_service::Pauses;
+
 use super::rotation::NOTICE;
 
 /// How often a node notes that it is running.
 pub const TICK: Duration = Duration::from_secs(1);
-/// A longer gap between two ticks is a pause.
-const TICK_GAP_MAX: Duration = Duration::from_secs(4);
-/// A node that has had no news this long after a pause is taken to be cut off.
-const WAKING_TIME: Duration = Duration::from_secs(10);
 /// News is overdue at this age. That leaves the time to ask a few peers within the [`NOTICE`].
 const OVERDUE: Duration = Duration::from_secs(6);
 
@@ -22,9 +20,7 @@ pub struct News {
     pub newest_secret: u32,
     /// A peer has told what it knew of the list and the identity as of then.
     heard_of: Duration,
-    ticked_at: Duration,
-    /// When it will have had the time to catch up with its last pause.
-    awake_at: Duration,
+    pauses: Pauses,
 }
 
 impl News {
@@ -34,15 +30,12 @@ impl News {
             identified_at: time,
             newest_secret: 0,
             heard_of: time,
-            ticked_at: time,
-            awake_at: time,
+            pauses: Pauses::since(time),
         }
     }
 
     pub fn tick(&mut self, now: Duration) {
-        if now > std::mem::replace(&mut self.ticked_at, now) + TICK_GAP_MAX {
-            self.awake_at = now + WAKING_TIME;
-        }
+        self.pauses.tick(now);
     }
 
     /// A peer has answered with news of that `age`.
@@ -65,7 +58,7 @@ impl News {
 
     /// Whether that may be only because the node has not been running.
     pub fn has_overslept(&self, now: Duration) -> bool {
-        self.is_stale(now) && (now > self.ticked_at + TICK_GAP_MAX || now < self.awake_at)
+        self.is_stale(now) && self.pauses.is_waking(now)
     }
 }
 

@@ -27,6 +27,17 @@ def test_status_answers_while_the_store_hangs(own_cluster):
     assert "Named consumers: unknown" in own_cluster.run("status")
 
 
+def test_status_names_a_damaged_shard(start_cluster, eventually):
+    cluster = start_cluster(nodes=1)
+    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
+    assert "is damaged" not in cluster.run("status")
+    cluster.nodes[0].stop()
+    [segment] = cluster.keys("shards/")
+    cluster.s3("DELETE", segment)
+    cluster.nodes[0].start()
+    eventually(lambda: f"Shard {segment.split('/')[1]} is damaged" in cluster.run("status"))
+
+
 def test_status_moves_on_from_a_dead_node_and_says_what_is_wrong(guarded):
     guarded.nodes[0].kill()
     assert json.loads(guarded.run("status", "--json"))["address"] == guarded.urls[1]

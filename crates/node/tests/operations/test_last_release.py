@@ -1,6 +1,7 @@
 """The real release 0.5 beside this one: its nodes, its clients, and what its commands stored."""
 
 import json
+import random
 import sqlite3
 import subprocess
 import sys
@@ -132,6 +133,43 @@ def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
         cluster.store_url, cluster.release = f"s3://test/{sale}", release
         cluster.add_node()
         assert f"[{sale}]" in cluster.run("sql", "shop", "SELECT json_array(count(*)) FROM sales")
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"], ids=["in a segment", "in the log"])
+def test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another(
+    start_cluster, binary, tmp_path, end
+):
+    cluster, backup = start_cluster(nodes=1, release=OLD), ["backup", "--to", "s3://test/vault"]
+    for seed, volume in enumerate(["shop", "other"]):
+        (tmp_path / volume).write_bytes(random.Random(seed).randbytes(2 << 20))
+        run(cluster, OLD, "import", volume, tmp_path / volume)
+    getattr(cluster.nodes[0], end)()
+    key, twin = (key for key in cluster.keys("shards/") if ".upload" in key)
+    sound = cluster.s3("GET", key)
+    cluster.s3("PUT", key, cluster.s3("GET", twin))
+    with pytest.raises(AssertionError, match=f"{key} is damaged: the upload has other writes"):
+        run(cluster, binary, *backup)
+    cluster.s3("PUT", key, sound)
+    run(cluster, binary, *backup)
+    run(cluster, binary, "recover", "--from", "s3://test/vault", "--store", "s3://test/new")
+    run(cluster, binary, "verify", "--store", "s3://test/new")
+
+
+def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
+    cluster = start_cluster(nodes=1, release=OLD)
+    [node], twin = cluster.nodes, start_cluster(nodes=1, release=OLD)
+    for store, page in [(twin, b"b"), (cluster, b"a")]:
+        with fencepost.Client(store.urls) as client:
+            client.commit("shop", 0, [fencepost.Write(0, page * 4096)], id="first")
+        store.nodes[0].stop()
+    [key], [other] = cluster.keys("shards/"), twin.keys("shards/")
+    node.start()
+    with fencepost.Client(cluster.urls) as client:
+        client.commit("shop", 1, [fencepost.Write(1, b"c" * 4096)])
+    node.stop()
+    cluster.s3("PUT", key, twin.s3("GET", other))
+    with pytest.raises(AssertionError, match="does not fit its history"):
+        run(cluster, binary, "backup", "--to", "s3://test/vault")
 
 
 def test_erase_waits_for_the_upgrade(start_cluster, binary):

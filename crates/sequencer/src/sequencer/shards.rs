@@ -79,6 +79,11 @@ impl Sequencer {
         self.shards.iter().filter(|(_, carried)| carried.open).map(|(shard, _)| *shard)
     }
 
+    /// The shards that have been condemned.
+    pub fn damaged_shards(&self) -> impl Iterator<Item = Shard> {
+        self.shards.iter().filter(|(_, carried)| carried.damage.is_some()).map(|(shard, _)| *shard)
+    }
+
     /// Grants no more turns in a shard, which must then be closed. Says whether a volume there is
     /// still locked, for a transaction in SQL that would fail if it lost its turn.
     pub fn prepare_to_close(&mut self, shard: Shard) -> bool {

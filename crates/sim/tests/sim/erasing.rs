@@ -8,7 +8,7 @@ use fencepost_core::{
     zero_page,
 };
 use fencepost_log::{Holder, Remains, read_states};
-use fencepost_service::{At, ForkRequest, Service};
+use fencepost_service::{At, Follow, ForkRequest, Service};
 use fencepost_sim::world::{Fate, Kind, ms, now};
 use fencepost_sim::{Clients, Cluster, Setup, sale, trial};
 use futures::{StreamExt, stream};
@@ -448,5 +448,58 @@ fn an_object_that_cannot_be_deleted_is_named() {
         let _deletes =
             Trap::hold(cluster, |it| it.kind == Kind::Delete && it.key.starts_with(SEGMENTS));
         assert_eq!(erase(cluster, &[("shop", 5)]).await, Some(Holder::Object(old)));
+    });
+}
+
+#[test]
+fn a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped() {
+    for (sales_meanwhile, way) in [0, 2].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        story(async move |_, cluster| {
+            open(cluster, &shop()).await;
+            read(cluster, &shop(), 5).await.unwrap();
+            for base in 5..8 {
+                commit(cluster, sale(&shop(), Lsn(base))).await.unwrap();
+            }
+            read(cluster, &shop(), 7).await.unwrap();
+            let (node, oldest) = (cluster.node(1), 8 + sales_meanwhile);
+            cluster.process(1).pause();
+            for base in 8..oldest {
+                let (hub, sale) = (cluster.node(0), sale(&shop(), Lsn(base)));
+                hub.wait(hub.engine.commit(sale)).await.unwrap().unwrap();
+            }
+            assert_eq!(erase(cluster, &[("shop", oldest)]).await, None);
+            cluster.process(1).resume();
+            let cursors = vec![(shop(), Some(Lsn(6).into()))];
+            let refusal = match way {
+                0 => read(cluster, &shop(), 8.min(oldest - 1)).await.err(),
+                1 => node.wait(node.engine.commits(&shop(), Lsn(6), 1)).await.unwrap().err(),
+                _ => {
+                    let feed = node.engine.follow(Follow { cursors, ..Follow::default() });
+                    node.wait(feed).await.unwrap().err()
+                }
+            };
+            assert_eq!(refusal, Some(Error::Expired { oldest: Lsn(oldest) }), "way {way}");
+            read(cluster, &shop(), oldest).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn endless_large_commits_do_not_keep_an_erasure_from_its_end() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        let import = async {
+            for base in 5.. {
+                let writes = (0..260).map(|page| Write::whole(page, zero_page())).collect();
+                let changes = Changes::of(writes).unwrap();
+                commit(cluster, Proposal { changes, ..sale(&shop(), Lsn(base)) }).await.unwrap();
+                sleep(ms(1000)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            holder = erase(cluster, &[("shop", 5)]) => assert_eq!(holder, None),
+            () = import => {}
+        }
     });
 }
