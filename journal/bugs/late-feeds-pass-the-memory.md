@@ -11,4 +11,4 @@
 - **Its fix:** The cutting, and a feed whose lot was cut fetches less, by `feeds/appetite.rs`. On debug builds the quick one went from 41-392 commits a second to 54,000-92,000, as when it is alone. The slowest went from 76 to 98 kB/s, and the peak stayed at 200 MiB.
 - **Its tests:** `slow_readers_keep_no_quick_one_waiting`, and `a_slow_reader_has_little_fetched_in_vain_and_gets_all_again_once_it_is_quick`.
 - **Its cost:** 30 quick subscribers that catch up together on such a node cut each other's lots. They took 40% more of its CPU, and 6% longer, in four runs of each build.
-  A review, by a model, saw such a node close 162 of 300 late subscribers that read a few kB a second, and none before. By reading, the wait had kept their unread output from filling the budget for buffers.
+- **A second regression:** The node then [closed slow subscribers](slow-subscribers-are-closed.md).

@@ -5,7 +5,7 @@ use futures::{StreamExt, future::join_all, stream};
 use serde_json::json;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use crate::rig::{MIB, Node, http2, read_past, skip, with_node};
+use crate::rig::{MIB, Node, http2, read_past, skip, upgrade, with_node};
 use crate::{LATE_FEEDS_BYTES, inline, page};
 
 // The budgets of the smallest node.
@@ -65,15 +65,11 @@ fn feeds_of_rows_that_stop_reading() {
 fn sessions_in_frames_that_have_read_much() {
     with_node(async |node| {
         node.commit("shop", inline((0..64).map(page))).await;
-        let (path, protocol) = (frames::SESSION.path, frames::PROTOCOL);
-        let upgrade = format!(
-            "GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: upgrade\r\nupgrade: {protocol}\r\n\r\n"
-        );
         let (pages, mut call) = ((0..64).collect(), Vec::new());
         let read = proto::ReadRequest { volume: "shop".into(), pages, ..Default::default() };
         frames::put_call(&mut call, &proto::Call { number: 1, kind: Some(Kind::Read(read)) });
         let open = async |_| {
-            let mut socket = node.send(upgrade.as_bytes()).await;
+            let mut socket = node.send(&upgrade(frames::SESSION)).await;
             read_past(&mut socket, "GMT\r\n").await;
             socket.write_all(&call).await.unwrap();
             skip(&mut socket, 256 << 10).await;

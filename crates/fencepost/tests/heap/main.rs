@@ -4,6 +4,7 @@
 
 mod faces;
 mod rig;
+mod slow;
 
 use std::{future::ready, sync::atomic::Ordering::Relaxed};
 
@@ -180,12 +181,8 @@ fn commits_that_wait_for_compaction() {
         }
         let commit = async |n: u32| {
             let pages = (1 + 64 * (n / 200)..).take(64);
-            node.try_commit(
-                &format!("shop-{}", n % 200),
-                Default::default(),
-                inline(pages.map(page)),
-            )
-            .await
+            let (shop, changes) = (format!("shop-{}", n % 200), inline(pages.map(page)));
+            node.engine.commit(rig::proposal(&shop, Default::default(), changes)).await
         };
         let saved = stream::iter(0..1200).map(commit).buffer_unordered(16);
         let until_refused = async {

@@ -14,11 +14,13 @@ use fencepost_core::{Changes, CommitId, Lsn, PageSet, Proposal, Resize};
 use fencepost_engine::{Config, Engine, Tuning};
 use fencepost_node::access::{Gate, Keys, Tls, Tokens, authorities_pem};
 use fencepost_node::{Budgets, Membership, Parts, PeerNetwork, Server};
+use fencepost_proto::frames::{PROTOCOL, Route};
 use fencepost_service::Service;
 use peak_alloc::PeakAlloc;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::{net::TcpStream, time::sleep};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
 #[global_allocator]
@@ -158,32 +160,25 @@ impl Node {
     }
 
     pub async fn commit_after(&self, volume: &str, reads: PageSet, changes: Changes) {
-        while let Err(error) = self.try_commit(volume, reads.clone(), changes.clone()).await {
+        let proposal = proposal(volume, reads, changes);
+        while let Err(error) = self.engine.commit(proposal.clone()).await {
             assert!(error.is_transient() || error.code() == "outcome_unknown", "{error}");
             sleep(LATENCY).await;
         }
     }
 
-    pub async fn try_commit(
-        &self,
-        volume: &str,
-        reads: PageSet,
-        changes: Changes,
-    ) -> fencepost_core::Result<Lsn> {
-        let proposal = Proposal {
-            volume: volume.parse().unwrap(),
-            id: CommitId::from_random(rand::random()),
-            base: Lsn::EMPTY.into(),
-            reads: Some(reads),
-            changes,
-            resize: Resize::Fit,
-            attributes: Default::default(),
-        };
-        self.engine.commit(proposal).await
-    }
-
     pub async fn send(&self, bytes: &[u8]) -> TcpStream {
         let mut socket = TcpStream::connect(self.server.address()).await.unwrap();
+        socket.write_all(bytes).await.unwrap();
+        socket
+    }
+
+    /// The same on a link whose kernels buffer little, as they do for a slow one.
+    pub async fn send_narrowly(&self, bytes: &[u8]) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(8 << 10).unwrap();
+        socket2::SockRef::from(&socket).set_tcp_mss(1400).unwrap();
+        let mut socket = socket.connect(self.server.address()).await.unwrap();
         socket.write_all(bytes).await.unwrap();
         socket
     }
@@ -221,6 +216,18 @@ impl Node {
     }
 }
 
+pub fn proposal(volume: &str, reads: PageSet, changes: Changes) -> Proposal {
+    Proposal {
+        volume: volume.parse().unwrap(),
+        id: CommitId::from_random(rand::random()),
+        base: Lsn::EMPTY.into(),
+        reads: Some(reads),
+        changes,
+        resize: Resize::Fit,
+        attributes: Default::default(),
+    }
+}
+
 fn trusting(keys: &Keys) -> TlsConnector {
     let (mut roots, pem) = (rustls::RootCertStore::empty(), authorities_pem(keys).unwrap());
     roots.add(CertificateDer::from_pem_slice(pem.as_bytes()).unwrap()).unwrap();
@@ -242,6 +249,12 @@ pub async fn read_past(socket: &mut TcpStream, text: &str) {
         let byte = socket.read_u8().await.unwrap();
         matched = if byte == text[matched] { matched + 1 } else { usize::from(byte == text[0]) };
     }
+}
+
+/// The bytes that ask for a connection in frames.
+pub fn upgrade(route: Route) -> Vec<u8> {
+    let headers = format!("host: localhost\r\nconnection: upgrade\r\nupgrade: {PROTOCOL}");
+    format!("GET {} HTTP/1.1\r\n{headers}\r\n\r\n", route.path).into_bytes()
 }
 
 /// The bytes that open an HTTP/2 connection with one request. The node may answer with 64 KiB.

@@ -1,5 +1,7 @@
 //! Turns a feed's commits into parts of bounded size, at the detail asked for, in batches.
 
+mod look_ahead;
+
 use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc, time::Duration};
 
@@ -14,6 +16,7 @@ use futures::stream::MapOk;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
+use self::look_ahead::LookAhead;
 use super::Caller;
 use super::feed::{Content, Detail, Part, Step};
 use super::rows::{Item, Merge, RowPart};
@@ -50,8 +53,21 @@ enum Planned {
     Loading {
         volume: VolumeName,
         parts: BoxFuture<'static, Result<Vec<Part>>>,
+        bytes: usize,
         _hold: Hold,
     },
+}
+
+impl Planned {
+    /// What it counts as while it loads.
+    fn load_bytes(&self) -> usize {
+        match self {
+            Self::Ready(_) => 0,
+            Self::Unloaded(_, pages) => pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES,
+            Self::Shifted(_, run) => run.weight_bytes(),
+            Self::Loading { bytes, .. } => *bytes,
+        }
+    }
 }
 
 pub struct Delivery {
@@ -65,6 +81,7 @@ pub struct Delivery {
     unplanned: Box<dyn Iterator<Item = Planned> + Send>,
     /// The last item's commits. Those that are whole need no plan, up to the first that is not.
     commits: Option<(VolumeName, VecDeque<Arc<Commit>>)>,
+    look_ahead: LookAhead,
     /// They leave with the next part.
     rows: Option<Arc<RowPart>>,
     /// They leave with the first step.
@@ -80,7 +97,8 @@ impl Stream for Delivery {
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Vec<Step>>> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while bytes < BATCH_BYTES {
+        let bytes_max = self.batch_bytes();
+        while bytes < bytes_max {
             match self.poll_step(cx) {
                 Poll::Ready(Some(step)) => {
                     bytes += weigh(&step);
@@ -115,6 +133,7 @@ impl Delivery {
             planned: VecDeque::new(),
             unplanned: Box::new(iter::empty()),
             commits: None,
+            look_ahead: LookAhead::new(),
             rows: None,
             fixed_snapshots,
             heartbeat: None,
@@ -123,6 +142,11 @@ impl Delivery {
         };
         delivery.plan(first.map(Item::Plain).map(Ok));
         delivery
+    }
+
+    /// After this much, its steps leave.
+    pub fn batch_bytes(&self) -> usize {
+        self.caller.client().serving_bytes(BATCH_BYTES)
     }
 
     /// The next step by itself.
@@ -186,32 +210,32 @@ impl Delivery {
     /// Takes the first planned part once it is loaded, and keeps those after it loading.
     fn poll_load(&mut self, cx: &mut Context<'_>) -> Poll<Result<Vec<Part>>> {
         let client = self.caller.client();
-        let ahead = if client.check_room().is_ok() { PARTS_AHEAD } else { 1 };
-        for (place, planned) in self.planned.iter_mut().take(ahead).enumerate() {
+        let (bytes_max, mut ahead_bytes) = (self.look_ahead.bytes_max(client), 0);
+        for (place, planned) in self.planned.iter_mut().take(PARTS_AHEAD).enumerate() {
+            let bytes = planned.load_bytes();
+            ahead_bytes += if place > 0 { bytes } else { 0 };
+            if ahead_bytes > bytes_max {
+                break;
+            }
             let service = || self.caller.service().clone();
-            let (volume, bytes, load) = match planned {
+            let (volume, load) = match planned {
                 Planned::Unloaded(part, pages) => {
-                    let bytes = pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES;
                     let (part, pages) = (part.with(Content::Inline, part.more), mem::take(pages));
                     (
                         part.volume.clone(),
-                        bytes,
                         load(service(), self.detail, part, pages).map_ok(|it| vec![it]).boxed(),
                     )
                 }
                 // A run needs the pages that the one before it leaves.
                 Planned::Shifted(volume, run) if place == 0 => {
                     let (caller, volume) = (self.caller.clone(), volume.clone());
-                    (
-                        volume.clone(),
-                        run.weight_bytes(),
-                        mem::take(run).load(caller, volume).boxed(),
-                    )
+                    (volume.clone(), mem::take(run).load(caller, volume).boxed())
                 }
                 Planned::Ready(_) | Planned::Shifted(..) | Planned::Loading { .. } => continue,
             };
             *planned = Planned::Loading {
                 volume,
+                bytes,
                 _hold: client.buffer(bytes),
                 parts: detached(load).boxed(),
             };
@@ -220,7 +244,8 @@ impl Delivery {
             unreachable!("the first part is not ready, so it is loading")
         };
         first.poll_unpin(cx).map(|loaded| {
-            self.planned.pop_front();
+            let bytes = self.planned.pop_front().map_or(0, |part| part.load_bytes());
+            self.look_ahead.note_delivered(bytes);
             loaded
         })
     }

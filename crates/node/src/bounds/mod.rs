@@ -46,6 +46,8 @@ pub use starts::Starts;
 
 const BUFFERS_PATIENCE: Duration = Duration::from_secs(1);
 const TRANSFERS_PATIENCE: Duration = Duration::from_secs(5);
+/// What a client is served at a time while the buffers are crowded.
+const LITTLE_BYTES: usize = 8 << 10;
 
 /// A node's memory that waits for clients.
 #[derive(Clone)]
@@ -121,6 +123,16 @@ impl Client {
         hold.set(bytes);
         hold.wait();
         hold
+    }
+
+    /// Whether much waits for this node's clients.
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.pools.buffers.is_crowded()
+    }
+
+    /// How much of a feed to make ready at a time.
+    pub fn serving_bytes(&self, usual_bytes: usize) -> usize {
+        if self.is_in_a_crowd() { LITTLE_BYTES } else { usual_bytes }
     }
 
     /// Refuses to start on a large answer while many are unsent.

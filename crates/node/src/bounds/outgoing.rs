@@ -4,20 +4,22 @@ use std::task::{Context, Poll, ready};
 use std::{mem, pin::Pin, sync::Arc};
 
 use axum::body::{Body, Bytes, HttpBody};
+use futures::task::AtomicWaker;
 use hyper::body::{Frame, SizeHint};
 
-use super::{Busy, Client, Hold, budget::REQUEST_BYTES};
+use super::{Busy, Client, Hold, LITTLE_BYTES, budget::REQUEST_BYTES};
 
 /// Frames leave in order, so one frame can stand for those before it. One in this many bytes does,
 /// which spares a feed's small frames the cost of counting.
-const STEP_BYTES: usize = 16 << 10;
+const STEP_BYTES: usize = LITTLE_BYTES;
 /// What a queued frame takes beside its data.
 const FRAME_BYTES: usize = 256;
 
-/// A response's body, whose frames count until the connection has written them.
+/// A response's body, whose frames count until the connection has written them. While the buffers
+/// are crowded, it gives no more until then.
 pub struct Outgoing {
     body: Body,
-    hold: Arc<Hold>,
+    unsent: Arc<Unsent>,
     /// In frames since the last one that was counted. The request itself goes with the first.
     uncounted_bytes: usize,
     is_first: bool,
@@ -25,17 +27,24 @@ pub struct Outgoing {
     _busy: Option<Busy>,
 }
 
+struct Unsent {
+    hold: Hold,
+    /// Of a body that waits for its frames to be written.
+    waker: AtomicWaker,
+}
+
 /// A frame's data. The connection drops it once it is written.
 struct Queued {
     data: Bytes,
     counted_bytes: usize,
-    hold: Arc<Hold>,
+    unsent: Arc<Unsent>,
 }
 
 impl Outgoing {
     pub fn new(body: Body, client: &Arc<Client>, _busy: Option<Busy>) -> Self {
-        let (hold, client) = (Arc::new(client.buffer(0)), client.clone());
-        Self { body, hold, uncounted_bytes: REQUEST_BYTES, is_first: true, client, _busy }
+        let unsent = Arc::new(Unsent { hold: client.buffer(0), waker: AtomicWaker::new() });
+        let client = client.clone();
+        Self { body, unsent, uncounted_bytes: REQUEST_BYTES, is_first: true, client, _busy }
     }
 
     fn count(&mut self, data: Bytes) -> Bytes {
@@ -43,9 +52,10 @@ impl Outgoing {
         if !mem::take(&mut self.is_first) && self.uncounted_bytes < STEP_BYTES {
             return data;
         }
-        let counted_bytes = mem::take(&mut self.uncounted_bytes).min(self.hold.frame_bytes_max());
-        self.hold.change(|held| held + counted_bytes);
-        Bytes::from_owner(Queued { data, counted_bytes, hold: self.hold.clone() })
+        let hold = &self.unsent.hold;
+        let counted_bytes = mem::take(&mut self.uncounted_bytes).min(hold.frame_bytes_max());
+        hold.change(|held| held + counted_bytes);
+        Bytes::from_owner(Queued { data, counted_bytes, unsent: self.unsent.clone() })
     }
 }
 
@@ -63,6 +73,12 @@ impl HttpBody for Outgoing {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if self.client.is_in_a_crowd() {
+            self.unsent.waker.register(cx.waker());
+            if !self.unsent.hold.is_empty() {
+                return Poll::Pending;
+            }
+        }
         let next = ready!(Pin::new(&mut self.body).poll_frame(cx));
         Poll::Ready(next.map(|frame| Ok(frame?.map_data(|data| self.count(data)))))
     }
@@ -84,7 +100,9 @@ impl AsRef<[u8]> for Queued {
 
 impl Drop for Queued {
     fn drop(&mut self) {
-        self.hold.change(|held| held - self.counted_bytes);
-        self.hold.moved(self.counted_bytes);
+        let Unsent { hold, waker } = &*self.unsent;
+        hold.change(|held| held - self.counted_bytes);
+        hold.moved(self.counted_bytes);
+        waker.wake();
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Refusing newcomers would let a few stalled clients lock out all others, and a timeout would cut
 //! off slow clients that harm nobody. So a client may be as slow as it likes while there is room.
-//! When room runs out, those who have kept the node waiting longest lose their connections.
+//! A crowded pool has each client served a little at a time, so that many more fit. When room runs
+//! out, those who have kept the node waiting longest lose their connections.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -93,6 +94,11 @@ impl Pool {
         self.used_bytes.load(Relaxed)
     }
 
+    /// Whether clients should be served a little at a time.
+    pub fn is_crowded(&self) -> bool {
+        self.used_bytes() > self.limit_bytes / 2
+    }
+
     /// Sees to it that `bytes` more fit under the limit, or refuses them.
     pub fn make_room(&self, bytes: usize) -> Result<()> {
         let fits = || self.used_bytes.load(Relaxed) + bytes <= self.limit_bytes;
@@ -158,6 +164,10 @@ impl Hold {
     /// Counts memory that is taken already, and so cannot be refused.
     pub fn set(&self, bytes: usize) {
         self.change(|_| bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.share.state.lock().bytes == 0
     }
 
     /// Counts memory that is about to be taken, if there is room.

@@ -14,7 +14,7 @@ use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::Status;
 
 use crate::api::Caller;
-use crate::bounds::{Hold, method_at};
+use crate::bounds::{Client, Hold, method_at};
 use crate::grpc::inbox::Inbox;
 
 const READ_BYTES_MAX: usize = 32 << 10;
@@ -34,7 +34,8 @@ static BACKLOG_THREADS: Semaphore = Semaphore::const_new(4);
 /// What a connection serves.
 pub trait Stream: Send + 'static {
     const ROUTE: Route;
-    /// Whether a backlog is sent from background threads, which get the processor after sales.
+    /// Whether a backlog is sent from background threads, which get the processor after sales,
+    /// and a little at a time while the node's buffers are crowded.
     const GIVES_WAY: bool = false;
 
     /// False while so many answers wait for the client that more calls would only add to them.
@@ -57,6 +58,7 @@ struct Connection<S> {
     socket: Socket<TokioIo<Upgraded>>,
     inbox: Inbox,
     stream: S,
+    client: Arc<Client>,
     /// Why the input cannot be read on.
     bad_input: Option<Error>,
     /// It then waits for the client to close. Closing first could destroy answers that are unread.
@@ -72,6 +74,7 @@ pub async fn serve<S: Stream>(stream: S, caller: Caller, upgrade: OnUpgrade, hos
         socket: Socket::new(TokioIo::new(upgraded), READ_BYTES_MAX, SILENCE_MAX),
         inbox: Inbox::new(&method.expect("the contract has it").schema, client.clone()),
         stream,
+        client: client.clone(),
         bad_input: None,
         has_ended: false,
         unsent: (client.buffer(0), 0),
@@ -173,7 +176,11 @@ impl<S: Stream> Connection<S> {
         if self.has_ended {
             return false;
         }
-        let room_bytes = UNSENT_BYTES_MAX.saturating_sub(self.socket.unsent_bytes());
+        let bytes_max = match S::GIVES_WAY {
+            true => self.client.serving_bytes(UNSENT_BYTES_MAX),
+            false => UNSENT_BYTES_MAX,
+        };
+        let room_bytes = bytes_max.saturating_sub(self.socket.unsent_bytes());
         self.stream.put_frames(cx, &mut self.socket.output, room_bytes);
         if let Poll::Ready(why) = self.stream.poll_end() {
             let why = why.or(self.bad_input.take()).expect("only bad input closes a stream");
@@ -181,7 +188,7 @@ impl<S: Stream> Connection<S> {
             self.socket.stop_listening();
             self.has_ended = true;
         }
-        self.socket.unsent_bytes() >= UNSENT_BYTES_MAX
+        self.socket.unsent_bytes() >= bytes_max
     }
 
     fn count_unsent(&mut self, before_write: usize) {

@@ -18,8 +18,6 @@ use crate::observe::Watch;
 const MESSAGE_BYTES: usize = 256 << 10;
 /// The same for a commit that is being offered to one feed after another.
 const OFFERED_MESSAGE_BYTES: usize = 4 * MESSAGE_BYTES;
-/// A feed that is behind gives way to the others after this much.
-const SHARE_BYTES: u64 = 64 << 10;
 /// What each step of a feed costs in credit beside its bytes, for the client's queue.
 const STEP_BYTES: usize = 128;
 /// What a step adds to a message at most, beside its event.
@@ -150,7 +148,8 @@ impl Outbox {
             if share.bytes as i64 >= feed.credit_bytes {
                 break Poll::Pending;
             }
-            if share.bytes >= SHARE_BYTES || batch.bytes >= MESSAGE_BYTES {
+            // A feed that is behind gives way to the others.
+            if share.bytes >= steps.batch_bytes() as u64 || batch.bytes >= MESSAGE_BYTES {
                 cx.waker().wake_by_ref();
                 break Poll::Pending;
             }
