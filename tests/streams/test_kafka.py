@@ -76,6 +76,12 @@ def test_a_broker_that_hangs_up_on_a_request_gets_smaller_ones(cluster, broker, 
     assert broker.records[0] == 301
 
 
+def test_a_row_at_which_a_broker_hangs_up_is_named(cluster, broker, sink, volume):
+    broker.request_bytes_max = 100_000
+    cluster.run("sql", volume, "INSERT INTO t VALUES (randomblob(200000))")
+    assert any(f"a row of {volume} at LSN 2" in line for line in sink("--once").stderr)
+
+
 def test_a_lasting_refusal_ends_the_sink(broker, sink):
     broker.refusals = [CLUSTER_AUTHORIZATION_FAILED]
     assert "ClusterAuthorizationFailed" in ends(sink("--once"), 1)

@@ -11,6 +11,8 @@ use crate::commands::client::follow::warn;
 
 /// One request has this much, unless it is a single row. Kafka and nginx take 1 MB by default.
 const REQUEST_BYTES_MAX: usize = 512 << 10;
+/// No broker is taken to have a lower limit.
+const LIMIT_BYTES_MIN: usize = 4 << 10;
 /// After this long without an answer, a request is sent again.
 pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
 /// A request that was halved doubles again after an answer this soon, and otherwise grows by a fifth.
@@ -24,6 +26,8 @@ pub enum Refusal {
     ForNow(anyhow::Error),
     /// Silence, a gateway's error or a hang-up, which may also mean that the request was too much.
     Unclear(anyhow::Error),
+    /// A broker that has just answered hangs up, as it does on a request that is past its limit.
+    HungUp(anyhow::Error),
     /// Smaller requests may help.
     TooLarge,
     ForGood(anyhow::Error),
@@ -86,7 +90,7 @@ impl Sender {
                 continue;
             };
             let refused = &messages[..count_within(messages, self.request_bytes)];
-            if refused.len() > 1 && matches!(refusal, Refusal::Unclear(_) | Refusal::TooLarge) {
+            if refused.len() > 1 && !matches!(refusal, Refusal::ForNow(_) | Refusal::ForGood(_)) {
                 self.request_bytes = refused.iter().map(Message::size_bytes).sum::<usize>() / 2;
             }
             let error = match (refusal, refused) {
@@ -99,7 +103,12 @@ impl Sender {
                 (Refusal::Unclear(error), [row]) if row.size_bytes() > self.request_bytes_max => {
                     anyhow!("{error:#}; {}", row.too_large("may be"))
                 }
-                (Refusal::ForNow(error) | Refusal::Unclear(error), _) => error,
+                (Refusal::HungUp(error), [row]) if row.size_bytes() > LIMIT_BYTES_MIN => {
+                    anyhow!("{error:#}; {}", row.too_large("may be"))
+                }
+                (Refusal::ForNow(error) | Refusal::Unclear(error) | Refusal::HungUp(error), _) => {
+                    error
+                }
             };
             if !self.waits && pause == RETRY_AFTER_MAX {
                 return Err(error);

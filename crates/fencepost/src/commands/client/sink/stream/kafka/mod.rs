@@ -222,8 +222,7 @@ impl Kafka {
         let count = count_within(share, bytes_max);
         let request = self.request(&share[..count]).map_err(Refusal::ForGood)?;
         let answer = match connection.call(&request, PRODUCE_VERSION).await {
-            // A broker hangs up on a request that is past its limit.
-            Err(Refusal::ForNow(error)) => return Err(Refusal::Unclear(error)),
+            Err(Refusal::ForNow(error)) => return Err(Refusal::HungUp(error)),
             answer => answer?,
         };
         let partitions = answer.responses.iter().flat_map(|it| &it.partition_responses);
