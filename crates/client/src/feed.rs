@@ -342,7 +342,7 @@ impl Feed {
                 if let Some((node, fault)) = failure {
                     nodes.failed(&mut tries, node, fault).await?;
                 }
-                let this = nodes.next(&tries);
+                let this = nodes.next_reachable(&tries).await;
                 match Stream::open(this, request.clone()).await {
                     Ok(stream) => return Ok((stream, tries)),
                     Err(fault) => failure = Some((this.index, fault)),

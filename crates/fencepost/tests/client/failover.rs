@@ -77,6 +77,21 @@ async fn a_sale_is_saved_although_its_node_was_lost_with_most_of_its_spares() {
 }
 
 #[tokio::test]
+async fn a_feed_goes_on_although_its_node_was_lost_with_most_of_its_spares() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let wires = join_all((0..6).map(|_| Wire::to(cluster.node(0)))).await;
+    let urls = Vec::from_iter(wires.iter().map(|wire| &*wire.url)).join(",");
+    let options = Options { timeout: Duration::from_secs(12), ..Options::default() };
+    let (till, reader) = (client(&cluster, 0), Client::with_options(&urls, options).unwrap());
+    bump(&till, "shop", 10).await;
+    let mut feed = reader.follow(Follow::new().volume("shop", None)).await.unwrap();
+    let last_spare = 1 + ("shop".parse::<VolumeName>().unwrap().shard().index() + 4) % 5;
+    (1..6).filter(|node| *node != last_spare).for_each(|node| wires[node].set(State::Frozen));
+    wires[0].set(State::Cut);
+    assert_eq!(bump(&till, "shop", -1).await, next(&mut feed).await.head.lsn);
+}
+
+#[tokio::test]
 async fn a_refusal_after_an_unknown_outcome_is_still_unknown() {
     let cluster = start(StoreKind::Memory, 1).await;
     let direct = client(&cluster, 0);
