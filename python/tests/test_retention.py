@@ -129,3 +129,72 @@ def test_workers_that_wake_go_on_past_handled_history_that_has_expired(start_clu
         command.send_signal(signal.SIGCONT)
         assert json.loads(command.stdout.readline())["lsn"] == due
         assert next(library).lsn == due
+
+
+def test_workers_that_wake_inside_a_large_commit_that_has_expired_drop_it_and_go_on(
+    start_cluster, binary
+):
+    cluster = start_cluster(nodes=1, latency="0")
+    client, node = fencepost.Client(cluster.urls), cluster.nodes[0]
+    for shop in "shop", "shop-2":
+        cluster.run("sql", shop, "CREATE TABLE t(x)")
+    numbers = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3000) SELECT i FROM n"
+    cluster.run("sql", "shop", f"INSERT INTO t SELECT randomblob(8000) FROM ({numbers})")
+    troubles = {"alone": [], "among": []}
+    with ExitStack() as stack:
+
+        def library(name, at, **options):
+            feed = stack.enter_context(client.follow(consumer=name, worker=True, **options))
+            next(it for it in feed if (it.volume, it.lsn) == ("shop", at))
+            return feed
+
+        def command(name, *options):
+            line = [binary, "follow", "--consumer", name, "--worker", "--json", "--save-printed"]
+            pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+            process = subprocess.Popen([*line, *options, "--node", node.url], **pipes)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            events = map(json.loads, process.stdout)
+            assert next(it for it in events if it["lsn"] == 2)["more"]
+            process.send_signal(signal.SIGSTOP)
+            return process, events
+
+        feeds = [
+            library("alone", 2, volumes="shop", rows=True, on_trouble=troubles["alone"].append),
+            library("among", 2, prefix="shop", rows=True, on_trouble=troubles["among"].append),
+        ]
+        commands = [
+            command("pages", "shop", "--detail=pages"),
+            command("rows", "--prefix=shop", "--rows"),
+        ]
+        node.kill()
+        node.start()
+        cluster.run("sql", "shop", "DELETE FROM t WHERE rowid = 1")
+        for consumer in *troubles, "pages", "rows":
+            client.save_cursors(consumer, {"shop": 3})
+        node.stop()
+        erase = [binary, "erase", "shop", "--store", cluster.store_url]
+        erasing = subprocess.Popen(erase, env=cluster.env, stderr=subprocess.PIPE)
+        stack.enter_context(erasing)
+        stack.callback(erasing.kill)
+        assert erasing.stderr.readline().startswith(b"Waiting")
+        node.start()
+        cluster.run("sql", "shop", "INSERT INTO t VALUES (4)")
+        with pytest.raises(fencepost.Expired):
+            while client.snapshot("shop", 2):
+                time.sleep(0.1)
+        node.stop()
+        node.start()
+
+        for feed, told in zip(feeds, troubles.values(), strict=True):
+            assert next(it for it in feed if it.volume == "shop" and not it.more).lsn == 4
+            assert [(it.volume, it.after, it.error.code) for it in told] == [
+                ("shop", 1, "unavailable")
+            ]
+            assert not feed.troubles
+        for process, events in commands:
+            process.send_signal(signal.SIGCONT)
+            whole = (it for it in events if it["volume"] == "shop" and not it.get("more"))
+            assert next(whole)["lsn"] == 4
+            process.terminate()
+            assert b"retention" not in process.communicate()[1]

@@ -12,6 +12,8 @@ pub struct Cursors {
     troubles: FxHashMap<VolumeName, Trouble>,
     /// The volumes whose last event was not its commit's last.
     unfinished: FxHashSet<VolumeName>,
+    /// Whether the last trouble came after parts of its volume's commit.
+    pub has_discarded_parts: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,7 +38,7 @@ struct Progress {
 impl Cursors {
     pub fn new(prefix: Option<String>) -> Self {
         let (volumes, troubles, unfinished) = Default::default();
-        Self { volumes, prefix, troubles, unfinished }
+        Self { volumes, prefix, troubles, unfinished, has_discarded_parts: false }
     }
 
     /// Takes the cursors that a node starts from. It may add volumes, but move none.
@@ -133,7 +135,7 @@ impl Cursors {
     pub fn note_trouble(&mut self, volume: VolumeName, cause: ErrorKind) -> Option<Trouble> {
         let after = self.volumes.get(&volume).map_or(Lsn::EMPTY, |cursor| cursor.after.lsn);
         let trouble = Trouble { volume: volume.clone(), after, cause };
-        self.unfinished.remove(&volume);
+        self.has_discarded_parts = self.unfinished.remove(&volume);
         // The consumer discards the parts that it has, so all of them are due again.
         if let Some(progress) = self.volumes.get_mut(&volume) {
             let Progress { after, seen_alive, snapshot, is_fixed, .. } = *progress;

@@ -31,8 +31,8 @@ pub struct Trouble {
 }
 
 impl Trouble {
-    /// Whether nothing is wrong: a [`Worker`](crate::Worker) that interleaves has only lost the
-    /// volume inside a large commit. Discard its parts, as after any trouble.
+    /// Whether nothing is wrong: a [`Worker`](crate::Worker) has only lost the volume inside a
+    /// large commit. Discard its parts, as after any trouble.
     pub fn is_handover(&self) -> bool {
         matches!(self.cause, ErrorKind::Unavailable(_))
     }
@@ -52,8 +52,7 @@ impl fmt::Display for Trouble {
 
 impl From<Trouble> for Error {
     fn from(trouble: Trouble) -> Self {
-        let cause = trouble.cause.clone();
-        Self { trouble: Some(Box::new(trouble)), ..cause.into() }
+        Self::from(trouble.cause.clone()).with_trouble(trouble)
     }
 }
 
@@ -95,6 +94,10 @@ impl Error {
     /// Whether a feed by prefix goes on without the volumes of a damaged shard. Read on for the others.
     pub fn is_partial(&self) -> bool {
         self.is_partial
+    }
+
+    pub(crate) fn with_trouble(self, trouble: Trouble) -> Self {
+        Self { trouble: Some(Box::new(trouble)), ..self }
     }
 
     pub(crate) fn partial(damage: ErrorKind) -> Self {

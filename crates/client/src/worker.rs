@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use fencepost_proto::{self as proto, FollowRequest};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
+use tokio::time::Instant;
 
 use crate::{
-    Client, Cursor, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result, Share, Trouble,
-    VolumeName,
+    Client, Cursor, Error, ErrorKind, Event, Feed, Follow, HUNG_AFTER, Lease, Lsn, Result, Share,
+    Trouble, VolumeName,
 };
 
 /// While a volume waits, the worker looks this often whether an operator has moved its cursor.
 const LOOK_GAP: Duration = Duration::from_secs(5);
+/// Thousands of volumes may expire at once. Retention takes longer than this to follow a cursor.
+const COMPARE_GAP: Duration = Duration::from_secs(1);
 
 type Saved = BTreeMap<VolumeName, Lsn>;
 
@@ -31,7 +34,13 @@ pub struct Worker {
     /// The volumes that it has lost inside a commit, each with the LSN before that commit.
     cut: BTreeMap<VolumeName, Lsn>,
     /// Those of them that the caller has yet to hear of.
-    untold: Vec<Trouble>,
+    untold: Vec<Error>,
+    /// An error `expired`, which the caller gets only if the consumer has missed something.
+    expiry: Option<Error>,
+    /// When the saved cursors were last compared with the feed's for that.
+    compared_at: Option<Instant>,
+    /// What has ended the feed at history that others have handled.
+    overtaken: Option<Error>,
 }
 
 impl Client {
@@ -100,7 +109,20 @@ impl Client {
 impl Worker {
     fn new(client: &Client, Follow(request): Follow, feed: Feed, lease: Lease) -> Self {
         let (look, skipped, cut, untold) = Default::default();
-        Self { client: client.clone(), request, feed, lease, look, skipped, cut, untold }
+        let (client, expiry, compared_at, overtaken) = (client.clone(), None, None, None);
+        Self {
+            client,
+            request,
+            feed,
+            lease,
+            look,
+            skipped,
+            cut,
+            untold,
+            expiry,
+            compared_at,
+            overtaken,
+        }
     }
 
     /// A worker that calls neither [`Worker::next`] nor [`Worker::ack`] for this long counts as hung,
@@ -114,29 +136,50 @@ impl Worker {
     /// The next commit, or part of one, as [`Feed::next`] gives it. Volumes are handed over only
     /// here, so [`Worker::ack`] what has been handled first.
     ///
-    /// With [`Follow::interleave`], a volume may go inside a large commit, which
-    /// [a trouble](Trouble::is_handover) reports.
+    /// A volume may go inside a large commit, which [a trouble](Trouble::is_handover) reports: with
+    /// [`Follow::interleave`], or if others have handled that commit and it has since expired.
     pub async fn next(&mut self) -> Result<Event> {
         let _waiting = self.lease.waiting();
         loop {
+            if let Some(expiry) = self.expiry.clone() {
+                let passed = self.pass_handled(expiry).await;
+                self.expiry = None;
+                passed?;
+            }
             match self.next_in_share().await {
-                Err(error) if has_expired(&error) && self.passes_handled().await? => {}
+                Err(error) if has_expired(&error) => self.expiry = Some(error),
                 outcome => return outcome,
             }
         }
     }
 
     /// While this worker stood still, others may have had its volumes, and retention has followed
-    /// them. Says whether it now starts more volumes at their saved cursors.
-    async fn passes_handled(&mut self) -> Result<bool> {
-        let own = Vec::from_iter(self.volumes().cloned());
-        let saved = self.client.saved_cursors(&self.request.consumer, own).await?;
-        let before = self.skipped.len();
-        for (volume, lsn) in self.feed.cursors() {
-            let later = saved.get(volume).filter(|saved| lsn < **saved);
-            self.skipped.extend(later.map(|saved| (volume.clone(), *saved)));
+    /// them. Then it starts those at their saved cursors. Otherwise the error stands.
+    async fn pass_handled(&mut self, expiry: Error) -> Result<()> {
+        let (before, stopped) = (self.skipped.len(), expiry.trouble());
+        let own = self.feed.cursors().map(|(volume, lsn)| (volume.clone(), lsn));
+        if stopped.is_none() || self.compared_at.is_none_or(|at| at.elapsed() > COMPARE_GAP) {
+            // A volume that has joined by its prefix has no cursor yet.
+            let own = Saved::from_iter(own.chain(stopped.map(|it| (it.volume.clone(), it.after))));
+            let wanted = own.keys().cloned().collect();
+            let mut saved = match self.client.saved_cursors(&self.request.consumer, wanted).await {
+                Err(_) if stopped.is_some() => Saved::new(),
+                saved => saved?,
+            };
+            saved.retain(|volume, saved| own.get(volume).is_some_and(|lsn| lsn < saved));
+            self.skipped.extend(saved);
+            self.compared_at = Some(Instant::now());
         }
-        Ok(self.skipped.len() > before)
+        match stopped {
+            None if self.skipped.len() > before => self.overtaken = Some(expiry),
+            Some(Trouble { volume, after, .. }) if self.skipped.contains_key(volume) => {
+                if self.feed.cursors.has_discarded_parts {
+                    return Err(Trouble::handover(volume.clone(), *after).into());
+                }
+            }
+            _ => return Err(expiry),
+        }
+        Ok(())
     }
 
     async fn next_in_share(&mut self) -> Result<Event> {
@@ -167,9 +210,17 @@ impl Worker {
     /// handled and acknowledged as a whole.
     pub fn try_next(&mut self) -> Result<Option<Event>> {
         self.tell_of_handover()?;
-        let arrived = self.feed.next().now_or_never();
-        // That error comes again, where the worker can wait to see whether it matters.
-        arrived.filter(|it| !it.as_ref().is_err_and(has_expired)).unwrap_or(Ok(None))
+        if self.expiry.is_some() {
+            return Ok(None);
+        }
+        match self.feed.next().now_or_never() {
+            // Only `next` can wait to see whether it matters.
+            Some(Err(error)) if has_expired(&error) => {
+                self.expiry = Some(error);
+                Ok(None)
+            }
+            arrived => arrived.unwrap_or(Ok(None)),
+        }
     }
 
     /// Marks a commit, and those before it in its volume, as handled. The next heartbeat saves that.
@@ -211,11 +262,12 @@ impl Worker {
     fn may_hand_over(&self) -> bool {
         let interleaves = self.request.rows.as_ref().is_some_and(|rows| rows.interleave);
         let mut unfinished = self.feed.cursors.unfinished();
-        unfinished.all(|(volume, after)| interleaves && self.cut.get(volume) != Some(&after))
+        self.overtaken.is_some()
+            || unfinished.all(|(volume, after)| interleaves && self.cut.get(volume) != Some(&after))
     }
 
     fn tell_of_handover(&mut self) -> Result<()> {
-        self.untold.pop().map_or(Ok(()), |trouble| Err(trouble.into()))
+        self.untold.pop().map_or(Ok(()), Err)
     }
 
     /// After a while, gives the LSNs at which the consumer starts the waiting volumes.
@@ -243,7 +295,7 @@ impl Worker {
 
     async fn take_up_share(&mut self) -> Result<()> {
         let share = Some(self.lease.take_up()?.0);
-        if share == self.feed.share() && self.skipped.is_empty() {
+        if share == self.feed.share() && self.skipped.is_empty() && self.overtaken.is_none() {
             return Ok(());
         }
         // The consumer says where any other volume starts.
@@ -262,9 +314,15 @@ impl Worker {
         let mut feed = self.client.follow(Follow(request)).await?;
         // A cursor at 0 moves nothing, but holds retention back in a volume that had none.
         feed.cursors().for_each(|(volume, _)| self.lease.ack(volume, Cursor::default()));
+        // A program that follows no rows may know no troubles, and must not take this one for an outage.
+        let lasting = self.overtaken.take().filter(|_| self.request.rows.is_none());
         for (volume, after) in feed.cursors.succeed(&self.feed.cursors) {
             self.cut.insert(volume.clone(), after);
-            self.untold.push(Trouble::handover(volume, after));
+            let handover = Trouble::handover(volume, after);
+            self.untold.push(match lasting.clone() {
+                Some(expiry) => expiry.with_trouble(handover),
+                None => handover.into(),
+            });
         }
         self.feed = feed;
         self.skipped.clear();
@@ -272,7 +330,8 @@ impl Worker {
     }
 }
 
-/// Whether the whole feed has stopped at history that is gone.
-fn has_expired(error: &crate::Error) -> bool {
-    matches!(error.kind(), ErrorKind::Expired { .. }) && error.trouble().is_none()
+/// Whether the feed, or one of its volumes, has stopped at history that is gone.
+fn has_expired(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Expired { .. })
+        && !error.trouble().is_some_and(Trouble::is_handover)
 }

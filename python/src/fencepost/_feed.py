@@ -42,7 +42,10 @@ class _Outdated(Exception):
 
 @dataclass(frozen=True)
 class Trouble:
-    """A volume that waits after the LSN `after`, as the rows of its next commit cannot be read."""
+    """A volume that waits after the LSN `after`, as the rows of its next commit cannot be read.
+
+    With the error `Unavailable`, other workers have handled a commit of which this one has parts.
+    """
 
     volume: str
     after: int
@@ -299,13 +302,11 @@ class Feed:
                 self._stream.close()
                 connected = False
             except Expired:
-                # While a worker stood still, others had its volumes, and retention followed them.
-                lease = self._saver
-                if not isinstance(lease, Lease) or not (saved := lease.handled_past(self._cursors)):
+                if not (saved := self._handled_past(self._cursors)):
                     raise
-                if self._begun.keys() & saved.keys():
-                    raise  # The consumer would take the parts that it has for a later commit's.
-                self._skip_to(saved)
+                for due in self._pass_over(saved):
+                    self._due, self._awaits_message = due, False
+                    yield
                 self._stream.close()
                 connected = False
             except Damaged:
@@ -382,12 +383,28 @@ class Feed:
 
     def _note_trouble(self, report: pb.Event) -> Iterator[_Due]:
         """Each new stream reports it again. The consumer discards the parts that it has."""
+        if report.trouble.code == Expired.code and report.volume not in self._troubles:
+            own = {report.volume: self._cursors.get(report.volume, 0)}
+            if saved := self._handled_past(own):
+                yield from self._pass_over(saved)
+                raise _Outdated
         self._begun.pop(report.volume, None)
         if report.volume in self._snapshots:
             self._snapshots[report.volume] = 0
         if report.volume not in self._troubles:
             error = _noted(report, f"Only {report.volume} waits")
             yield _Due(Trouble(report.volume, self._cursors.get(report.volume, 0), error))
+
+    def _handled_past(self, cursors: Mapping[str, int]) -> dict[str, int]:
+        """While a worker stood still, others may have had its volumes. Retention follows them."""
+        return self._saver.handled_past(cursors) if isinstance(self._saver, Lease) else {}
+
+    def _pass_over(self, saved: Mapping[str, int]) -> Iterator[_Due]:
+        """The consumer must not take the parts that it has for a later commit's."""
+        for volume in self._begun.keys() & saved.keys():
+            why = f"other workers have handled the next commit of {volume}; discard its parts"
+            yield _Due(Trouble(volume, self._cursors[volume], Unavailable(why)))
+        self._skip_to(saved)
 
     def _check_share(self) -> None:
         if isinstance(self._saver, Lease) and not self._begun:
@@ -402,6 +419,7 @@ class Feed:
     def _skip_to(self, saved: Mapping[str, int]) -> None:
         for volume, lsn in saved.items():
             self._cursors[volume] = Cursor(lsn, "")
+            self._begun.pop(volume, None)
             self._troubles.pop(volume, None)
             self._snapshots.pop(volume, None)
 

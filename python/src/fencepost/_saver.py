@@ -1,5 +1,6 @@
 """Saving a named consumer's cursors in the background."""
 
+import math
 import secrets
 import threading
 import time
@@ -16,6 +17,8 @@ from .v1 import fencepost_pb2 as pb
 _SAVE_EVERY_S = 1.0
 # While a volume waits, a worker looks this often whether an operator has moved its cursor.
 _LOOK_EVERY_S = 5.0
+# Thousands of volumes may expire at once. Retention takes longer than this to follow a cursor.
+_COMPARE_EVERY_S = 1.0
 
 
 def save_cursors(
@@ -93,6 +96,7 @@ class Lease(Saver):
         # One heartbeat at a time, or an old grant could replace a newer one.
         self._beating = threading.Lock()
         self._saved: dict[str, int] = {}
+        self._compared_at = -math.inf
         self._look: threading.Timer | None = None
         # The LSNs of waiting volumes' snapshots. A skip moves those, and not their cursors.
         self.snapshots: dict[str, int] = {}
@@ -135,29 +139,34 @@ class Lease(Saver):
     def skips(self, waiting: Mapping[str, int]) -> dict[str, int]:
         """The saved cursors that are ahead of these, as far as that is known. It does not wait."""
         if waiting and not (self._look and self._look.is_alive()):
-            self._look = threading.Timer(_LOOK_EVERY_S, self._load_saved, [dict(waiting)])
+            self._look = threading.Timer(_LOOK_EVERY_S, self._look_for_skips, [dict(waiting)])
             self._look.daemon = True
             self._look.start()
         return self._ahead_of(waiting)
 
     def handled_past(self, cursors: Mapping[str, int]) -> dict[str, int]:
         """The saved cursors that are ahead of these now."""
-        self._load_saved(cursors)
+        if time.monotonic() - self._compared_at > _COMPARE_EVERY_S:
+            self._load_saved(cursors)
+            self._compared_at = time.monotonic()
         return self._ahead_of(cursors)
 
     def _ahead_of(self, cursors: Mapping[str, int]) -> dict[str, int]:
         saved = self._saved
         return {v: saved[v] for v, lsn in cursors.items() if saved.get(v, 0) > lsn}
 
-    def _load_saved(self, waiting: Mapping[str, int]) -> None:
-        if self._is_closed:
-            return
+    def _look_for_skips(self, waiting: Mapping[str, int]) -> None:
         self.snapshots = {
             at.volume: at.snapshot
             for volume, lsn in waiting.items()
             if self._rows.snapshot and lsn == 0
             for at in self._start_of(volume, rows=self._rows, share=self._following)
         }
+        self._load_saved(waiting)
+
+    def _load_saved(self, waiting: Mapping[str, int]) -> None:
+        if self._is_closed:
+            return
         try:
             request = pb.ConsumersRequest(consumer=self._consumer)
             found = self._nodes.call("Consumers", request, pb.ConsumersReply).consumers

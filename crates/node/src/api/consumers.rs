@@ -413,7 +413,11 @@ impl Caller {
         Ok(standing)
     }
 
-    async fn cursors(&self, name: &str, prefix: Option<&str>) -> Result<Option<CheckedCursors>> {
+    pub(super) async fn cursors(
+        &self,
+        name: &str,
+        prefix: Option<&str>,
+    ) -> Result<Option<CheckedCursors>> {
         self.may_watch(name)?;
         let mut cursors = self.node().consumers.resume(name, prefix).await?;
         if let Some(cursors) = &mut cursors {

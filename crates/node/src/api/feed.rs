@@ -12,6 +12,7 @@ use futures::{StreamExt, future::Either, stream::BoxStream};
 use parking_lot::Mutex;
 
 use super::rows::{Merge, RowOptions, take_snapshots};
+use super::woken::WorkersFeed;
 use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, RowPart, delivery::Delivery};
 use crate::bounds::Ticket;
 
@@ -138,8 +139,13 @@ impl Caller {
         consumer: Option<&str>,
         wanted: Wanted,
     ) -> Result<BoxStream<'static, Vec<Step>>> {
+        let worker = WorkersFeed::of(&request, consumer);
         let delivery = self.open_feed(request, consumer, wanted, None).await?;
-        Ok(self.while_allowed(delivery, |error| vec![Step::Failed(error)]))
+        let failed = |error| vec![Step::Failed(error)];
+        Ok(match worker {
+            Some(worker) => self.while_allowed(worker.deliver(self.clone(), delivery), failed),
+            None => self.while_allowed(delivery, failed),
+        })
     }
 
     pub fn cursor_table(&self) -> Option<Arc<dyn CursorTable>> {

@@ -13,6 +13,7 @@ mod rows;
 mod shifts;
 mod streams;
 mod sync;
+mod woken;
 
 use std::{sync::Arc, time::Duration};
 

@@ -59,6 +59,10 @@ impl Watch {
         }
     }
 
+    pub fn last_sent(&self, volume: &VolumeName) -> Option<Lsn> {
+        self.subscriber.cursors.lock().get(volume).copied()
+    }
+
     pub fn failed(&self, code: &'static str) {
         self.meters.count_error(code);
     }

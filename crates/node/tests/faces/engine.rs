@@ -7,6 +7,7 @@
 //! | `expired`, `damaged`, `overloaded` | Every call fails so. |
 //! | `put-back` | Its head has another checksum than the same LSN has when it is read by number. |
 //! | `restored` | Its LSN 1 has expired since the commit `undo` restored it, as LSN 4. |
+//! | `outrun` | Its feed starts at 0, and then finds that history expired. |
 //! | `torn` | Its feed has one commit of 1,000 pages, of which the last cannot be read. |
 //! | `queued`, `cut-off` | As `torn`, but reads wait for [`Scripted::release`]. The second's head never comes. |
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
@@ -270,6 +271,10 @@ impl Service for Scripted {
         let (volume, given) = (request.cursors[0].0.clone(), self.pages_given.clone());
         behave(&volume).await?;
         let started = FeedItem::Started(vec![(volume.clone(), Lsn::EMPTY.into())]);
+        if volume.as_str() == "outrun" {
+            let expired = Error::ExpiredIn { volume, oldest: Lsn(1) };
+            return Ok(stream::iter([Ok(started), Err(expired)]).boxed());
+        }
         if has_sales(&volume) {
             return Ok(stream::iter([started]).chain(sales(volume)).map(Ok).boxed());
         }

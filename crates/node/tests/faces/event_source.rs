@@ -53,3 +53,21 @@ async fn an_error_that_will_pass_is_an_event_and_any_other_a_status() {
     assert_eq!(open(&node.address, "expired/feed", "41").await.status(), 410);
     assert_eq!(open(&node.address, "overloaded/commits", "41").await.status(), 429);
 }
+
+#[tokio::test]
+async fn a_worker_is_to_follow_again_if_others_have_handled_what_has_expired() {
+    let node = Node::start("");
+    let (client, at) = (reqwest::Client::builder().no_proxy().build().unwrap(), &node.address);
+    let save = client.post(format!("http://{at}/v1/consumers/ahead"));
+    assert_eq!(save.body(r#"{"cursors": {"outrun": 1}}"#).send().await.unwrap().status(), 200);
+    for (query, code) in [
+        ("volume=outrun&consumer=ahead&share=ffffffffffffffff", "unavailable"),
+        ("volume=outrun&consumer=behind&share=ffffffffffffffff", "expired"),
+        ("volume=outrun:0&consumer=ahead&share=ffffffffffffffff", "expired"),
+        ("volume=outrun&consumer=ahead", "expired"),
+    ] {
+        let feed = client.get(format!("http://{at}/v1/feed?{query}")).send().await.unwrap();
+        let text = feed.text().await.unwrap();
+        assert!(text.contains(&format!("event: error\ndata: {{\"error\":\"{code}\"")), "{text}");
+    }
+}

@@ -206,7 +206,9 @@ impl Relay<'_> {
                 Ok(event) => self.add(event, batch),
                 Err(error) => match error.trouble() {
                     // As with files, there is then nothing to go on with.
-                    Some(_) if self.has_one_volume() => return Err(error.into()),
+                    Some(it) if self.has_one_volume() && !it.is_handover() => {
+                        return Err(error.into());
+                    }
                     Some(trouble) => {
                         self.envelopes.forget(&trouble.volume);
                         if !trouble.is_handover() {
