@@ -11,7 +11,7 @@ from typing import Any, Literal, TypeVar, cast
 
 from ._asking import Statement
 from ._blobs import Blob, ReadBlob
-from ._blocks import Block, Blocks, Exit
+from ._blocks import Block, Blocks, Exit, generator_of
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
@@ -46,7 +46,8 @@ class Connection(Guard):
     count as such reads. A query of no table does not, and `PRAGMA user_version` or `application_id`
     counts only if that number changes. A change of those numbers or of the schema is a write.
 
-    `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. With
+    `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. A block
+    that ends while the others are in generators that wait commits, as on a file. With
     `autocommit=False`, the end of a transaction fetches unfinished cursors and blobs into memory.
 
     If the URI has `unsaved=1`, a transaction may read commits that are not in the bucket yet. The
@@ -82,6 +83,7 @@ class Connection(Guard):
 
     def __enter__(self) -> "Connection":
         block = Block.entering(self._end_left_blocks)
+        block.generator = generator_of(sys._getframe(1))
         self._end_left_blocks()
         self._refuse_in_dropped_block()
         try:
@@ -106,7 +108,7 @@ class Connection(Guard):
             raise _undone()
         try:
             with self._lock:
-                self._end_block(exception[1])
+                self._end_block(block, exception[1])
         except sqlite3.Error:
             self._owner.leave(block)
             raise
@@ -183,6 +185,8 @@ class Connection(Guard):
         # With `autocommit=False`, the next one has begun already.
         if had_transaction:
             self._end_reads(goes_on=bool(self._blocks))
+        else:
+            self._confirm()
 
     def rollback(self) -> None:
         self._end_left_blocks()
@@ -197,6 +201,9 @@ class Connection(Guard):
 
     def close(self) -> None:
         try:
+            if self._owner.waits_with_guests() and self._keys.is_early:
+                # But for a generator's block, those writes would have committed by themselves.
+                self._call(self._commit_block, Statement(self, "COMMIT"))
             with suppress(sqlite3.Error):
                 super().rollback()
             self._confirm()
@@ -234,9 +241,21 @@ class Connection(Guard):
             self._run(f"SAVEPOINT {_SAVEPOINT}")
         self._blocks[:] = blocks
 
-    def _end_block(self, failure: BaseException | None) -> None:
+    def _end_block(self, block: Block, failure: BaseException | None) -> None:
         is_undone, is_inner = self._was_undone(), self._blocks.pop()
-        if is_inner and not is_undone and self._end_savepoint(undo=failure is not None):
+        is_overtaken = block.generator is not None and not self._owner.is_innermost(block)
+        # A loop that leaves its generator hears of no failure, and so must lose nothing by it.
+        if isinstance(failure, GeneratorExit) and (
+            is_overtaken or (block.has_guests and (is_inner or self._keys.is_early))
+        ):
+            failure = None
+        if is_overtaken and failure is None:
+            # The loop's open block takes the place of this one.
+            if is_inner and not is_undone:
+                self._end_savepoint(undo=False)
+            return
+        is_savepoint = is_inner and (failure is not None or not self._owner.is_apart(block))
+        if is_savepoint and not is_undone and self._end_savepoint(undo=failure is not None):
             return
         self._end_reads(goes_on=bool(self._blocks))
         self._is_held = self._is_undone = False
@@ -284,6 +303,7 @@ class Connection(Guard):
     def _end_reads(self, *, goes_on: bool) -> None:
         super()._end_reads(goes_on=goes_on)
         self._keys = ForeignKeys(due=self._keys.due)
+        self._owner.forget_guests()
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction
@@ -393,6 +413,7 @@ class Connection(Guard):
                 self._run_between(statement.sql)
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None
+                self._owner.note_write()
             result = work()
             if statement.changes_rows:
                 self._confirm_rows()

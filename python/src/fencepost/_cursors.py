@@ -39,7 +39,10 @@ class Statements(sqlite3.Cursor):
         def work() -> Any:
             # A second try could not give back the rows that the first took from an iterator.
             db._renew_schema_for(sql)
-            return db._apply(statement, run)
+            result = db._apply(statement, run)
+            if self.description is not None and not db.in_transaction:
+                self._commit_last_row()
+            return result
 
         return db._call(work, statement)
 
@@ -85,6 +88,19 @@ class Statements(sqlite3.Cursor):
                 with suppress(sqlite3.Error):
                     self._end_query()
             raise
+
+    def _commit_last_row(self) -> None:
+        """With `RETURNING`, that of `executemany` commits in a reset, whose error is dropped."""
+        db = cast(Rows, self)._db
+        db._confirm()
+        # Newer Pythons have not reset it yet.
+        try:
+            db._ask("BEGIN")
+            self._end_query()
+            db._ask("COMMIT")
+        finally:
+            if db.in_transaction:
+                db._ask("ROLLBACK")
 
     def _start(self) -> Rows:
         """Ends the cursor's last query, whose snapshot the checks would otherwise see."""

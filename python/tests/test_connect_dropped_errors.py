@@ -1,0 +1,61 @@
+"""Commits that `sqlite3` makes in a call whose error it drops."""
+
+import sqlite3
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+import fencepost
+
+# From 3.12, Python takes only one row for a statement with `RETURNING`.
+ITEMS = [["lost"]] + [["lost", "tea"], ["tea", "lost"]] * (sys.version_info < (3, 12))
+
+
+@pytest.fixture
+def connect(extension, cluster, volume):
+    """A connection whose turns are easily lost."""
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
+    return lambda **more: closing(fencepost.Connection(uri, uri=True, **more))
+
+
+@pytest.fixture
+def overtake(extension, cluster, volume):
+    with closing(fencepost.connect(volume, cluster.urls, check_same_thread=False)) as db:
+        db.executescript("CREATE TABLE sales(item); CREATE TABLE labels AS SELECT x'00' AS data")
+
+        def overtake():
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(db.executescript, "INSERT INTO labels VALUES (1)").result()
+
+        yield overtake
+
+
+@pytest.mark.parametrize("cached", [0, 128])
+@pytest.mark.parametrize("items", ITEMS, ids="-".join)
+def test_executemany_with_returning_raises_a_failed_commit(connect, overtake, items, cached):
+    with connect(isolation_level=None, cached_statements=cached) as db:
+        db.create_function("sell", 1, lambda item: (item == "lost" and overtake()) or item)
+        with pytest.raises(sqlite3.OperationalError):
+            db.executemany("INSERT INTO sales VALUES (sell(?)) RETURNING item", zip(items))
+        sold = items[: items.index("lost")]
+        assert db.execute("SELECT item FROM sales").fetchall() == list(zip(sold))
+
+
+def test_otherwise_its_last_row_is_saved_as_it_returns(connect, overtake):
+    with connect(isolation_level=None) as db, connect() as other:
+        kept = db.executemany("INSERT INTO sales VALUES (?) RETURNING item", [[1]])
+        assert other.execute("SELECT item FROM sales").fetchall() == [(1,)]
+        kept.close()
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="blobs are new in 3.11")
+def test_commit_raises_the_failure_of_a_blob_that_was_dropped(connect, overtake):
+    with connect() as db:
+        blob = db.blobopen("labels", "data", 1)
+        blob.write(b"t")
+        overtake()
+        del blob
+        with pytest.raises(sqlite3.OperationalError, match="commit of a blob failed"):
+            db.commit()
