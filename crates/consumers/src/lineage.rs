@@ -101,17 +101,31 @@ impl Witness {
 
     /// Has the prefix count as a copy if this is a witness that was `replaced`, or is older than that.
     pub async fn remove_unless_after(&self, store: &Store, replaced: &Self) -> Result<()> {
-        if self == replaced || self.1 < replaced.1 {
+        let ((line, count), (its_line, its_count)) = (place(&self.0), place(&replaced.0));
+        if line == its_line && count <= its_count {
             store.delete(std::slice::from_ref(&self.0)).await?;
         }
         Ok(())
     }
 }
 
-/// Marks a prefix on which no node runs yet as a copy, for a tool that has brought no witness along.
+/// A witness's line, which each copying ends, and how many came before it there. Dates cannot order
+/// witnesses, as the store's clock may be set back.
+fn place(key: &str) -> (&str, u64) {
+    let mut parts = key.split('-');
+    (parts.next().unwrap_or(key), parts.next().and_then(|count| count.parse().ok()).unwrap_or(0))
+}
+
+/// Marks a prefix as a copy, for a tool that has brought no witness along. That may have been paused,
+/// so a prefix on which a node has started stays as it is.
 pub async fn mark_copied(store: &Store) -> Result<()> {
     let copied = Record::copied(store);
-    Record::read(store).await?.update(|record| *record = copied.clone()).await
+    let mark = |record: &mut Record| {
+        if *record == Record::default() {
+            *record = copied.clone();
+        }
+    };
+    Record::read(store).await?.update(mark).await
 }
 
 /// What one node knows of the last copying. A prefix is only put back while no node runs.
@@ -161,7 +175,10 @@ async fn inspect(store: &Store) -> Result<Option<CopyId>> {
     // Whoever made one of these has read `lineage` already, so only they or this node can change it.
     let stale = Vec::from_iter(store.list(WITNESSES).await?.into_iter().map(|listed| listed.key));
     let nonce = store.host().random();
-    let key = format!("{WITNESSES}{nonce:016x}");
+    let key = match old.as_ref().filter(|_| !is_copy).map(|(key, _)| place(key)) {
+        Some((line, count)) => format!("{line}-{}-{nonce:016x}", count.saturating_add(1)),
+        None => format!("{WITNESSES}{nonce:016x}"),
+    };
     store.create(&key, "Its date shows whether this prefix has been copied.\n".into()).await?;
     // If it is gone, another node has come first, and the change below is never made.
     let new = date(store, &key).await?.map(|modified| (key.clone(), modified));

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use fencepost_bucket::{
     Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Store, Version, VirtualHost,
 };
-use fencepost_consumers::{Consumers, mark_copied};
-use fencepost_core::Lsn;
+use fencepost_consumers::{Consumers, Witness, mark_copied};
+use fencepost_core::{Lsn, Timestamp};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -112,6 +112,70 @@ async fn a_prefix_without_its_witness_or_with_a_damaged_lineage_counts_as_a_copy
         node.confirm(None).await.unwrap();
         assert!(goes_on(&node, "audit").await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_wakes_marks_no_prefix_on_which_nodes_run() {
+    let prefix = Prefix::empty();
+    mark_copied(&prefix.0).await.unwrap();
+    prefix.start().await.confirm(None).await.unwrap();
+    mark_copied(&prefix.0).await.unwrap();
+    assert!(goes_on(&prefix.start().await, "audit").await);
+}
+
+/// Dates each object before those that were stored earlier.
+#[derive(Default)]
+struct RunsBackwards(MemoryBucket);
+
+#[async_trait]
+impl Bucket for RunsBackwards {
+    async fn get(&self, key: &str, part: Option<Range<u64>>) -> Answer<Option<Object>> {
+        let redated = |it: Object| Object { modified: Timestamp(u64::MAX - it.modified.0), ..it };
+        Ok(self.0.get(key, part).await?.map(redated))
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        _: Pace,
+    ) -> Answer<Version> {
+        self.0.put(key, bytes, when).await
+    }
+
+    async fn list(&self, folder: &str) -> Answer<Vec<Listed>> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Answer<()> {
+        self.0.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_keep_their_order_whatever_the_buckets_clock_does() {
+    let bucket = Arc::<RunsBackwards>::default();
+    let prefix = Prefix(Store::new(bucket, Arc::new(VirtualHost::new(0))));
+    let witness = async || Witness::current(&prefix.0).await.unwrap().unwrap();
+    prefix.start().await;
+    let replaced = witness().await;
+    prefix.start().await;
+    witness().await.remove_unless_after(&prefix.0, &replaced).await.unwrap();
+    assert!(goes_on(&prefix.start().await, "audit").await);
+
+    // The bucket is back at a witness before the one that a node has seen replaced.
+    let (older, copy) = (witness().await, prefix.objects().await);
+    prefix.start().await;
+    let replaced = witness().await;
+    prefix.sync(&copy).await;
+    older.remove_unless_after(&prefix.0, &replaced).await.unwrap();
+    assert_eq!(prefix.0.list("witnesses/").await.unwrap().len(), 0);
+
+    // Once that is confirmed, the same note stops nobody again.
+    prefix.start().await.confirm(None).await.unwrap();
+    witness().await.remove_unless_after(&prefix.0, &replaced).await.unwrap();
+    assert!(goes_on(&prefix.start().await, "audit").await);
 }
 
 /// A put of `lineage` takes effect at once, but only a repeat at this time is answered.
