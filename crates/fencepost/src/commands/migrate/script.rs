@@ -71,14 +71,19 @@ impl Script {
         let (mut statements, mut transactions) = (Vec::new(), Transactions::default());
         // The setting now, and those under which statements change rows.
         let (mut foreign_keys, mut settings) = (true, HashSet::new());
-        let mut runs_without_keys = false;
+        let (mut runs_without_keys, mut set_outside) = (false, true);
         for sql in all {
             ensure!(
                 !starts_with(&sql, &["VACUUM"]),
                 "a script is one transaction, in which SQLite allows no VACUUM"
             );
             if let Some(setting) = set_by(&sql, "foreign_keys") {
-                foreign_keys = setting.context("foreign_keys is ON or OFF")?;
+                let setting = setting.context("foreign_keys is ON or OFF")?;
+                if !transactions.is_open() {
+                    set_outside = setting;
+                }
+                // Inside a transaction SQLite would not turn them on, so nothing may cascade.
+                foreign_keys = setting && set_outside;
                 continue;
             }
             for sql in transactions.join(sql)? {
@@ -94,7 +99,8 @@ impl Script {
         ensure!(
             settings.len() < 2,
             "the script changes rows with foreign keys both on and off, which one transaction \
-             cannot do; make two scripts of it"
+             cannot do; turn them off at its start, or make two scripts of it, but keep a table's \
+             copy and its DROP in one"
         );
         let foreign_keys = settings.into_iter().next().unwrap_or(!runs_without_keys);
         check_last_indexes(&statements)?;

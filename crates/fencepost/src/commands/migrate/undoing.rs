@@ -78,14 +78,16 @@ fn parts<'a>(name: &'a str, left_out: &[&str]) -> Vec<&'a str> {
 /// Many tools keep the way back in the migration's own file, below a comment.
 pub fn check_text(text: &str) -> Result<()> {
     let (mut end, mut last, mut has_gone_up, mut mark) = (0, ";", false, None);
+    let mut has_sections = false;
     for token in tokens(text) {
         let at = token.as_ptr().addr() - text.as_ptr().addr();
         // Comments within a statement, or at the end of its line, are about that statement.
         let gap = if last == ";" || token == ";" { &text[end..at] } else { "" };
         for line in gap.lines().skip(usize::from(end > 0)) {
+            has_sections |= opens_section(line);
             if is_mark(line, has_gone_up && end > 0) {
                 mark = Some(line.trim());
-            } else if end == 0 && line.trim_end().ends_with(';') {
+            } else if end == 0 && !has_sections && line.trim_end().ends_with(';') {
                 // The header has the way back as a comment.
                 mark = None;
             }
@@ -102,15 +104,30 @@ pub fn check_text(text: &str) -> Result<()> {
     Ok(())
 }
 
+/// Whether it is a tool's own mark, or only says up. A file with such a line has no header.
+fn opens_section(comment: &str) -> bool {
+    let words = words(comment);
+    let words = Vec::from_iter(words.iter().map(String::as_str));
+    let telling = Vec::from_iter(words.iter().copied().filter(|word| !FILLERS.contains(word)));
+    is_of_a_tool(comment, &words) || matches!(telling[..], ["up" | "ups"])
+}
+
+fn is_of_a_tool(comment: &str, words: &[&str]) -> bool {
+    match words {
+        // These take options after their marks.
+        ["goose" | "migrate", "down", ..] => comment.contains(['+', ':']),
+        ["undo"] => comment.contains('@'),
+        _ => words == ["create", "above", "drop", "below"],
+    }
+}
+
 /// After its twin, a mark may go on with a description.
 fn is_mark(comment: &str, has_twin: bool) -> bool {
     let words = words(comment);
     let words = Vec::from_iter(words.iter().map(String::as_str));
     let telling = Vec::from_iter(words.iter().copied().filter(|word| !FILLERS.contains(word)));
     match words[..] {
-        // These tools take options after their marks.
-        ["goose" | "migrate", "down", _, ..] if comment.contains(['+', ':']) => true,
-        ["create", "above", "drop", "below"] => true,
+        _ if is_of_a_tool(comment, &words) => true,
         [first, ..] if has_twin && BACK.contains(&first) => true,
         _ if BACK.contains(&telling.concat().as_str()) => true,
         _ => telling.len() > 1 && telling.iter().all(|word| BACK.contains(word)),
