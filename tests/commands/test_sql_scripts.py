@@ -88,16 +88,79 @@ def test_a_table_may_be_rebuilt_again_in_a_later_piece(commands):
     assert run_file(commands, script.encode()) == (0, "")
 
 
-@pytest.mark.parametrize("swap", [SWAP, f"BEGIN; {SWAP} COMMIT;"], ids=["plain", "transaction"])
-def test_a_sale_during_a_pause_in_a_rebuild_is_not_lost(commands, swap):
-    commands.values(SHOP)
+def sell_during_a_pause(commands, before, after):
     with commands.start("sql", commands.volume) as shell:
-        print(COPY, "SELECT 1;", file=shell.stdin, flush=True)
+        print(before, "SELECT 1;", file=shell.stdin, flush=True)
         shell.stdout.readline()
         commands.values(RAISE)
-        _, errors = shell.communicate(swap, timeout=60)
+        _, errors = shell.communicate(after, timeout=60)
+    return shell.returncode, errors
+
+
+@pytest.mark.parametrize("copy", [COPY, f"BEGIN; {COPY} COMMIT;"], ids=["plain", "transaction"])
+@pytest.mark.parametrize("swap", [SWAP, f"BEGIN; {SWAP} COMMIT;"], ids=["plain", "transaction"])
+def test_a_sale_during_a_pause_in_a_rebuild_is_not_lost(commands, copy, swap):
+    commands.values(SHOP)
+    code, errors = sell_during_a_pause(commands, copy, swap)
     assert commands.values(CENTS) == [101]
-    assert shell.returncode == 1 and "line 4" in errors and "BEGIN" in errors
+    assert code == 1 and "line 4" in errors and "BEGIN" in errors
+
+
+def test_nor_if_the_table_is_renamed_before_it_is_dropped(commands):
+    commands.values(SHOP)
+    swap = "ALTER TABLE prices RENAME TO old; ALTER TABLE new RENAME TO prices; DROP TABLE old;"
+    code, errors = sell_during_a_pause(commands, COPY, swap)
+    assert commands.values(CENTS) == [101]
+    assert code == 1 and "BEGIN" in errors
+
+
+@pytest.mark.parametrize(
+    "rebuild",
+    [
+        f"BEGIN; {COPY} COMMIT; PRAGMA foreign_keys = 0; BEGIN; {SWAP} COMMIT;"
+        "PRAGMA foreign_keys = 1;",
+        f"{COPY} BEGIN; {SWAP} COMMIT;",
+        "INSERT INTO kept SELECT * FROM prices; DROP TABLE prices;",
+    ],
+    ids=["as EF Core", "only the swap in a transaction", "into an older table"],
+)
+def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
+    commands.values(f"{SHOP}; CREATE TABLE kept(cents); CREATE TABLE history(name);")
+    code, errors = run_file(commands, f"{rebuild} INSERT INTO history VALUES (1);".encode())
+    commits = len(commands.run("log", commands.volume, "--json")[1].splitlines())
+    # All of the rebuild is one commit, or none of it is saved.
+    assert (code, commits) in [(0, 3), (1, 1)], errors
+    assert code == 0 or "BEGIN" in errors
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"BEGIN; {COPY} <pause> {SWAP} COMMIT;",
+        f"CREATE TABLE kept AS SELECT * FROM prices; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
+        "ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);"
+        "<pause> INSERT INTO prices SELECT * FROM old; <pause> DROP TABLE old;",
+    ],
+    ids=["in one transaction", "after a spare copy", "of a table that tills do not know"],
+)
+def test_a_rebuild_that_can_lose_no_sale_may_pause(commands, script):
+    commands.values(SHOP)
+    *starts, end = script.split("<pause>")
+    with commands.start("sql", commands.volume, "--json") as shell:
+        for start in starts:
+            print(start, "SELECT 'paused';", file=shell.stdin, flush=True)
+            assert any("paused" in line for line in shell.stdout)
+        _, errors = shell.communicate(end, timeout=60)
+    assert (shell.returncode, commands.values(CENTS)) == (0, [100]), errors
+
+
+@pytest.mark.parametrize(
+    "script", [COPY + SWAP, f"SELECT fencepost_note('a push');\n{RAISE}"], ids=["rebuild", "note"]
+)
+def test_a_last_statement_without_a_semicolon_shares_the_request(commands, script):
+    commands.values(f"{SHOP};")
+    assert run_file(commands, script.removesuffix(";\n").encode())[0] == 0
+    assert len(commands.run("log", commands.volume, "--json")[1].splitlines()) == 2
 
 
 def test_the_prompt_knows_that_a_release_has_committed(commands):

@@ -1,9 +1,9 @@
-//! Keeps sales out of a table's rebuild that has no transaction, as Prisma's and drizzle-kit's.
+//! Keeps sales out of a table's rebuild that is not one transaction, as Prisma's and EF Core's.
 //!
 //! A sale between the copy and the `DROP` would be lost, and none comes in the middle of a request.
 //! So a rebuild goes in one. Where it cannot, as its rest is too late or too long, the `DROP` is refused.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 use fencepost_dbfile::words::{starts_with, tokens, unquoted};
@@ -11,75 +11,96 @@ use fencepost_sql::{Nesting, alters, table_after};
 
 const CHANGES_ROWS: [&str; 5] = ["DELETE", "INSERT", "REPLACE", "UPDATE", "WITH"];
 
-/// Follows the statements of a script as they are read.
+/// Follows the statements of a script as they are read. They are numbered from 1.
 #[derive(Default)]
 pub struct Rebuilds {
     nesting: Nesting,
+    /// The last statement, the last whose transaction has ended, and the last such that is sent.
+    last: usize,
+    ended: usize,
+    sent: usize,
     /// Whether the statements that are not sent yet may be the start of a rebuild.
     pub may_go_on: bool,
     /// The tables that it may have created.
     created: HashSet<String>,
     /// The names that are surely its own, so that no till writes to them.
     own: HashSet<String>,
-    copies: Vec<Copy>,
-}
-
-/// A query that has filled a new table, and none of whose tables is dropped yet.
-struct Copy {
-    sources: HashSet<String>,
-    is_sent: bool,
+    /// For other names, the last statement that may have copied rows from there.
+    copied: HashMap<String, usize>,
+    /// The last copy into a new table, until a table that it read is taken away.
+    filling: usize,
 }
 
 impl Rebuilds {
-    pub fn follow(&mut self, sql: &str) -> Result<()> {
+    /// Says how many statements before this one must share its request.
+    pub fn follow(&mut self, sql: &str) -> Result<usize> {
         self.nesting.follow(sql);
-        let has = |keyword| tokens(sql).any(|word| word.eq_ignore_ascii_case(keyword));
+        self.last += 1;
         let table = may_start_rebuild(sql).then(|| table_after("TABLE", sql)).flatten();
         let creates = starts_with(sql, &["CREATE", "TABLE"]);
+        let mut tied = 0;
         match table {
-            Some(table) if starts_with(sql, &["DROP"]) => self.drop_table(&table)?,
+            Some(table) if starts_with(sql, &["DROP"]) => tied = self.take_away(&table)?,
             Some(table) if creates => {
-                self.own
-                    .extend((!starts_with(sql, &["CREATE", "TABLE", "IF"])).then(|| table.clone()));
+                if !starts_with(sql, &["CREATE", "TABLE", "IF"]) {
+                    self.copied.remove(&table);
+                    self.own.insert(table.clone());
+                }
                 self.created.insert(table);
             }
-            Some(table) if has("RENAME") && !self.created.contains(&table) => {
-                self.own.extend(table_after("TO", sql));
+            Some(table) => {
+                if let Some(new) = new_name(sql) {
+                    tied = self.take_away(&table)?;
+                    self.own.extend((!self.created.contains(&table)).then_some(new));
+                }
             }
-            _ => {}
+            None => {}
         }
         let changes_rows = CHANGES_ROWS.iter().any(|verb| starts_with(sql, &[verb]));
-        let fills =
-            changes_rows && table_after("INTO", sql).is_some_and(|it| self.created.contains(&it));
-        if (creates || fills) && !self.nesting.is_open() && has("FROM") {
-            self.copies.push(Copy { sources: sources(sql).collect(), is_sent: false });
+        let target = changes_rows.then(|| table_after("INTO", sql)).flatten();
+        if creates || target.is_some() {
+            self.note_copy(sql, target.is_none_or(|it| self.created.contains(&it)));
+        }
+        if !self.nesting.is_open() {
+            self.ended = self.last;
         }
         // Other rows need not share a request with a definition.
         self.may_go_on |= may_start_rebuild(sql);
-        self.may_go_on &= !self.nesting.is_open() && (self.is_copying() || !changes_rows);
-        Ok(())
+        self.may_go_on &= self.filling > self.sent || !(self.nesting.is_open() || changes_rows);
+        Ok(tied)
     }
 
-    /// Whether a copy is not sent yet, and its `DROP` may come.
-    pub fn is_copying(&self) -> bool {
-        self.copies.last().is_some_and(|copy| !copy.is_sent)
+    fn note_copy(&mut self, sql: &str, fills_new_table: bool) {
+        for source in sources(sql) {
+            if self.own.contains(&source) {
+                self.copied.remove(&source);
+            } else {
+                self.copied.insert(source, self.last);
+            }
+            if fills_new_table {
+                self.filling = self.last;
+            }
+        }
     }
 
-    fn drop_table(&mut self, table: &str) -> Result<()> {
-        let copies = self.copies.extract_if(.., |copy| copy.sources.contains(table));
-        let is_behind = copies.last().is_some_and(|copy| copy.is_sent);
+    /// Drops or renames a table. Sales that it has taken since its copy would be missing there.
+    fn take_away(&mut self, table: &str) -> Result<usize> {
+        self.own.remove(table);
+        let Some(copy) = self.copied.remove(table) else { return Ok(0) };
         ensure!(
-            self.own.remove(table) || !is_behind,
-            "table {table:?} is not dropped, as it may have changed since the script copied it; put \
-             the copy and the DROP between BEGIN and COMMIT"
+            copy > self.sent,
+            "table {table:?} stays, as it may have changed since the script copied it; put the whole \
+             rebuild between one BEGIN and COMMIT"
         );
-        Ok(())
+        if copy == self.filling {
+            self.filling = 0;
+        }
+        Ok(self.last - copy)
     }
 
     /// The statements so far are sent.
     pub fn end_piece(&mut self) {
-        self.may_go_on = false;
-        self.copies.iter_mut().rev().take_while(|it| !it.is_sent).for_each(|it| it.is_sent = true);
+        (self.may_go_on, self.sent) = (false, self.ended);
     }
 }
 
@@ -90,5 +111,19 @@ pub fn may_start_rebuild(sql: &str) -> bool {
 /// The words that may name a table which the statement reads.
 fn sources(sql: &str) -> impl Iterator<Item = String> {
     let rest = tokens(sql).skip_while(|word| !word.eq_ignore_ascii_case("FROM"));
-    rest.map(|word| unquoted(word).to_ascii_lowercase())
+    // A long script has too many values to keep.
+    let is_value =
+        |word: &str| word.starts_with(|c: char| c.is_ascii_digit()) || word.ends_with('\'');
+    let words = rest.scan(false, move |is_table, word| {
+        let may_be_name = *is_table || !is_value(word);
+        *is_table = word.eq_ignore_ascii_case("FROM");
+        Some(may_be_name.then_some(word))
+    });
+    words.flatten().map(|word| unquoted(word).to_ascii_lowercase())
+}
+
+/// The name that an `ALTER TABLE` gives to its table.
+fn new_name(sql: &str) -> Option<String> {
+    let after = tokens(sql).skip_while(|word| !word.eq_ignore_ascii_case("RENAME")).nth(1)?;
+    after.eq_ignore_ascii_case("TO").then(|| table_after("TO", sql)).flatten()
 }

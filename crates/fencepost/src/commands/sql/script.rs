@@ -27,6 +27,8 @@ pub struct Statement {
     pub sql: String,
     /// Where its first word is.
     pub line: usize,
+    /// So many statements before it must share its request.
+    pub tied: usize,
 }
 
 /// An error, and the lines of the statements that it is about.
@@ -167,8 +169,11 @@ impl Script {
 /// After how many statements a request may end, and whether the last leaves a transaction open.
 fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
     let (mut cuts, mut first_of_schema, mut has_altered) = (Vec::new(), None, false);
-    for (at, Statement { sql, .. }) in statements.iter().enumerate() {
+    for (at, Statement { sql, tied, .. }) in statements.iter().enumerate() {
         nesting.follow(sql);
+        while cuts.pop_if(|cut| *cut + tied > at).is_some() {
+            has_altered = true;
+        }
         // A note goes with the commit of its request.
         if nesting.is_open() || starts_with(sql, &["SELECT", "fencepost_note"]) {
             continue;

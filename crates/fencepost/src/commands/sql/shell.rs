@@ -91,9 +91,9 @@ impl Shell {
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
             let most = if self.rebuilds.may_go_on { REBUILD_BYTES_MAX } else { PIECE_BYTES };
-            // The last statement may be a rebuild's `DROP`, and lack its semicolon.
-            let may_drop = self.rebuilds.is_copying() && !self.partial.is_idle();
-            if (input.buffer().is_empty() && !may_drop) || bytes > most {
+            // A script's last statement may lack its semicolon, and belong with those before it.
+            let may_end = self.is_interactive || self.partial.is_idle();
+            if (input.buffer().is_empty() && may_end) || bytes > most {
                 self.rebuilds.end_piece();
                 return Ok(true);
             }
@@ -107,6 +107,7 @@ impl Shell {
 
     /// Takes a statement that ends in the last line.
     fn add(&mut self, sql: String) -> Result<()> {
+        let mut tied = 0;
         if !self.is_interactive {
             // A dump of sqlite3 has these, to make a table that SQLite makes by itself when needed.
             if starts_with(&sql, &["PRAGMA", "writable_schema", "="])
@@ -120,12 +121,12 @@ impl Shell {
                 "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
                  load the dump into a file, and use `fencepost import`"
             );
-            self.rebuilds.follow(&sql)?;
+            tied = self.rebuilds.follow(&sql)?;
         }
         let start =
             tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
         let line = (self.line + 1).saturating_sub(sql[start..].lines().count());
-        self.whole.push(Statement { sql, line });
+        self.whole.push(Statement { sql, line, tied });
         Ok(())
     }
 
