@@ -256,6 +256,17 @@ def test_nor_does_one_during_the_block_of_another_thread(tip, answer):
             ANSWERS[answer][0](db)
 
 
+def test_nor_does_a_write_that_changes_nothing_but_what_its_trigger_does(tip):
+    """A count of 0 would say that the order is there."""
+    with closing(fencepost.connect("shop", tip.node, check_same_thread=False)) as db:
+        db.executescript("""CREATE TEMP TABLE tries(n);
+            CREATE TEMP TRIGGER log BEFORE INSERT ON orders BEGIN INSERT INTO tries VALUES (1); END
+        """)
+        assert (
+            tip.before(lambda: db.execute("INSERT OR IGNORE INTO orders VALUES (7)").rowcount) == 1
+        )
+
+
 @pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])
 def test_a_lost_state_is_not_serialized(tip, factory):
     # Python gives its own error of `serialize` no code.

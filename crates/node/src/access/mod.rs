@@ -9,6 +9,8 @@ mod pass;
 mod policy;
 mod revoked;
 mod rotation;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub use gate::Gate;
