@@ -65,3 +65,21 @@ By a second reader, a model, that wrote none of the code. A verdict that changed
 | A feed of rows whose states have expired | **It was looser,** with 60 s for 10, after seed 5 had missed. The test is as it was, and passes since the search for dry runs' forks was undone. |
 | `commits_that_wait_for_compaction` | A valid new test, but not as strict as the expected failure, which allowed lanes no memory. Only `overloaded` may now end its load. |
 | A shunned hub whose log is slow | Stricter: repeated reads are delayed too. Before, it passed without its fix. |
+
+## Tests of 0.5 that are gone or renamed
+
+A third reader, a model, compared the names of all Rust and Python tests of b64e6d97 with those of 0.6. Seven are missing.
+
+| test of 0.5 | its replacement | verdict |
+|---|---|---|
+| `a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head_after_its_lease` | `a_deposed_sequencer_whose_clock_stood_still_gives_no_old_head` | Stricter. It has the same faults and the same second question after 400 ms. It also judges the first answer, which the old test threw away. |
+| `comments_and_savepoints_end_no_transaction` | `only_the_outermost_release_or_an_end_outside_a_trigger_closes_a_transaction` | As strict. `Nesting` took the place of `Control`, and has all five statements and five more cases. It does not tell a commit from a rollback, but `test_the_prompt_runs_nothing_of_a_transaction_that_has_failed` does, at a real prompt. |
+| `a_generation_that_came_back_long_after_its_successor_goes_again` | `a_generation_that_came_back_long_after_its_objects_went_goes_again` and `one_that_came_back_whole_can_be_recovered_and_expires_when_it_would_have` | Looser for a generation that is whole, with cause: a slow move of the backup looks the same. |
+| `a_change_of_schema_gives_no_rows_and_reads_none_unless_sqlite_rewrote_them` | `a_change_of_schema_gives_no_rows_and_reads_none_unless_it_adds_or_drops_a_column` | Looser for `ADD COLUMN` alone, with cause: `any_leaf_can_decide_the_rows_of_an_added_column`. |
+| `a_volume_of_few_chunks_is_warmed_from_a_sibling` | `a_volume_of_few_chunks_is_warmed_from_a_sibling_and_each_page_is_copied_about_once` | Stricter. It only gained a bound. |
+| `test_outside_a_block_no_row_rests_on_a_lost_commit` | `test_outside_a_block_no_answer_rests_on_a_lost_commit` | Stricter. Both cases are there, with four more. They must give the saved state's answer, where they had to fail. |
+| `test_nor_does_a_write_that_changes_nothing` | The case `none` of that test, and of `test_nor_does_one_during_the_block_of_another_thread` | **It was narrower,** as the cases of `execute` and of a trigger had gone. All four old cases pass, in both situations. `test_nor_does_a_write_that_changes_nothing_but_what_its_trigger_does` brings those two back. |
+
+The sixteen expected failures that went before 0.5 were each looked up once more. Fifteen are there under their old names, as the first section says. That of `wal_checkpoint` is now `test_a_note_keeps_a_checkpoint_from_running_as_a_write_to_a_file_does`.
+
+That reader also [took fixes out](fixes-taken-out.md), to see their tests fail.

@@ -7,4 +7,4 @@
 - **Test:** `test_an_r_tree_keeps_no_cell_of_it`.
 - **Cost:** One more scan of each R-tree, and a commit if it had such bytes. Through the extension, the table must be made anew.
 
-A review by a model found that a trailing comma counted as a coordinate. The test has that case now.
+A review by a model found that a trailing comma counted as a coordinate. The test has that case now, and only that case fails without the mend.

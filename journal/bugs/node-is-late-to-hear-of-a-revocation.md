@@ -9,7 +9,7 @@
   - If the node has not been running, it also refuses each use of a token as `unavailable` until it has news, for 10 s at most. That covers open sessions.
   - A node without a dialled link asks the cluster's members.
 - **Not taken:** Refusing for as long as the list is stale. A fault of that one object would then stop every sale.
-- **Tests:** `test_a_node_that_slept_through_a_revocation_saves_nothing_for_it`, `test_so_it_does_on_a_sequencer_that_cannot_read_the_list`, and those in `news.rs`. The read after an outage has none of its own.
+- **Tests:** `test_a_node_that_slept_through_a_revocation_saves_nothing_for_it`, `test_so_it_does_on_a_sequencer_that_cannot_read_the_list`, and those in `news.rs`. The read before a request has `a_request_does_not_get_in_on_a_stale_list_while_the_bucket_answers`.
 - **Cost:** Each check of a token reads the clock once more. While no node can read the list, each HTTP request with a token waits up to 500 ms.
 
 **A further cost,** measured by an independent check, by a model: while `revoked` hangs for all nodes, interactive sales on one shop fell from 14.5 a second to 1.3, and none failed. Waiting less often would let a revoked token in just after an outage, so the wait stays.

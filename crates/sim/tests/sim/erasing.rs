@@ -503,3 +503,47 @@ fn endless_large_commits_do_not_keep_an_erasure_from_its_end() {
         }
     });
 }
+
+#[test]
+fn a_parent_that_has_come_to_rest_is_swept_soon_when_its_former_fork_is_erased() {
+    let setup = Setup::nodes(2).configured(|node, config| config.sequences = node == 0);
+    trial(0, setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        open(cluster, &shop()).await;
+        fork(cluster, 0, 2).await.unwrap().unwrap();
+        assert!(matches!(erase(cluster, &[("shop", 5)]).await, Some(Holder::Fork(_))));
+        // The sweeps of that erasure end, and the next regular one is still far off.
+        sleep(ms(150_000)).await;
+        let (changes, resize) = (Changes::default(), Resize::Delete);
+        commit(cluster, Proposal { changes, resize, ..sale(&name("copy"), Lsn(1)) }).await.unwrap();
+        assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
+    });
+}
+
+#[test]
+fn slots_that_only_repeat_a_compacted_commit_go_from_an_idle_lane() {
+    let setup = Setup::nodes(2).configured(|node, config| {
+        (config.sequences, config.tuning.retention_gap) = (node == 0, ms(5000));
+        // The flush must come before the lane gives up on its puts.
+        (config.tuning.flush_gap, config.tuning.flush_gap_per_shard) = (ms(200), ms(0));
+    });
+    trial(0, setup, async |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        open(cluster, &shop()).await;
+        sleep(ms(10_000)).await;
+        // A put is late, so the next slots carry its commit too. They land after the flush began.
+        let flushes = Trap::watch(cluster, |it| touches_a_segment(Kind::Put, it));
+        let slots = Trap::new(cluster, puts_commits, |token, before| {
+            Some(if before == 0 { Fate::Late(ms(500)) } else { Fate::Held(token.clone()) })
+        });
+        commit(cluster, sale(&shop(), Lsn(5))).await.unwrap();
+        flushes.sprung().await;
+        slots.release().await;
+        let last = slots.keys().into_iter().max().unwrap();
+        assert!(last != slots.keys()[0] && cluster.store.read(&last).is_some());
+        assert_eq!(erase(cluster, &[("shop", 6)]).await, None);
+        assert_eq!(cluster.store.read(&last), None);
+    });
+}
