@@ -23,8 +23,13 @@ impl Pauses {
     /// Notes that it is running.
     pub fn tick(&mut self, now: Duration) {
         if now > std::mem::replace(&mut self.ticked_at, now) + TICK_GAP_MAX {
-            self.awake_at = now + WAKING_TIME;
+            self.wake(now);
         }
+    }
+
+    /// Takes it that a pause has lasted until `now`.
+    pub fn wake(&mut self, now: Duration) {
+        self.awake_at = now + WAKING_TIME;
     }
 
     /// Whether a pause has just ended.

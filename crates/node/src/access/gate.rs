@@ -79,7 +79,7 @@ impl Gate {
     }
 
     /// Reads at once if its news is stale, so that no request gets in before that after an outage.
-    async fn catch_up(&self, keys: &Keys) {
+    pub(crate) async fn catch_up(&self, keys: &Keys) {
         let read = || async {
             let (_, identity) =
                 tokio::join!(self.policy.read_list(), Identity::load(&self.policy.store));

@@ -34,8 +34,13 @@ impl News {
         }
     }
 
+    /// A node that hears nothing at all is as good as paused. What it let in would wait for the end of
+    /// the outage, and be saved then. One object that cannot be read stops no sale.
     pub fn tick(&mut self, now: Duration) {
         self.pauses.tick(now);
+        if now > self.listed_at.max(self.identified_at).max(self.heard_of) + OVERDUE {
+            self.pauses.wake(now);
+        }
     }
 
     /// A peer has answered with news of that `age`.
@@ -56,7 +61,7 @@ impl News {
         self.age(now) > NOTICE
     }
 
-    /// Whether that may be only because the node has not been running.
+    /// Whether that may be only because the node has been paused or cut off.
     pub fn has_overslept(&self, now: Duration) -> bool {
         self.is_stale(now) && self.pauses.is_waking(now)
     }
@@ -64,13 +69,19 @@ impl News {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
-    /// The seconds in which it refuses tokens, if it runs in these and gets no news.
-    fn refusing(seconds: impl Iterator<Item = u64>) -> Vec<u64> {
+    /// The seconds in which it refuses tokens, if it runs in these and never gets the list. It reads
+    /// the identity except in an `outage`.
+    fn refusing(seconds: impl Iterator<Item = u64>, outage: Range<u64>) -> Vec<u64> {
         let mut news = News::read_at(Duration::ZERO);
         Vec::from_iter(seconds.filter(|second| {
             let now = Duration::from_secs(*second);
+            if second % 5 == 0 && !outage.contains(second) {
+                news.identified_at = now;
+            }
             let refuses = news.has_overslept(now);
             news.tick(now);
             refuses
@@ -78,9 +89,10 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_is_cut_off_keeps_its_last_list_except_just_after_a_pause() {
-        assert!(refusing(0..60).is_empty());
-        assert_eq!(refusing((0..3).chain(20..60)), Vec::from_iter(20..30));
+    fn a_node_keeps_its_last_list_except_around_a_pause_or_an_outage() {
+        assert!(refusing(0..60, 0..0).is_empty());
+        assert_eq!(refusing((0..3).chain(20..60), 0..0), Vec::from_iter(20..30));
+        assert_eq!(refusing(0..60, 1..30), Vec::from_iter(11..39));
     }
 
     #[test]

@@ -183,15 +183,15 @@ impl Policy {
     }
 
     /// The same for the use of a volume or a consumer, which a node without tokens allows only while
-    /// it can tell that none has been issued. One that wakes from a pause must first have news.
+    /// it can tell that none has been issued. One that was paused or cut off must first have news.
     pub fn check_use(&self, grant: &Grant) -> Result<()> {
         self.check(grant)?;
         if grant.is_tokenless() && self.has_lapsed() {
             return Err(lapsed());
         }
         if !grant.is_tokenless() && self.news.read().has_overslept(self.now()) {
-            let why =
-                "this node was paused, and has yet to hear which tokens have ended; try again";
+            let why = "this node was paused or cannot read its object store, and has yet to hear \
+                       which tokens have ended; try again, or use another node";
             return Err(Error::Unavailable(why.into()));
         }
         Ok(())

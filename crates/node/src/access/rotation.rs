@@ -32,33 +32,49 @@ const STORE_TICK: Duration = Duration::from_secs(1);
 /// Makes a new secret, and waits until the nodes know it. Gives the time at which all earlier ones
 /// have retired.
 pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Result<Timestamp> {
-    await_known(before, later_time(store).await?).await;
-    let now = later_time(store).await?;
-    let secret: [u8; 32] = rand::random();
-    let known_at = after(now, NOTICE + STORE_TICK);
-    let retires_at = after(known_at, overlap);
-    let replace = Identity::change(store, |identity| {
-        // An earlier put may have won unseen.
-        if identity.secret != secret {
-            let secret = std::mem::replace(&mut identity.secret, secret);
-            let rotation = &mut identity.rotation.0;
-            rotation.former.push(FormerSecret { secret, retires_at });
-            (rotation.count, rotation.known_at) = (rotation.count + 1, known_at);
-            retire_by(identity, retires_at, now);
+    let mut before = before.clone();
+    loop {
+        await_known(&before, later_time(store).await?).await;
+        let now = later_time(store).await?;
+        let secret: [u8; 32] = rand::random();
+        let known_at = after(now, NOTICE + STORE_TICK);
+        let retires_at = after(known_at, overlap);
+        let replace = Identity::change(store, |identity| {
+            // An earlier put may have won unseen, or that of another rotation.
+            if identity.secret == before.secret {
+                let secret = std::mem::replace(&mut identity.secret, secret);
+                let rotation = &mut identity.rotation.0;
+                rotation.former.push(FormerSecret { secret, retires_at });
+                (rotation.count, rotation.known_at) = (rotation.count + 1, known_at);
+                retire_by(identity, retires_at, now);
+            }
+        });
+        before = replace.await?;
+        if before.secret == secret {
+            sleep(NOTICE).await;
+            return Ok(retires_at);
         }
-    });
-    replace.await?;
-    sleep(NOTICE).await;
-    Ok(retires_at)
+    }
 }
 
 /// Ends the overlap, and waits until the nodes know that. The former secrets are taken out of the
 /// identity, so no clock has a say.
 pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
-    await_known(before, later_time(store).await?).await;
-    Identity::change(store, |identity| identity.rotation.0.former.clear()).await?;
-    sleep(LAST_USE).await;
-    Ok(())
+    let mut before = before.clone();
+    loop {
+        await_known(&before, later_time(store).await?).await;
+        let secret = before.secret;
+        let clear = Identity::change(store, |identity| {
+            if identity.secret == secret {
+                identity.rotation.0.former.clear();
+            }
+        });
+        before = clear.await?;
+        if before.secret == secret {
+            sleep(LAST_USE).await;
+            return Ok(());
+        }
+    }
 }
 
 /// Waits until the nodes accept a token of this identity's secret.
@@ -79,4 +95,39 @@ fn retire_by(identity: &mut Identity, latest: Timestamp, now: Timestamp) {
 
 fn after(time: Timestamp, span: Duration) -> Timestamp {
     Timestamp(time.0 + span.as_micros() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use fencepost_bucket::{MemoryBucket, VirtualHost};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn no_command_builds_on_a_secret_that_a_rival_has_just_made() {
+        for retires in [false, true] {
+            let host = Arc::new(VirtualHost::new(0));
+            let store = Store::new(Arc::new(MemoryBucket::default()), host);
+            let (before, overlap) = (Identity::establish(&store).await.unwrap(), 100 * NOTICE);
+            let second = async {
+                sleep(STORE_TICK).await;
+                match retires {
+                    true => retire(&store, &before).await.unwrap(),
+                    false => drop(rotate(&store, &before, overlap).await.unwrap()),
+                }
+            };
+            let secrets = async || {
+                let rotation = Identity::load(&store).await.unwrap().unwrap().rotation.0;
+                (rotation.count, rotation.former.len())
+            };
+            let look = async {
+                sleep(NOTICE).await;
+                assert_eq!(secrets().await, (1, 1));
+            };
+            tokio::join!(rotate(&store, &before, overlap), second, look).0.unwrap();
+            assert_eq!(secrets().await, if retires { (1, 0) } else { (2, 2) });
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Carries revocations and retirements to a node that cannot read the bucket.
 //!
 //! Such a node still commits, and reads new commits, over its links. So it asks the nodes at their
-//! other ends which tokens have ended. One without links can serve only what it has cached.
+//! other ends which tokens have ended. One that hears nothing refuses all tokens.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,20 +22,29 @@ pub async fn hear_of_ended_tokens(
 ) {
     for turn in 0.. {
         tokio::time::sleep(ASK_GAP).await;
-        if gate.is_behind()
-            && let Some(peer) = network.linked_peer(turn).or_else(|| other_member(&*service, turn))
-        {
-            let (network, gate, keys) = (network.clone(), gate.clone(), keys.clone());
+        if gate.is_behind() {
+            let (network, service) = (network.clone(), service.clone());
+            let (gate, keys) = (gate.clone(), keys.clone());
             tokio::spawn(async move {
-                let asked_at = gate.now();
-                let answer = network.post(ENDED_ROUTE, &peer, Bytes::new(), patience(&[])).await;
-                answer.map(|answer| gate.hear(&keys, asked_at, &answer))
+                let ask = async |peer: Option<Arc<str>>| {
+                    let (peer, asked_at) = (peer?, gate.now());
+                    let answer = network.post(ENDED_ROUTE, &peer, Bytes::new(), patience(&[]));
+                    answer.await.ok().map(|answer| gate.hear(&keys, asked_at, &answer))
+                };
+                let peers = async {
+                    if ask(network.linked_peer(turn)).await.is_none() {
+                        ask(other_member(&*service, turn)).await;
+                    }
+                };
+                // Open sessions pass the gate no more, and must go on soon after an outage.
+                tokio::join!(peers, gate.catch_up(&keys));
             });
         }
     }
 }
 
-/// For the sequencer of all lanes, which has dialled no link itself.
+/// For the sequencer of all lanes, which has dialled no link itself, and for a node whose sequencer is
+/// of release 0.5.
 fn other_member(service: &dyn Service, turn: usize) -> Option<Arc<str>> {
     let mut status = service.status();
     status.members.retain(|member| member.address != status.address);

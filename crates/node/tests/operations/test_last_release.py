@@ -9,6 +9,7 @@ import time
 from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection
 from pathlib import Path
+from unittest.mock import patch
 
 import pyarrow.parquet as pq
 import pytest
@@ -170,6 +171,27 @@ def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
     cluster.s3("PUT", key, twin.s3("GET", other))
     with pytest.raises(AssertionError, match="does not fit its history"):
         run(cluster, binary, "backup", "--to", "s3://test/vault")
+
+
+def test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended(
+    start_cluster, end_tokens
+):
+    cluster = start_cluster(nodes=1, release=OLD)
+    leaked = cluster.run("token", "--all").strip()
+    cluster.release = cluster.store.binary
+    cluster.add_node("--no-lanes")
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="edge"):
+        cluster.add_node("--no-lanes")
+
+    def is_refused():
+        with closing(HTTPConnection("127.0.0.1", cluster.nodes[2].port)) as edge:
+            edge.request("GET", "/v1/volumes", headers={"Authorization": f"Bearer {leaked}"})
+            return edge.getresponse().status == 401
+
+    assert not is_refused()
+    cluster.set_store_faults({"kind": "outage", "client": "edge"})
+    end_tokens(cluster, "--revoke", leaked)
+    assert is_refused()
 
 
 def test_erase_waits_for_the_upgrade(start_cluster, binary):

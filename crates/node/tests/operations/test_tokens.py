@@ -196,6 +196,24 @@ def test_so_it_does_on_a_sequencer_that_cannot_read_the_list(start_cluster, end_
     eventually(lambda: post(sequencer, SQL, {"requests": []}, leaked) == 401)
 
 
+def test_a_commit_that_waits_out_an_outage_is_not_saved_for_a_token_that_ended_in_it(
+    start_cluster, end_tokens, eventually
+):
+    cluster = start_cluster(nodes=1)
+    [node], leaked = cluster.nodes, cluster.run("token", "--volume", "shop", "--write").strip()
+    other = cluster.run("token", "--all", "--write").strip()
+    cluster.set_store_faults({"kind": "outage", "client": "test"})
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="operator"):
+        end_tokens(cluster, "--revoke", leaked)
+    with ThreadPoolExecutor(8) as pool:
+        sales = [
+            time.sleep(0.2) or pool.submit(post, node, COMMITS, COMMIT, leaked) for _ in range(8)
+        ]
+        cluster.set_store_faults()
+    assert {sale.result() for sale in sales} <= {401, 503}
+    eventually(lambda: post(node, COMMITS, COMMIT, other) == 200)
+
+
 def test_a_node_that_slept_through_a_revocation_saves_nothing_for_it(
     start_cluster, end_tokens, eventually
 ):
