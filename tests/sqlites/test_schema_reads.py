@@ -1,6 +1,7 @@
 """What SQLite answers from its copy of the schema, with no lock, is a read like any other."""
 
 import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -44,6 +45,15 @@ def test_a_pragma_knows_of_a_new_table(commands, till, pragma):
     assert till.execute(f"PRAGMA {pragma}").fetchall()
 
 
+def test_so_it_does_beside_a_main_database_that_is_no_volume(commands, extension, cluster, volume):
+    commands.values(STOCK)
+    with closing(sqlite3.connect(":memory:", uri=True)) as db:
+        db.execute("ATTACH ? AS shop", [fencepost.sqlite_uri(volume, cluster.urls)])
+        db.execute("SELECT * FROM stock").fetchall()
+        commands.values("CREATE INDEX i ON stock(id)")
+        assert db.execute("PRAGMA index_info(i)").fetchall() == [(0, 0, "id")]
+
+
 def miss(till):
     with pytest.raises(sqlite3.OperationalError, match="no such table"):
         till.execute("SELECT * FROM stock")
@@ -70,6 +80,15 @@ def test_a_missed_table_stays_missing_in_other_transactions(commands, till, clus
     assert till.execute("PRAGMA query_only").fetchall() == [(way == "query_only",)]
     till.commit()
     assert till.execute("SELECT * FROM stock").fetchall() == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing keeps the mark")
+def test_nor_does_a_savepoint_find_it_with_temporary_tables_in_memory(commands, till):
+    till.executescript("CREATE TABLE sales(item); PRAGMA temp_store = MEMORY; SAVEPOINT probe")
+    miss(till)
+    till.execute("ROLLBACK TO probe")
+    commands.values(STOCK)
+    miss(till)
 
 
 @pytest.mark.parametrize("build", BUILDS)
