@@ -17,8 +17,13 @@
 - **Attempt:** My first version refused the write lock. SQLite then calls its busy handler, whose count each of the extension's own statements resets, so it tried for ever.
 - **A review of the fix,** by another model, found a stale read: a second volume's mark had the number of one that was rolled back. No number now comes twice.
 - **Tests:** `tests/sqlites/test_schema_reads.py`.
-- **Open, as on a file:** There is no mark with `query_only`, and a `ROLLBACK TO` or another volume's mark ends it. A main database that is no volume hides those pragmas.
-  Errors such as "has 2 columns" and "duplicate column name" come from the parsed schema with no call to a VFS. Expected to fail: `test_no_error_comes_from_an_old_schema`.
+- **Second fix:** That review also showed that there was no mark with `query_only`, and that a `ROLLBACK TO` or another volume's mark ended it. The extension now lifts `query_only` for its one write.
+  And the mark includes the random nonce in the header of the temporary database's journal, which lasts as long as the transaction. The test is `test_a_missed_table_stays_missing_in_other_transactions`.
+  A main database that is no volume hid those pragmas, so the extension's authorizer now hears them: `test_so_it_does_beside_a_main_database_that_is_no_volume`.
+- **Open, as on a file:** With temporary tables in memory, a `ROLLBACK TO` or another volume's mark still ends the mark. A newer SQLite draws no nonce there, so trusting it could hold a later transaction back, which is worse.
+  Expected to fail: `test_nor_does_a_savepoint_find_it_with_temporary_tables_in_memory`. The program's own authorizer can refuse the mark, and hides those pragmas beside a main database that is no volume.
+  [Other errors from an old schema](error-from-an-old-schema.md) have their own entry.
+- **Cost:** A miss under `query_only` has the connection's statements prepared again.
 
 ## The other lead of that run
 

@@ -9,4 +9,4 @@
 - **Second fix:** A bare container has no `dd` at all. There Python's own interpreter does the reading. The test is `test_python_imports_on_a_system_that_has_no_tools`.
   Reading in the process itself would drop its locks again.
 - **Third fix:** Two ways to read needed a search and a fallback, so now only the interpreter reads. An import of 100 MB took 1.8 s against 0.6 s with `dd`, in one run.
-  A frozen program that ships no interpreter gets `FileNotFoundError`, and must use `fencepost import`.
+- **Fourth fix:** That gave a frozen program, which ships no interpreter, `FileNotFoundError`. It now uses `/bin/dd`. The test is that one's case `frozen`. With neither program, use `fencepost import`.

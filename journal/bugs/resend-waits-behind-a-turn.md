@@ -5,6 +5,7 @@
 - **Cause:** The client sent its writes again as a plain commit. That waited for the turn, and only an LSN or a conflict ends a doubt.
 - **Fix:** The client first takes a turn of its own, and a wait for that leaves no doubt. If the first turn has only lapsed, the sequencer refuses a strict commit of it for good after its 6 s, by a recall.
 - **Test:** `test_a_commit_that_waits_behind_the_next_turn_is_not_in_doubt`, `the_commit_of_a_lapsed_turn_is_refused_for_good_if_the_next_turn_lasts`.
+  The first took 123 s, which was no hang. Its rival was on the till's own node, and so waited for the till's open transaction to use up its `turn` of 120 s. On another node it takes 4 s, and still fails on 0.5.
 - **Not chosen:** To let the resend pass the turn. That fails the other till, which has done nothing wrong.
 - **Second fix:** That left out commits that list their reads, as a later commit need not conflict with those. If one was made on a tip, the sequencer now bars that attempt for its whole tenure, up to 256 for a volume.
   A rerun with the same id has another turn, and passes. The test is `so_is_one_that_lists_its_reads_although_later_commits_leave_those_alone`.

@@ -7,6 +7,7 @@
 - **Test:** `python/tests/test_connect_signals.py` raises at each step in turn at which Python can run a handler. Its three tests of that failed without the fix.
 - **Attempts and wrong guesses:** The connection cannot tell by itself: an open transaction looks the same under a block that was left and under one that goes on. Nor can any `try` in `__exit__`.
   An independent test of the fix, by a model, found that `ExitStack.pop_all()` drops that object on purpose. The block was rolled back in silence, and its second half was saved.
+  Python 3.15's `ExitStack` finds `__exit__` in another way, and `test_a_stack_that_is_dropped_loses_nothing_in_silence` failed there until that was known too.
   Such a block now goes on. A block inside it is refused, since a stack that was cut short looks the same. A block that never began also made the guard forget earlier reads.
 - **Cost:** None that showed: a block with a read and a write took 1.1-1.2 ms of CPU before and after, in two runs on a busy machine. It relies on CPython's counting of references.
 

@@ -12,7 +12,6 @@
 | With `unsaved=1`, a rollback does not tell that its reads are lost. | SQLite ignores every code from a file during a rollback and a close. The extension's `sqlite3_interrupt` there fails only later statements. | `test_another_driver_hears_of_the_loss_before_it_closes` |
 | Connections fail after [an import in another encoding](import-in-another-encoding-stops-connections.md). | SQLite never changes a connection's encoding. | `test_a_connection_goes_on_in_another_encoding` |
 | With `autocommit=False`, writes fail after [a failed commit](autocommit-off-ends-with-a-lost-commit.md). | SQLite keeps a transaction only after a code that invites a second commit, which can never succeed. | `test_a_lost_commit_leaves_its_transaction_for_the_driver_to_end` |
-| [`fencepost_error()`](cause-cannot-be-asked-for.md) fails in an outage, on a volume without a table. | SQLite 3.54 loads the schema before it calls any function. | `test_the_cause_of_a_failure_can_be_asked_for_while_no_node_answers` |
 
-Four were run again on a local file, with Python 3.12 and SQLite 3.54.1. Beside a reader, an insert gave its row, no error, and saved nothing. A block that raised kept the row that another thread had committed.
-A stock of 10, raised by 100 and lowered by one, became 9. And a new connection's `SELECT 1` failed while the file was locked.
+Three were run again on a local file, with Python 3.12 and SQLite 3.54.1. Beside a reader, an insert gave its row, no error, and saved nothing. A block that raised kept the row that another thread had committed.
+A stock of 10, raised by 100 and lowered by one, became 9.

@@ -5,9 +5,9 @@ to end its block. But a `with` statement looks `__exit__` up before it calls `__
 what it found as it ends, however that is. So each gets an object of its own, and a block lasts no
 longer than that object.
 
-An `ExitStack` looks `__exit__` up on the class, or from 3.15 through `inspect`. It may also drop that
-on purpose, for other code to end the block. So its block goes on, but no other may begin inside it
-and pass for saved.
+An `ExitStack` looks `__exit__` up on the class, or from 3.15 through `inspect`. It may also drop
+that on purpose, for other code to end the block. So its block goes on, but no other may begin
+inside it and pass for saved.
 
 A generator may wait at a `yield` inside its block, and be dropped there with no error. What the
 loop over it does meanwhile is not inside that block, unless the generator is a context manager's.

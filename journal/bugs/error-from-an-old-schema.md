@@ -1,0 +1,16 @@
+# Errors came from an old schema (open for plain drivers)
+
+- **Found by:** a review of [the fix for a missed table](missing-table-is-no-read.md), by a model.
+- **How it showed:** After another connection had changed the schema, a valid statement got "duplicate column name", "index already exists" or "has 2 columns but 3 values", and again at each retry. Migrations take the first two for "done".
+- **Cause:** SQLite checks its copy of the schema only for a few errors, such as "no such table". It does the same on a file.
+- **Fix:** If SQLite refuses to prepare a statement, `fencepost.connect` has it check the schema, and tries once more. For `executemany` and scripts, which cannot be tried again, it checks first.
+  The check is a query of a table that does not exist. That keeps no snapshot, so a sale in between fails no transaction.
+- **Tests:** `python/tests/test_connect_schemas.py`.
+- **Cost:** One more request to a node for a refused statement, and three for a missing table. One more for each script that names a table. `executemany` parses its statement twice.
+
+## Plain drivers
+
+- **Open:** For "duplicate column name", SQLite calls no VFS and no authorizer before it fails. Expected to fail: `test_no_error_comes_from_an_old_schema` in `tests/sqlites/test_schema_reads.py`.
+- **Attempt, undone:** The one way to be asked is that SQLite has no copy. So the extension had it drop the schema at the end of each transaction, and that test passed.
+  But a refused statement loads the schema and never runs, so the next error was stale as before. A query among 100 tables took 7.1 ms against 3.4, in one run on a busy machine.
+  And `test_a_deferred_transaction_that_keeps_trying_gets_through` failed.
