@@ -126,3 +126,11 @@ def test_misuse_is_a_value_error(client, volume, misuse):
         client.transact(volume, misuse)
     assert isinstance(raised.value, fencepost.Error)
     assert list(client.volumes(volume)) == []
+
+
+def test_an_async_function_is_refused(client, volume):
+    async def sell(tx):
+        count_up(tx)
+
+    with pytest.raises(fencepost.Invalid, match="cannot be async"):
+        client.transact(volume, sell)

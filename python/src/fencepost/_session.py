@@ -1,5 +1,6 @@
 """Running a transaction's function over a Session stream, until one run holds."""
 
+import inspect
 import itertools
 import queue
 import threading
@@ -10,7 +11,7 @@ from contextlib import closing
 from typing import Any, TypeVar
 
 from ._commit import MESSAGE_BYTES_MAX, plain
-from ._errors import INTERRUPTS, Conflict, Error, OutcomeUnknown, Unreachable, from_failure
+from ._errors import INTERRUPTS, Conflict, Error, Invalid, OutcomeUnknown, Unreachable, from_failure
 from ._nodes import Node, Nodes, Patience
 from ._transaction import Transaction
 from ._values import MESSAGE_PAGES_MAX, Committed, in_messages
@@ -152,4 +153,7 @@ def _call(
             raise failure
 
         return fail, None
+    if inspect.iscoroutine(value):
+        value.close()
+        raise Invalid("a transaction's function cannot be async; use asyncio.to_thread")
     return lambda: value, transaction._commit(volume)
