@@ -394,18 +394,26 @@ impl Pipeline<'_> {
 
     /// Lets nothing commit until the client has given up the transaction that never began. A request
     /// that begins another and goes on shows that too. A lone BEGIN may be its driver's own.
-    fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Failure> {
+    fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Stop> {
         let (sql, is_open) = (statement.sql(), !self.session.connection.is_autocommit());
         if !is_rollback(&sql) && (!is_open || self.session.goes_on) {
             let frames = is_commit(&sql) || starts(&sql, &["SAVEPOINT"]);
-            return if frames || (statement.writes() && !starts(&sql, &["BEGIN"])) {
-                Err(Failure::never_began())
+            if !frames && (!statement.writes() || starts(&sql, &["BEGIN"])) {
+                return Ok(());
+            }
+            return Err(if self.stream.settings.was_aborted {
+                let message = "an earlier statement's error has rolled this transaction back; \
+                               send ROLLBACK";
+                Stop::statement("SQLITE_ABORT_ROLLBACK", message)
             } else {
-                Ok(())
-            };
+                Failure::never_began().into()
+            });
         }
-        self.stream.settings.lacks_begin = false;
-        if is_open { Ok(()) } else { self.session.connection.begin() }
+        (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (false, false);
+        if !is_open {
+            self.session.connection.begin()?;
+        }
+        Ok(())
     }
 
     fn step_to_end(

@@ -118,6 +118,8 @@ pub struct Settings {
     pub(crate) has_had_writer: bool,
     /// Whether its client may believe in a transaction, as the request that began one was refused.
     pub(crate) lacks_begin: bool,
+    /// Whether that is instead because a statement's error has rolled it back.
+    pub(crate) was_aborted: bool,
     pub(crate) last_insert_rowid: i64,
     /// It is not serialized with the rest. See [`Baton::changes`].
     pub(crate) changes: (u64, u64),
@@ -129,6 +131,7 @@ impl Settings {
         defers_keys: false,
         has_had_writer: false,
         lacks_begin: false,
+        was_aborted: false,
         last_insert_rowid: 0,
         changes: (0, 0),
     };
@@ -141,6 +144,7 @@ impl From<(u8, i64)> for Settings {
             defers_keys: flags & 2 != 0,
             has_had_writer: flags & 4 != 0,
             lacks_begin: flags & 8 != 0,
+            was_aborted: flags & 16 != 0,
             last_insert_rowid,
             changes: (0, 0),
         }
@@ -152,7 +156,8 @@ impl From<Settings> for (u8, i64) {
         let flags = u8::from(settings.foreign_keys)
             | u8::from(settings.defers_keys) << 1
             | u8::from(settings.has_had_writer) << 2
-            | u8::from(settings.lacks_begin) << 3;
+            | u8::from(settings.lacks_begin) << 3
+            | u8::from(settings.was_aborted) << 4;
         (flags, settings.last_insert_rowid)
     }
 }

@@ -35,6 +35,21 @@ test("a batch is saved whole or not at all", async () => {
   assert.equal(await tea(other), 99);
 });
 
+test("nothing of a transaction is saved after SQLite has rolled it back", async () => {
+  const twin = "INSERT OR ROLLBACK INTO stock VALUES ('tea', 1)";
+  const [duplicate, undone] = [{ code: /SQLITE_CONSTRAINT/ }, { code: /SQLITE_ABORT/ }];
+  for (const awaitsEach of [true, false]) {
+    const transaction = await db.transaction("write");
+    await transaction.execute(sell);
+    const refused = assert.rejects(transaction.execute(twin), duplicate);
+    if (awaitsEach) await refused;
+    await Promise.all([refused, assert.rejects(transaction.execute(sell), undone)]);
+    await transaction.rollback();
+  }
+  await assert.rejects(db.batch([sell, twin, sell], "write"), duplicate);
+  assert.equal(await tea(other), 99);
+});
+
 test("a batch with an id applies once", async () => {
   const { id } = (await db.execute("SELECT fencepost_new_id() AS id")).rows[0];
   const sale = [{ sql: "SELECT fencepost_id(?)", args: [id] }, "INSERT INTO stock VALUES ('once', 1)"];
