@@ -89,6 +89,8 @@ pub struct Tuning {
     pub small_pages: u32,
     /// The most that the queue of fetches lets be in flight.
     pub fetch_bytes_max: usize,
+    /// The memory that a node's lanes have beside their part of the cache.
+    pub lanes_own_bytes: usize,
     /// The least time between two checkpoints of a volume's cache.
     pub checkpoint_gap: Duration,
     /// A replica that nobody uses for this long is dropped.
@@ -119,6 +121,7 @@ impl Default for Tuning {
             chunk_pages: 1024,
             small_pages: 256,
             fetch_bytes_max: 256 << 20,
+            lanes_own_bytes: 192 << 20,
             checkpoint_gap: Duration::from_secs(20),
             replica_idle: Duration::from_secs(3600),
             replicas_min: 32 << 10,

@@ -68,6 +68,7 @@ impl Engine {
         let host = store.host().clone();
         let (stopping, mailboxes, twins, lateness, ticks) = Default::default();
         let env = Arc::new(Env {
+            volume_tables: crate::lanes::volume_tables(&config),
             config,
             host,
             store,

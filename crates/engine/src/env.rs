@@ -22,6 +22,8 @@ pub struct Env {
     pub cache: Arc<Budget>,
     /// Counts the lanes that share this node's memory.
     pub lanes_here: TaskTracker,
+    /// The memory for their tables of volumes.
+    pub volume_tables: Arc<Budget>,
     pub stopping: AtomicBool,
     pub mailboxes: Mailboxes,
     pub twins: Twins,

@@ -9,7 +9,8 @@ use fencepost_service::{At, Service, Transaction};
 use tokio::time::{Instant, sleep};
 
 use crate::ids::Ids;
-use crate::limits::RUN_TIME_MAX;
+use crate::limits::{RUN_TIME_MAX, node_bytes_max};
+use crate::sqlite::memory::Charge;
 
 /// How often a request that keeps its turn looks whether the state under it has been saved.
 const LOOK_GAP: Duration = Duration::from_millis(10);
@@ -42,9 +43,16 @@ pub struct Turn {
     pub unsaved: Vec<Arc<Commit>>,
     /// Whether its state is known to have every commit acknowledged before its request began.
     pub is_current: bool,
+    /// Counts the commits that its transaction keeps, even once they are saved.
+    _kept: Charge,
 }
 
 impl Turn {
+    /// For its last question, behind which many other turns may follow and keep the same commits.
+    pub fn into_transaction(self) -> Box<dyn Transaction> {
+        self.transaction
+    }
+
     pub fn tenure(&self) -> Option<Tenure> {
         self.transaction.base().tip.map(|tip| tip.tenure)
     }
@@ -57,7 +65,11 @@ impl Source {
         let (ends_at, durable) = (Instant::now() + RUN_TIME_MAX, since.durable);
         let mut unsaved = since.commits;
         unsaved.retain(|commit| commit.lsn() > durable);
-        let turn = Turn { transaction, state: head, ends_at, durable, unsaved, is_current: false };
+        // They are others' commits, so they leave it room to run. Without room, its SQL is refused.
+        let (bytes, mut _kept) = (unsaved.iter().map(|it| it.weight_bytes()), Charge::default());
+        _kept.add(bytes.sum::<usize>().min(node_bytes_max() / 2));
+        let turn =
+            Turn { transaction, state: head, ends_at, durable, unsaved, is_current: false, _kept };
         Ok(Self { head, turn: Some(turn) })
     }
 

@@ -40,6 +40,7 @@ use crate::transport::{FromLane, Hello, Pipe, ToLane};
 use crate::waiting::wait_for;
 pub use departure::Departure;
 use fitness::Fitness;
+pub use memory::volume_tables;
 use retention::Retention;
 pub use roots::identity_damage;
 pub use running::Running;

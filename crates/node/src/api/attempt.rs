@@ -1,7 +1,7 @@
 //! Transactions.
 
 use std::task::{Context, Poll, ready};
-use std::{num::NonZeroU64, pin::Pin, sync::Arc, time::Duration};
+use std::{num::NonZeroU64, pin::Pin, time::Duration};
 
 use fencepost_core::{
     Base, CommitId, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::{Caller, kept::Bundle, read_bytes, settle};
+use super::{Caller, kept::Claim, read_bytes, settle};
 use crate::bounds::{SMALL_BYTES_MAX, Ticket};
 use crate::observe::Operation;
 
@@ -28,7 +28,7 @@ pub struct Attempt {
     /// Set if its client asked for a turn, and so may be unable to run it again.
     _turn: Option<TaskTrackerToken>,
     /// Counts the commits that it keeps.
-    held: Mutex<Vec<Arc<Bundle>>>,
+    held: Mutex<Vec<Claim>>,
 }
 
 /// How an attempt ended.

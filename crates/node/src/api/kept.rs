@@ -1,7 +1,9 @@
 //! Counts the commits that open attempts keep, which their clients may do for minutes.
 //!
-//! Attempts on one volume often keep the same commits. Each counts once, for the client that had it first.
+//! Attempts on one volume often keep the same commits. Each counts once, for one of the clients
+//! that keep it. When that one lets go, it counts for another.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use fencepost_core::{Commit, Result};
@@ -18,19 +20,34 @@ const UNCOUNTED_BYTES_MAX: usize = 4 << 10;
 pub struct KeptCommits(Mutex<FxHashMap<usize, Weak<Bundle>>>);
 
 /// Commits that count together, until no attempt has this any more.
-pub struct Bundle {
+struct Bundle {
     all: Arc<KeptCommits>,
     commits: Vec<Arc<Commit>>,
-    _ticket: Ticket,
+    bytes: usize,
+    keepers: Mutex<Keepers>,
+}
+
+#[derive(Default)]
+struct Keepers {
+    /// By their claims' numbers.
+    clients: BTreeMap<u64, Arc<Client>>,
+    /// The claim for which it counts. There is none if its heir found no room.
+    payer: Option<(u64, Ticket)>,
+}
+
+/// One attempt's part in a [`Bundle`].
+pub struct Claim {
+    bundle: Arc<Bundle>,
+    number: u64,
 }
 
 impl KeptCommits {
-    /// Adds to an attempt's `bundles`, so that they cover what it has `held`.
+    /// Adds to an attempt's `claims`, so that they cover what it has `held`.
     pub fn cover(
         self: &Arc<Self>,
         held: [&[Arc<Commit>]; 2],
-        bundles: &mut Vec<Arc<Bundle>>,
-        client: &Client,
+        claims: &mut Vec<Claim>,
+        client: &Arc<Client>,
     ) -> Result<()> {
         let held = held.into_iter().flatten();
         if weight_bytes(held.clone()) <= UNCOUNTED_BYTES_MAX {
@@ -39,9 +56,10 @@ impl KeptCommits {
         let (all, mut commits) = (&mut *self.0.lock(), Vec::new());
         for commit in held {
             let counted = all.get(&address(commit));
-            if !bundles.iter().any(|own| counted.map(Weak::as_ptr) == Some(Arc::as_ptr(own))) {
+            let is_it = |own: &Claim| counted.map(Weak::as_ptr) == Some(Arc::as_ptr(&own.bundle));
+            if !claims.iter().any(is_it) {
                 match counted.and_then(Weak::upgrade) {
-                    Some(bundle) => bundles.push(bundle),
+                    Some(bundle) => claims.push(Claim::new(bundle, client)),
                     None => commits.push(commit.clone()),
                 }
             }
@@ -51,12 +69,44 @@ impl KeptCommits {
         // They are other writers' commits, so this client must never hear that they are too large.
         let bytes = weight_bytes(commits.iter()).min(client.budgets().streams / 2);
         if bytes > UNCOUNTED_BYTES_MAX {
-            let _ticket = client.stream(bytes)?;
-            let bundle = Arc::new(Bundle { all: self.clone(), commits, _ticket });
+            let keepers = Keepers { payer: Some((0, client.stream(bytes)?)), ..Keepers::default() };
+            let keepers = keepers.into();
+            let bundle = Arc::new(Bundle { all: self.clone(), commits, bytes, keepers });
             all.extend(bundle.commits.iter().map(|it| (address(it), Arc::downgrade(&bundle))));
-            bundles.push(bundle);
+            claims.push(Claim::new(bundle, client));
         }
         Ok(())
+    }
+}
+
+impl Claim {
+    fn new(bundle: Arc<Bundle>, client: &Arc<Client>) -> Self {
+        let mut keepers = bundle.keepers.lock();
+        let number = keepers.clients.last_key_value().map_or(0, |(last, _)| last + 1);
+        keepers.clients.insert(number, client.clone());
+        keepers.charge(bundle.bytes);
+        drop(keepers);
+        Self { bundle, number }
+    }
+}
+
+impl Keepers {
+    /// If nobody pays, the newest does, as it will likely stay longest.
+    fn charge(&mut self, bytes: usize) {
+        if self.payer.is_none()
+            && let Some((number, client)) = self.clients.last_key_value()
+        {
+            self.payer = client.stream(bytes).ok().map(|ticket| (*number, ticket));
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let keepers = &mut *self.bundle.keepers.lock();
+        keepers.clients.remove(&self.number);
+        drop(keepers.payer.take_if(|(number, _)| *number == self.number));
+        keepers.charge(self.bundle.bytes);
     }
 }
 

@@ -137,6 +137,23 @@ async fn commits_that_attempts_share_are_counted_once() {
 }
 
 #[tokio::test]
+async fn shared_commits_still_count_when_the_client_that_had_them_first_is_closed() {
+    let node = Node::within(Budgets::LEAST, None, "");
+    let open = async || Session::open(node.grpc().await).await.unwrap();
+    let begin =
+        |name: &str| Kind::Begin(proto::Begin { volume: name.into(), ..Default::default() });
+    let (mut leaker, mut till, mut newcomer) = (open().await, open().await, open().await);
+    assert!(leaker.failures(1, begin("crowded")).await.is_empty());
+    assert!(till.failures(1, begin("crowded")).await.is_empty());
+    assert!(!leaker.failures(100, begin("queued")).await.is_empty());
+    assert!(newcomer.failures(1, begin("queued")).await.is_empty());
+    eventually("the leaker is closed", async || open_attempts(&node) == 2).await;
+    drop(newcomer);
+    eventually("the newcomer leaves", async || open_attempts(&node) == 1).await;
+    assert!(node.server.counted_bytes() > 1 << 20, "the till's commits do not count");
+}
+
+#[tokio::test]
 async fn leaked_feeds_give_way_to_another_client() {
     let (node, mut leaks) = (Node::within(Budgets::LEAST, None, ""), Vec::new());
     let cursor = |n| proto::Cursor { volume: format!("v{n}"), ..Default::default() };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Changes, Error, Lsn, Proposal, Result, VolumeCommit, VolumeName};
+use fencepost_core::{Changes, Error, Lsn, Proposal, Resize, Result, VolumeCommit, VolumeName};
 use fencepost_wire::segments::check_upload;
 
 use super::{Asker, Deferred, Sequencer, Submission};
@@ -118,6 +118,14 @@ impl Sequencer {
         let name = proposal.volume.clone();
         let shard = self.shards.get_mut(&name.shard()).expect("it was just judged in this shard");
         let volume = shard.volumes.get_mut(&name).expect("it was just judged against this volume");
+        // A deletion there is the fence of a fork that has failed, which frees its parent.
+        if self.is_full_of_volumes
+            && volume.tip().lsn == Lsn::EMPTY
+            && proposal.resize != Resize::Delete
+        {
+            let message = "its hub has no memory for more volumes; add hubs, or give them more";
+            return self.answer(asker, Err(Error::Overloaded(message.into())));
+        }
         let built_on = proposal.base.tip;
         let commit = Arc::unwrap_or_clone(proposal).into_commit(&volume.tip(), self.time_of_day);
         let (lsn, weight_bytes, commit) = (commit.lsn(), commit.carried_bytes(), Arc::new(commit));

@@ -108,6 +108,8 @@ pub struct Sequencer {
     kept_bytes: usize,
     /// Its caller may change this at any time.
     pub backlog_limit: BacklogLimit,
+    /// The same. While it is set, no commit makes a volume under a new name.
+    pub is_full_of_volumes: bool,
     counts: LaneCounts,
     volumes_made: Vec<VolumeName>,
     replies: Vec<(LinkId, Reply)>,

@@ -1,8 +1,8 @@
 //! What a node's queues and caches hold, however much is asked of them.
 
-use fencepost_core::{Error, Lsn, PageSet, Proposal, VolumeName};
+use fencepost_core::{Error, Fork, Lsn, PageSet, Proposal, VolumeName};
 use fencepost_service::{At, Service};
-use fencepost_sim::{sale, script, world::ms, world::trace};
+use fencepost_sim::{Setup, sale, script, world::ms, world::trace};
 use futures::future::{join, join_all, try_join_all};
 use tokio::time::sleep;
 
@@ -68,5 +68,39 @@ fn readers_that_queue_for_turns_do_not_shut_writers_out() {
         let (confirms, writer) = join(join_all(confirms), writer).await;
         assert_eq!(writer, Ok(()));
         assert!(confirms.iter().any(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_hub_without_room_for_more_volumes_refuses_new_ones_and_serves_all_that_exist() {
+    let small = || {
+        Setup::nodes(1).configured(|_, config| {
+            (config.tuning.lanes_own_bytes, config.cache_bytes) = (0, 1 << 20);
+        })
+    };
+    script(small, async |clients| {
+        clients.cluster.start_all().await;
+        let name = |number: usize| format!("shop-{number}").parse::<VolumeName>().unwrap();
+        let sell = async |number, base| {
+            clients.cluster.node(0).engine.commit(sale(&name(number), base)).await
+        };
+        let mut made = 0;
+        let refusal = loop {
+            match sell(made, Lsn::EMPTY).await {
+                Ok(_) => made += 1,
+                Err(refusal) => break refusal,
+            }
+            assert!(made < 3000, "it refuses none");
+        };
+        assert!(matches!(&refusal, Error::Overloaded(why) if why.contains("more volumes")));
+        assert!(made > 100, "{made}");
+        assert_eq!(sell(0, Lsn(1)).await, Ok(Lsn(2)));
+        let fence = Fork::fence(&name(made), Lsn::EMPTY);
+        assert_eq!(clients.cluster.node(0).engine.commit(fence).await, Ok(Lsn(1)));
+
+        clients.cluster.restart_cold().await;
+        for number in 1..made {
+            assert_eq!(sell(number, Lsn(1)).await, Ok(Lsn(2)));
+        }
     });
 }

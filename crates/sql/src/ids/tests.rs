@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use fencepost_core::{Base, Checksum, Page, PageNo, PageSet, Proposal, VolumeName};
+use fencepost_core::{Changes, Write, Writes, zero_page};
 use fencepost_service::{CommitsSince, Outcome};
 use futures::future::join_all;
 
 use super::*;
+use crate::{source::Source, sqlite::memory::node_bytes};
 
 const HEAD: u64 = 200_000;
 
@@ -136,7 +138,7 @@ async fn a_search_of_another_history_gives_no_answer() {
     assert_eq!(put_back.insist(&ids, last, 2 * HEAD).await, Found::Durable(Lsn(HEAD)));
 }
 
-/// A turn on a tip whose one commit was unsaved when it was granted. A search asks it for nothing else.
+/// A turn on a tip whose one commit was unsaved when it was granted. It is asked for nothing else.
 struct TurnOn(Arc<Commit>);
 
 #[async_trait]
@@ -187,4 +189,22 @@ async fn an_unsaved_id_does_not_count_as_saved_because_another_sale_reached_its_
     }));
     let found = Ids::start().find(&shop, &turn, &lost, u64::MAX).await.unwrap();
     assert_eq!(found, Found::Provisional(Lsn(1)));
+}
+
+#[tokio::test]
+async fn the_commits_under_a_turn_count_until_it_ends() {
+    const MIB: usize = 1 << 20;
+    let writes = Vec::from_iter((0..2048).map(|page| Write::whole(page, zero_page())));
+    let turn = TurnOn(Arc::new(Commit {
+        head: Shop::default().state(1),
+        page_count_before: 0,
+        id: "large".parse().unwrap(),
+        digest: 0,
+        attributes: Attributes::default(),
+        changes: Changes::Inline(Writes::pack(writes.iter().map(Write::borrowed)).unwrap()),
+    }));
+    let source = Source::in_turn(Box::new(turn)).await.unwrap();
+    assert!(node_bytes() > 8 * MIB, "they do not count");
+    let _sent = source.turn.unwrap().into_transaction();
+    assert!(node_bytes() < 8 * MIB, "each sale on its way would count all those before it");
 }

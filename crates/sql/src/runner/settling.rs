@@ -30,8 +30,9 @@ pub async fn settle(
         Ending::Read(head) => Ok(Some(head.lsn)),
         Ending::Nothing => Ok(None),
         Ending::Await(state) => Ok(remote.await_head(state).await.map(|()| None)?),
-        Ending::Confirm(Turn { transaction, state, .. }) => {
-            match transaction.confirm(PageSet::all(), None).await {
+        Ending::Confirm(turn) => {
+            let state = turn.state;
+            match turn.into_transaction().confirm(PageSet::all(), None).await {
                 Err(Error::Conflict { head }) if was_open && head == state.lsn => {
                     Ok(remote.await_head(state).await.map(|()| Some(head))?)
                 }
@@ -59,7 +60,7 @@ async fn commit(
     if let Some(ticket) = ticket.filter(|ticket| !ticket.covers(&turn)) {
         ticket.check(remote).await?;
     }
-    Ok(lsn_of(turn.transaction.commit(proposal, None).await?))
+    Ok(lsn_of(turn.into_transaction().commit(proposal, None).await?))
 }
 
 /// Tries once more, and then once in each new tenure, while the volume stays as it was.
