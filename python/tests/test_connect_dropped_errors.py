@@ -51,6 +51,15 @@ def test_otherwise_its_last_row_is_saved_as_it_returns(connect, overtake):
 
 
 @pytest.mark.skipif(sys.version_info < (3, 11), reason="blobs are new in 3.11")
+def test_close_raises_the_failure_of_a_blob_that_is_still_open(connect, overtake):
+    with pytest.raises(sqlite3.OperationalError, match="commit of a blob failed"), connect() as db:
+        blob = db.blobopen("labels", "data", 1)
+        blob.write(b"t")
+        db.commit()
+        overtake()
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="blobs are new in 3.11")
 def test_commit_raises_the_failure_of_a_blob_that_was_dropped(connect, overtake):
     with connect() as db:
         blob = db.blobopen("labels", "data", 1)

@@ -15,6 +15,7 @@ class Blob:
 
     def __init__(self, db: "Connection", blob: Any) -> None:
         self._db, self._blob = db, blob
+        db._written_blobs.add(self)
 
     def close(self) -> None:
         self._blob.close()

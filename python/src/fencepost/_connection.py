@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from typing import Any, Literal, TypeVar, cast
+from weakref import WeakSet
 
 from ._asking import Statement
 from ._blobs import Blob, ReadBlob
@@ -71,6 +72,7 @@ class Connection(Guard):
         # The script that began with that commit.
         self._failed_script: str | None = None
         self._keys = ForeignKeys()
+        self._written_blobs: WeakSet[Blob] = WeakSet()
 
     def __setattr__(self, name: str, value: Any) -> None:
         if (name, value) not in _COMMITTING_SETTINGS or not self.in_transaction:
@@ -206,6 +208,8 @@ class Connection(Guard):
                 self._call(self._commit_block, Statement(self, "COMMIT"))
             with suppress(sqlite3.Error):
                 super().rollback()
+                for blob in list(self._written_blobs):
+                    blob._blob.close()
             self._confirm()
         finally:
             super().close()
