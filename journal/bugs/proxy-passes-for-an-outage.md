@@ -22,3 +22,13 @@
 - **Not chosen:** To have nodes refuse gRPC over HTTP/1.1. Some calls work through a proxy that does not buffer.
 - **Test:** `test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_failure`, which failed before.
 - **Cost:** That listing, which can put off a try on another node by 3.5 s.
+
+## A balancer's page of 502, 503 or 504
+
+- **Found by:** an independent test of the clients, by a model, also with HAProxy 2.6.
+- **How it showed:** A command that started during such a page gave up at once. One page failed a till's query, although the next connection reached a live node. Both blamed HTTP/1.1.
+- **Cause:** The status of a refused upgrade was dropped, and gRPC was tried. When the probe's upgrade then passed, that counted as proof that the call never could.
+- **Fix:** Both clients take these statuses as they take a refused connection, wherever they meet them. A failure to open a session or a stream of feeds is never final, as the next upgrade may pass.
+  gRPC is still tried after such a page, since a proxy that passes only gRPC may answer an upgrade so. The probe stays for other calls, as Rust's HTTP/2 cannot read a page in HTTP/1.1.
+- **Tests:** `a_command_waits_out_a_balancers_page_whether_one_comes_or_several`, `so_it_does_with_a_page_in_http_2` and `test_a_balancers_page_is_waited_out_at_the_first_call_too`. All failed before.
+- **Cost:** Behind a balancer that has no node at all, a command takes its timeout to fail.

@@ -144,3 +144,18 @@ def test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_failure(
     ):
         client.transact("shop", print) if call == "transact" else client.head("shop")
     assert caplog.text.count("failed") == 1
+
+
+class StartsWithASorryPage(TakesOnlySmallRequests):
+    def handle(self):
+        self.server.count = getattr(self.server, "count", 0) + 1
+        if self.server.count > 2:
+            return super().handle()
+        with suppress(OSError):
+            self.wfile.write(HTTP_1.replace(b"400 Bad Request", b"503 Sorry"))
+            self.rfile.read()
+
+
+def test_a_balancers_page_is_waited_out_at_the_first_call_too():
+    with proxy(StartsWithASorryPage) as url, fencepost.Client(url) as client:
+        assert client.consumers() == {}

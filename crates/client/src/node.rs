@@ -35,6 +35,7 @@ const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 /// Past this another connection is opened. Common proxies allow 128.
 const CONNECTION_STREAMS_MAX: usize = 128;
 const FRAME_BYTES_MAX: u32 = 1 << 20;
+pub const ERROR_PAGE: &str = "a proxy there cannot reach one";
 /// Has a node wait long for the answers to its pings on this connection.
 pub const BULK_HEADER: &str = "fencepost-bulk";
 
@@ -295,7 +296,11 @@ pub fn fault_of(url: &str, status: &Status) -> Fault {
 
 /// `tonic` gives these causes no code of their own.
 fn fault_of_path(url: &str, cause: String) -> Fault {
-    if cause.contains("status: 413") || cause.contains("status code 413") {
+    let status = ["status: ", "status code "].iter().find_map(|before| cause.split_once(before));
+    let status = status.and_then(|(_, rest)| rest.get(..3)?.parse().ok());
+    if let Some(page) = status.and_then(|status| error_page(url, status)) {
+        page
+    } else if status == Some(413) {
         let why = format!("a proxy at {url} limits the size of requests (413); lift its limit");
         Fault::Blocked { why, may_have_arrived: false }
     } else if cause.contains("frame with invalid size") || cause.contains("NoApplicationProtocol") {
@@ -308,6 +313,11 @@ fn fault_of_path(url: &str, cause: String) -> Fault {
     } else {
         no_answer(url, cause)
     }
+}
+
+/// The fault, if this is the status of a balancer's own page while its node is away.
+pub fn error_page(url: &str, status: u16) -> Option<Fault> {
+    matches!(status, 502..=504).then(|| no_answer(url, format_args!("{ERROR_PAGE} ({status})")))
 }
 
 pub fn no_answer(url: &str, cause: impl std::fmt::Display) -> Fault {

@@ -315,8 +315,13 @@ fn shard_of(volume: Option<&VolumeName>) -> usize {
 }
 
 /// Unlike a wrong name, certificate or protocol, this is how a node that restarts looks.
-fn is_absent(error: &ErrorKind) -> bool {
-    let causes = ["Connection refused", "No route to host", "Network is unreachable"];
+pub(crate) fn is_absent(error: &ErrorKind) -> bool {
+    let causes = [
+        "Connection refused",
+        "No route to host",
+        "Network is unreachable",
+        crate::node::ERROR_PAGE,
+    ];
     matches!(error, ErrorKind::Unavailable(why) if causes.iter().any(|cause| why.contains(cause)))
 }
 

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::deadline::{Deadline, FREE_TRANSFERS_MAX};
 use crate::node::{ANSWER_TIME_MAX, Node};
-use crate::retries::{Probe, Retries, Tries};
+use crate::retries::{Probe, Retries, Tries, is_absent};
 use crate::snapshot::checked_reply;
 use crate::{ErrorKind, Head, Page, Result, VolumeName, error::Fault};
 
@@ -155,9 +155,13 @@ impl Nodes {
             (Fault::Answered(ErrorKind::Unavailable(cause)), _) => {
                 tries.cause = Some(cause.clone())
             }
-            // If nothing at all passes, that may be a balancer's own page while its node is away.
-            (Fault::Blocked { .. }, _) if !self.is_away(index, tries.volume.clone()).await => {
-                tries.blocked.insert(index);
+            // To gRPC, a balancer's own page in HTTP/1.1 shows no status. An upgrade gets to see it.
+            (Fault::Blocked { why, .. }, _) => {
+                match self.why_away(index, tries.volume.clone()).await {
+                    Some(away) if is_absent(&away) => *why = away.to_string(),
+                    Some(_) => {}
+                    None => _ = tries.blocked.insert(index),
+                }
             }
             // The deadline often cuts the last try short, and its silence would hide the cause.
             (Fault::Lost(why), Some(cause)) => *why += &format!("; the last answer was: {cause}"),
@@ -200,10 +204,10 @@ impl Nodes {
         tokio::spawn(async move { retries.probe(probe, head).await });
     }
 
-    async fn is_away(&self, index: usize, volume: Option<VolumeName>) -> bool {
+    async fn why_away(&self, index: usize, volume: Option<VolumeName>) -> Option<ErrorKind> {
         // A refusal shows as well that the node is there, so any name will do.
         let volume = volume.unwrap_or_else(|| "any".parse().expect("it is a name"));
-        Box::pin(self.head(index, volume)).await.is_err_and(|it| it.is_transient())
+        Box::pin(self.head(index, volume)).await.err().filter(ErrorKind::is_transient)
     }
 
     async fn head(&self, index: usize, volume: VolumeName) -> Result<(), ErrorKind> {

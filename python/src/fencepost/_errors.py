@@ -1,6 +1,7 @@
 """Every way in which a call fails, sorted by what the caller does next."""
 
 import asyncio
+import re
 from collections.abc import Callable, Iterable
 from typing import cast
 
@@ -181,6 +182,8 @@ def from_status(url: str, status: grpc.RpcError, passes_trailers: bool = True) -
     cause = status.details() or ""
     if "header with status: 413" in cause:
         return Blocked(f"a proxy at {url} limits the size of requests (413); lift its limit")
+    if page := re.search(r"status:? (50[234])\b", cause):
+        return Unreachable(f"no answer from {url}: a proxy there cannot reach a node ({page[1]})")
     if "an http1.x server" in cause or "NO_APPLICATION_PROTOCOL" in cause:
         return NoGrpc(
             f"what answers at {url} speaks only HTTP/1.1; give a Fencepost node's own address, or "

@@ -16,7 +16,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 
-use crate::node::{Address, no_answer};
+use crate::node::{Address, error_page, no_answer};
 use crate::{Bytes, error::Fault};
 pub use upgrade::Tls;
 
@@ -79,13 +79,21 @@ impl Connection {
     pub async fn open(to: &Address, purpose: &Purpose, outbox: Arc<Outbox>) -> Result<Self, Fault> {
         let is_arriving = Arc::<AtomicBool>::default();
         let transport = match upgrade::request(to, purpose).await? {
-            Some(stream) => {
+            Ok(stream) => {
                 Transport::Frames(Socket::new(stream, READ_BYTES_MAX, purpose.silence_max), outbox)
             }
             // If it was the node that refused, as for a wrong token, it now says why.
-            None => Transport::Grpc(Box::new(
-                grpc::open(to, purpose, outbox, is_arriving.clone()).await?,
-            )),
+            Err(status) => {
+                let opened = grpc::open(to, purpose, outbox, is_arriving.clone()).await;
+                let page = status.and_then(|status| error_page(&to.url, status.as_u16()));
+                Transport::Grpc(Box::new(opened.map_err(|fault| match fault {
+                    // The next upgrade may pass, whatever becomes of gRPC.
+                    Fault::Blocked { why, .. } | Fault::Lost(why) => {
+                        page.unwrap_or(Fault::Lost(why))
+                    }
+                    fault => fault,
+                })?))
+            }
         };
         Ok(Self { url: to.url.clone(), transport, is_arriving })
     }

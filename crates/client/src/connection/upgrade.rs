@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hyper::client::conn::http1;
-use hyper::{Request, header, upgrade::Upgraded};
+use hyper::{Request, StatusCode, header, upgrade::Upgraded};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::{net::TcpStream, time::Instant};
@@ -52,8 +52,11 @@ fn authorities(options: &Options) -> Result<Vec<CertificateDer<'static>>, ErrorK
     found.map_err(|error| bad(error.to_string()))
 }
 
-/// `None` if something answers at the address, and does not grant the upgrade.
-pub async fn request(to: &Address, purpose: &Purpose) -> Result<Option<TokioIo<Upgraded>>, Fault> {
+/// The connection, or else the status of whatever has answered, if it gave one.
+type Answer = Result<TokioIo<Upgraded>, Option<StatusCode>>;
+
+/// Fails if nothing answers at the address.
+pub async fn request(to: &Address, purpose: &Purpose) -> Result<Answer, Fault> {
     let authority = to.authority();
     let mut request = Request::get(purpose.route.path)
         .header(header::HOST, authority.as_str())
@@ -71,8 +74,8 @@ pub async fn request(to: &Address, purpose: &Purpose) -> Result<Option<TokioIo<U
     let stream = within(&to.url, Instant::now() + CONNECT_TIME_MAX, connect).await?;
     let upgraded = async {
         let Some(tls) = &to.tls else { return upgrade(stream, request).await };
-        let name = ServerName::try_from(authority.host().trim_matches(['[', ']'])).ok()?;
-        upgrade(tls.frames.connect(name.to_owned(), stream).await.ok()?, request).await
+        let name = ServerName::try_from(authority.host().trim_matches(['[', ']'])).or(Err(None))?;
+        upgrade(tls.frames.connect(name.to_owned(), stream).await.or(Err(None))?, request).await
     };
     within(&to.url, Instant::now() + purpose.silence_max, async { Ok(upgraded.await) }).await
 }
@@ -80,10 +83,16 @@ pub async fn request(to: &Address, purpose: &Purpose) -> Result<Option<TokioIo<U
 async fn upgrade(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     request: Request<String>,
-) -> Option<TokioIo<Upgraded>> {
-    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await.ok()?;
+) -> Answer {
+    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await.or(Err(None))?;
+    let mut status = None;
     // The connection ends with the upgrade, or else when the sender is dropped.
-    let ask = async move { hyper::upgrade::on(sender.send_request(request).await?).await };
-    let (upgraded, ()) = tokio::try_join!(ask, connection.with_upgrades()).ok()?;
-    Some(TokioIo::new(upgraded))
+    let ask = async {
+        let mut sender = sender;
+        let response = sender.send_request(request).await?;
+        status = Some(response.status());
+        hyper::upgrade::on(response).await
+    };
+    let joined = tokio::try_join!(ask, connection.with_upgrades());
+    joined.map(|(upgraded, ())| TokioIo::new(upgraded)).or(Err(status))
 }

@@ -83,3 +83,56 @@ async fn a_balancers_own_page_is_waited_out_while_its_node_is_away() {
         }
     }
 }
+
+/// A balancer in HTTP/1.1, which has no node for its first upgrades, and passes no gRPC.
+async fn balance(listener: TcpListener, node: String, mut pages: u32) {
+    let mut connections = tokio::task::JoinSet::new();
+    while let Ok((mut from, _)) = listener.accept().await {
+        let mut method = [0; 3];
+        drop(from.peek(&mut method).await);
+        let status = match &method {
+            b"PRI" => Some(400),
+            _ => pages.checked_sub(1).inspect(|left| pages = *left).map(|_| 503),
+        };
+        let node = node.clone();
+        connections.spawn(async move {
+            let Some(status) = status else {
+                let mut to = tokio::net::TcpStream::connect(node).await?;
+                return tokio::io::copy_bidirectional(&mut from, &mut to).await.map(drop);
+            };
+            from.read_exact(&mut [0; 24]).await?;
+            let page = format!("HTTP/1.1 {status} Sorry\r\ncontent-length: 0\r\n\r\n");
+            from.write_all(page.as_bytes()).await?;
+            from.read_to_end(&mut Vec::new()).await.map(drop)
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_command_waits_out_a_balancers_page_whether_one_comes_or_several() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let node = cluster.node(0).url().replace("http://", "");
+    for pages in [1, 4] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        let _server = AbortOnDropHandle::new(tokio::spawn(balance(listener, node.clone(), pages)));
+        let error = client.waiting_for_start().head("shop").await.unwrap_err();
+        assert_eq!(error.code(), "no_such_volume", "{error}");
+    }
+}
+
+#[tokio::test]
+async fn so_it_does_with_a_page_in_http_2() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = impatient(&format!("http://{}", listener.local_addr().unwrap()));
+    let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let page = async move || {
+        sender.send(()).unwrap();
+        (StatusCode::SERVICE_UNAVAILABLE, "<html>sorry</html>")
+    };
+    let serve = axum::serve(listener, axum::Router::new().fallback(page));
+    let _server = AbortOnDropHandle::new(tokio::spawn(serve.into_future()));
+    let error = client.waiting_for_start().consumers().await.unwrap_err();
+    assert!(error.to_string().contains("cannot reach one (503)"), "{error}");
+    assert!(requests.recv_many(&mut Vec::new(), 100).await > 1);
+}
