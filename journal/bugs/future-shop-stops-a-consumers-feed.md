@@ -9,6 +9,9 @@
 **An attempt, undone.** A cursor at 0 was to wait for its volume if it had the empty state's checksum, as only a node gives that. But no cursor at 0 keeps a checksum.
 So every misspelt name waited in silence, as a review by a model found, and our test passed only through that mistake.
 
-**Open.** Clients resume by name, so a cursor needs a new field that says to wait, in all clients and over HTTP. The error is loud, and a feed with a prefix has none.
+**Fix.** The node tells the engine by name which volumes to wait for: those that the consumer has saved at 0, whether or not the request names them, and with snapshots too. Any other missing name is still refused.
+Clients reconnect with cursors and no consumer, so they now set `FollowRequest.resumes`, with which any cursor at 0 waits.
 
-**Test.** `test_a_consumers_feed_waits_for_a_saved_volume_that_is_yet_to_be_made` in `python/tests/test_workers.py`. It is expected to fail.
+**Tests.** `test_a_consumers_feed_waits_for_a_saved_volume_that_is_yet_to_be_made` and `test_a_named_volume_is_waited_for_only_if_the_consumer_has_saved_it` in `python/tests/test_workers.py`. Both failed before.
+
+**Cost.** A new field. A client of 0.5 that reconnects before the volume is made still gets `no_such_volume`, as does any client from a node of 0.5. A name that was misspelt in a save is waited for, and shows in `fencepost consumers` with the head 0.

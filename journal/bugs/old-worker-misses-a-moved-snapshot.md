@@ -6,5 +6,5 @@
 - **Fix:** While a worker's snapshot cannot be read, its node reads the consumer every 5 s. After a skip it ends the feed as `unavailable`. The worker reconnects, and gets a later snapshot.
 - **Not chosen:** To show it a cursor at the skip's end, as 0.5 did. It would go on without the shop's rows.
 - **Test:** `test_a_sink_of_0_5_gets_the_snapshot_that_a_skip_has_moved`.
-- **What is left:** The Rust client of 0.5 names no consumer when it reconnects. If it has done so before the shop is mended, no node can tell whose skip is meant, and the shop waits until the next reconnection or start.
-- **Cost:** That read, and one more reconnection for workers of this release too.
+- **Missed at first:** The Rust client of 0.5 names no consumer when it reconnects, so after that the shop still waited. For such a feed the node now heeds a skip by any consumer whose snapshot of the shop is due. Another's skip only makes it try the head once. This release's client sets `resumes`, and is left to look for itself. The test's second case failed without that.
+- **Cost:** That read, and one more reconnection for workers of this release too. For a feed without a name it is a listing of all consumers, also for a sink's worker whose snapshot of one shop cannot be read.

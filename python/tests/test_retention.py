@@ -78,6 +78,15 @@ def test_an_expired_and_a_malformed_volume_wait_while_another_delivers(start_clu
     with pytest.raises(AssertionError, match="shop-old: that is older"):
         cluster.run("follow", "--prefix", "shop-", "--after", "0")
 
+    # A new consumer whose feed cannot start must not stay, and hold retention back.
+    with pytest.raises(fencepost.Expired, match="shop-old"):
+        client.follow(prefix="shop-", consumer="by-prefix")
+    with pytest.raises(fencepost.Expired, match="shop-old"):
+        client.follow(["shop-good", "shop-old"], consumer="by-name")
+    with pytest.raises(fencepost.NoSuchVolume):
+        client.follow("misspelt", prefix="shop-", consumer="misspelt", rows=True)
+    assert client.consumers() == {}
+
     with client.follow(prefix="shop-", rows=True, on_trouble=lambda _: None) as feed:
         while len(feed.troubles) < 2:
             cluster.run("sql", "shop-good", "INSERT INTO t VALUES (1)")

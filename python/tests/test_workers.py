@@ -278,18 +278,49 @@ def test_a_long_line_is_one_write_so_that_workers_can_share_a_file(cluster, bina
     assert first_write.endswith(b"}\n")
 
 
-@pytest.mark.xfail(strict=True, raises=fencepost.NoSuchVolume, reason="it passes for a misspelling")
-@pytest.mark.parametrize("rows", [False, True])
-def test_a_consumers_feed_waits_for_a_saved_volume_that_is_yet_to_be_made(start_cluster, rows):
+@pytest.mark.parametrize("option", ["", "rows", "snapshot"])
+def test_a_consumers_feed_waits_for_a_saved_volume_that_is_yet_to_be_made(
+    start_cluster, binary, option
+):
     cluster = start_cluster(nodes=1)
     client = fencepost.Client(cluster.urls)
-    client.save_cursors("audit", {"first": 0, "second": 0})
-    with client.follow(consumer="audit", rows=rows) as feed:
+    for consumer in "audit", "command":
+        client.save_cursors(consumer, {"first": 0, "second": 0})
+    options = {option: True} if option else {}
+    line = [binary, "follow", "--consumer=command", "--json", "--node", cluster.urls[0]]
+    with (
+        client.follow(consumer="audit", **options) as feed,
+        subprocess.Popen(
+            [*line, *(f"--{it}" for it in options)], stdout=subprocess.PIPE
+        ) as command,
+        ExitStack() as stack,
+    ):
+        stack.callback(command.kill)
+
+        def both_get(volume, lsn):
+            event, printed = next(feed), json.loads(command.stdout.readline())
+            assert (event.volume, event.lsn) == (printed["volume"], printed["lsn"]) == (volume, lsn)
+
         cluster.run("sql", "first", "CREATE TABLE t(x)")
-        assert next(feed).volume == "first"
+        both_get("first", 1)
         cluster.nodes[0].stop()
         cluster.nodes[0].start()
         cluster.run("sql", "first", "INSERT INTO t VALUES (1)")
-        assert next(feed).lsn == 2
+        both_get("first", 2)
         cluster.run("sql", "second", "CREATE TABLE t(x)")
-        assert next(feed).volume == "second"
+        both_get("second", 1)
+
+
+@pytest.mark.parametrize("options", [{}, {"worker": True}, {"worker": True, "snapshot": True}])
+def test_a_named_volume_is_waited_for_only_if_the_consumer_has_saved_it(
+    cluster, client, volume, options
+):
+    client.save_cursors(volume, {volume: 0})
+    with (
+        pytest.raises(fencepost.NoSuchVolume, match="misspelt"),
+        client.follow([volume, f"{volume}-misspelt"], consumer=volume, **options) as feed,
+    ):
+        next(feed)
+    with client.follow(volume, consumer=volume, **options) as feed:
+        cluster.run("sql", volume, "CREATE TABLE t(x)")
+        assert next(feed).lsn == 1

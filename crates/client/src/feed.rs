@@ -332,6 +332,7 @@ impl Feed {
             start_at_head: false,
             share: self.request.share,
             partial: true,
+            resumes: true,
             ..FollowRequest::default()
         };
         let nodes = self.client.nodes.clone();

@@ -246,7 +246,32 @@ impl Consumers {
     /// The same for a consumer that means to go on from them, which it may not in a copied store
     /// until an operator has confirmed that. If its feed has a prefix, that is stored.
     pub async fn resume(&self, name: &str, prefix: Option<&str>) -> Result<Option<CheckedCursors>> {
-        let mut record = self.read(name).await?.into_value();
+        self.resume_from(self.read(name).await?.into_value(), name, prefix).await
+    }
+
+    /// The same, but nothing is stored for one that has no cursors yet, as its feed may not start.
+    pub async fn resume_if_begun(
+        &self,
+        name: &str,
+        prefix: Option<&str>,
+    ) -> Result<Option<CheckedCursors>> {
+        let record = self.read(name).await?.into_value();
+        let prefix = prefix.filter(|_| record.has_position());
+        self.resume_from(record, name, prefix).await
+    }
+
+    /// Fails if retention has passed any of these cursors.
+    pub async fn check_unexpired(&self, cursors: CheckedCursors) -> Result<()> {
+        let lsns = cursors.iter().map(|(volume, at)| (volume.clone(), at.lsn)).collect();
+        check_kept(&cursors, &self.defence.defend(&self.store, &lsns).await?)
+    }
+
+    async fn resume_from(
+        &self,
+        mut record: Record,
+        name: &str,
+        prefix: Option<&str>,
+    ) -> Result<Option<CheckedCursors>> {
         // Even one that does not exist: it may have been made after the copy was taken.
         if self.lineage.unconfirmed(&self.store, record.confirmed).await?.is_some() {
             return Err(Error::Unconfirmed(format!(

@@ -289,6 +289,8 @@ pub enum Outcome {
 pub struct Follow {
     /// Volumes with their cursors. `None` starts at a fresh head.
     pub cursors: Vec<(VolumeName, Option<Cursor>)>,
+    /// Those of them that are waited for if they are yet to be made. Any other such name is refused.
+    pub awaited: BTreeSet<VolumeName>,
     /// Also every other volume whose name starts with this, those made later included.
     pub prefix: Option<String>,
     /// Whether those other volumes start at their heads, if they exist already, and not at 0.

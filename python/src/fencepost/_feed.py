@@ -114,8 +114,9 @@ class Feed:
             # From here on, retention spares what this consumer has yet to handle.
             # In a feed of rows, a volume whose history is gone gets a snapshot, or is reported.
             if self._cursors:
-                with suppress(Expired) if request.HasField("rows") else nullcontext():
-                    save_cursors(nodes, request.consumer, self._cursors)
+                has_rows = request.HasField("rows")
+                with suppress(Expired) if has_rows else nullcontext():
+                    save_cursors(nodes, request.consumer, self._cursors, all_or_none=not has_rows)
             self._saver = Saver(nodes, request.consumer)
         self._due: _Due | None = None
         # It pauses when an item is due, and before it waits for a message. An exception ends it.
@@ -262,6 +263,7 @@ class Feed:
             consumer=self._request.consumer if is_worker else None,
             share=self._share,
             partial=True,
+            resumes=not is_worker,
             prefix=self._request.prefix if self._request.HasField("prefix") else None,
             detail=self._request.detail,
             rows=self._request.rows if self._request.HasField("rows") else None,
@@ -453,5 +455,5 @@ class Feed:
         try:
             self._nodes.call("Head", pb.HeadRequest(volume=volume), pb.VolumeState)
         except NoSuchVolume as gone:
-            return gone.head == self._cursors[volume]
+            return 0 < gone.head == self._cursors[volume]
         return False

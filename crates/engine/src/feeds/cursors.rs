@@ -137,7 +137,7 @@ impl Feeds {
                 .then(|| Lent::new(self.lent_bytes.clone(), self.env.config.window_bytes)),
         };
         let is_one_from_now = matches!(request.cursors[..], [(_, None)]) && request.share.is_none();
-        feed.add(request.cursors).await?;
+        feed.add(request.cursors, request.awaited).await?;
         match request.prefix {
             Some(prefix) => {
                 feed.shards.extend(request.share.unwrap_or(Share::ALL).shards());
@@ -164,6 +164,7 @@ impl Feeds {
         self: Arc<Self>,
         volume: VolumeName,
         cursor: Option<Cursor>,
+        is_awaited: bool,
     ) -> Result<Start> {
         let covers = |known: &Head| {
             known.lsn > Lsn::EMPTY && cursor.is_some_and(|cursor| cursor.lsn <= known.lsn)
@@ -174,13 +175,21 @@ impl Feeds {
         };
         // Boxed, as a thousand volumes of each feed may wait for their places.
         let (replica, known) = Box::pin(self.reads.replica(&volume)).await?;
+        let lsn = cursor.unwrap_or_default().lsn;
+        let fresh_head = async {
+            match is_awaited && lsn == Lsn::EMPTY {
+                true => Box::pin(self.reads.fresh_head(&volume)).await,
+                false => Box::pin(self.reads.head_reaching(&volume, lsn)).await,
+            }
+        };
         let Some(cursor) = cursor else {
-            let head = Box::pin(self.reads.head_reaching(&volume, Lsn::EMPTY)).await?;
+            let head = fresh_head.await?;
             return Ok((replica, head.into(), head.deleted));
         };
+        Box::pin(self.reads.forget_if_waking(&volume)).await?;
         let head = match known {
             known if covers(&known) => known,
-            _ => Box::pin(self.reads.head_reaching(&volume, cursor.lsn)).await?,
+            _ => fresh_head.await?,
         };
         match Some(head).filter(|head| head.lsn == cursor.lsn).or(replica.state_at(cursor.lsn)) {
             Some(state) => {
@@ -193,8 +202,12 @@ impl Feeds {
 }
 
 impl Cursors {
-    async fn add(&mut self, cursors: Vec<(VolumeName, Option<Cursor>)>) -> Result<()> {
-        let mut starts = stream::iter(self.starts(cursors)?).buffered(STARTS_AT_ONCE);
+    async fn add(
+        &mut self,
+        cursors: Vec<(VolumeName, Option<Cursor>)>,
+        awaited: BTreeSet<VolumeName>,
+    ) -> Result<()> {
+        let mut starts = stream::iter(self.starts(cursors, awaited)?).buffered(STARTS_AT_ONCE);
         while let Some(start) = starts.try_next().await? {
             self.watch(start);
         }
@@ -205,6 +218,7 @@ impl Cursors {
     fn starts(
         &mut self,
         mut cursors: Vec<(VolumeName, Option<Cursor>)>,
+        awaited: BTreeSet<VolumeName>,
     ) -> Result<impl ExactSizeIterator<Item: Future<Output = Result<Start>> + Send> + use<>> {
         cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
         let own = self.names.len();
@@ -216,7 +230,10 @@ impl Cursors {
             return Err(refusal);
         }
         let feeds = self.feeds.clone();
-        Ok(cursors.into_iter().map(move |(volume, at)| feeds.clone().start_cursor(volume, at)))
+        Ok(cursors.into_iter().map(move |(volume, at)| {
+            let is_awaited = awaited.contains(&volume);
+            feeds.clone().start_cursor(volume, at, is_awaited)
+        }))
     }
 
     fn watch(&mut self, (replica, cursor, is_deleted): Start) {
@@ -238,7 +255,7 @@ impl Cursors {
         let start = |(volume, head): (_, Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
-        self.add(listed.into_iter().map(start).collect()).await
+        self.add(listed.into_iter().map(start).collect(), BTreeSet::new()).await
     }
 
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
@@ -482,7 +499,7 @@ impl Cursors {
         if let Some(discovery) = &mut self.discovery {
             let made = discovery.new_volumes(&self.feeds).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
-            let starts = self.starts(cursors.collect())?;
+            let starts = self.starts(cursors.collect(), BTreeSet::new())?;
             if starts.len() > 0 {
                 ask_all(self.feeds.clone(), starts)
                     .await?

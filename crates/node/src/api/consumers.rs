@@ -296,20 +296,28 @@ impl Caller {
     /// for. A request that covers nothing follows every volume that the consumer has saved.
     ///
     /// A volume with nothing saved starts at 0. Its head would skip what came between two runs.
-    pub(super) async fn resume(&self, consumer: Option<&str>, follow: &mut Follow) -> Result<()> {
+    ///
+    /// Gives the prefix of a new consumer, to [store](Caller::begin_prefix) once the feed has started.
+    pub(super) async fn resume(
+        &self,
+        consumer: Option<&str>,
+        follow: &mut Follow,
+    ) -> Result<Option<String>> {
         let name = match consumer {
             Some(name) => name,
             None if follow.start_at_head => {
                 return Err(Error::Invalid("`start_at_head` is for a named consumer".into()));
             }
-            None => return Ok(()),
+            None => return Ok(None),
         };
         // A token that only watches the consumer changes nothing of it.
         let prefix = follow.prefix.as_deref().filter(|_| self.grant().may_steer(name).is_ok());
-        let mut saved = match self.cursors(name, prefix).await? {
-            None if follow.start_at_head => self.begin_at_heads(name, follow).await?,
-            saved => saved.unwrap_or_default(),
+        let (mut saved, new_prefix) = match self.cursors(name, prefix).await? {
+            Some(saved) => (saved, None),
+            None if follow.start_at_head => (self.begin_at_heads(name, follow).await?, None),
+            None => (CheckedCursors::new(), prefix.map(String::from)),
         };
+        let mut awaited = BTreeSet::from_iter(at_their_starts(&saved));
         for (volume, after) in &mut follow.cursors {
             *after = after.or(Some(saved.remove(volume).unwrap_or_default()));
         }
@@ -319,7 +327,26 @@ impl Caller {
         // The prefix starts these at 0 anyway, and also waits for those that do not exist yet.
         saved.retain(|_, after| follow.prefix.is_none() || after.lsn > Lsn::EMPTY);
         follow.cursors.extend(saved.into_iter().map(|(volume, after)| (volume, Some(after))));
-        Ok(())
+        follow.awaited.extend(follow.cursors.iter().filter_map(|(it, _)| awaited.take(it)));
+        Ok(new_prefix)
+    }
+
+    /// Makes a consumer of a prefix, unless its feed is bound to end at one of the cursors `needed`.
+    /// It would be left behind, and hold retention back.
+    pub(super) async fn begin_prefix(
+        &self,
+        name: &str,
+        prefix: &str,
+        needed: CheckedCursors,
+    ) -> Result<()> {
+        let consumers = &self.node().consumers;
+        match consumers.check_unexpired(needed).await {
+            // A feed may go on beside a damaged shard.
+            Ok(()) | Err(Error::Damaged { .. }) => {
+                consumers.resume(name, Some(prefix)).await.map(drop)
+            }
+            refusal => refusal,
+        }
     }
 
     /// Makes a consumer where a feed from now would start, and gives its cursors. They are saved
@@ -329,7 +356,7 @@ impl Caller {
         let heads = self.start_from_now(Follow { share: None, ..follow.clone() }).await?;
         self.node().consumers.begin(name, heads).await?;
         // Another feed may have made it first.
-        Ok(self.cursors(name, None).await?.unwrap_or_default())
+        Ok(self.cursors(name, follow.prefix.as_deref()).await?.unwrap_or_default())
     }
 
     /// The LSNs of a worker's snapshots. The first worker to ask fixes them at the heads, for all.
@@ -372,10 +399,11 @@ impl Caller {
                 return Ok(Some(fixed));
             }
             // One that waits to be confirmed must fail here.
-            consumers.resume(name, None).await?;
+            let saved = consumers.resume(name, None).await?.unwrap_or_default();
             let cursors = named.iter().map(|volume| (volume.clone(), None)).collect();
             let all = Follow {
                 cursors,
+                awaited: at_their_starts(&saved).collect(),
                 prefix: prefix.map(String::from),
                 share: Some(Share::ALL),
                 ..follow.clone()
@@ -419,10 +447,15 @@ impl Caller {
         prefix: Option<&str>,
     ) -> Result<Option<CheckedCursors>> {
         self.may_watch(name)?;
-        let mut cursors = self.node().consumers.resume(name, prefix).await?;
+        let mut cursors = self.node().consumers.resume_if_begun(name, prefix).await?;
         if let Some(cursors) = &mut cursors {
             cursors.retain(|volume, _| self.grant().covers(volume));
         }
         Ok(cursors)
     }
+}
+
+/// A consumer may save such a cursor before the volume is made.
+fn at_their_starts(saved: &CheckedCursors) -> impl Iterator<Item = VolumeName> {
+    saved.iter().filter(|(_, at)| at.lsn == Lsn::EMPTY).map(|(volume, _)| volume.clone())
 }

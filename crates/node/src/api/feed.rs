@@ -180,7 +180,17 @@ impl Caller {
                 Some(rows) => self.fixed_snapshots(consumer, &request, rows).await?,
                 None => None,
             };
-            self.resume(consumer, &mut request).await?;
+            let new_prefix = self.resume(consumer, &mut request).await?;
+            // A worker reports an expired volume, as a feed of rows does.
+            let ends_at_expiry = rows.is_none() && request.share.is_none();
+            let begin = async |first: Option<&FeedItem>| {
+                let Some((name, prefix)) = consumer.zip(new_prefix) else { return Ok(()) };
+                let needed = match first {
+                    Some(FeedItem::Started(cursors)) if ends_at_expiry => cursors.clone(),
+                    _ => Vec::new(),
+                };
+                self.begin_prefix(name, &prefix, needed.into_iter().collect()).await
+            };
             // A worker resumes with the cursors of its share alone, which may have none.
             if !(request.share.is_some() && consumer.is_none() && request.cursors.is_empty()) {
                 check_cursors(&request)?;
@@ -193,7 +203,9 @@ impl Caller {
             };
             let Some(mut options) = rows.take() else {
                 let mut feed = follow(request).await?;
-                return Ok((feed.next().await.transpose()?, Either::Left(feed)));
+                let first = feed.next().await.transpose()?;
+                begin(first.as_ref()).await?;
+                return Ok((first, Either::Left(feed)));
             };
             let is_single =
                 request.cursors.len() == 1 && request.prefix.is_none() && request.share.is_none();
@@ -212,6 +224,7 @@ impl Caller {
                 snapshots = take_snapshots(cursors, has_snapshot);
                 fixed_snapshots = options.snapshots.fixed_for(cursors);
             }
+            begin(first.as_ref()).await?;
             let merge = Merge::new(self.clone(), consumer, feed, options, snapshots);
             Ok((first, Either::Right(Box::new(merge))))
         };

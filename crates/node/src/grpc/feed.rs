@@ -25,7 +25,7 @@ pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Rep
 pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wanted)> {
     super::old_clients::refuse_rows(request)?;
     let detail = detail(request)?;
-    let follow = Follow {
+    let mut follow = Follow {
         cursors: request.cursors.iter().map(proto::Cursor::parse).collect::<Result<_>>()?,
         prefix: request.prefix.clone(),
         prefix_from_head: request.prefix_from_head,
@@ -34,12 +34,23 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
         partial: request.partial,
         ..Follow::default()
     };
+    if request.resumes {
+        let at_0 = follow.cursors.iter().filter(|(_, at)| *at == Some(Cursor::default()));
+        follow.awaited = at_0.map(|(volume, _)| volume.clone()).collect();
+    }
     let consumer = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
     let snapshots = request.cursors.iter().zip(&follow.cursors);
     let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
     let rows = request.rows.as_ref().map(|filter| {
-        let snapshots =
-            Snapshots { of_all: filter.snapshot, named: named.collect(), are_fixed: false };
+        // A Rust worker of release 0.5 reconnects so.
+        let are_nameless =
+            request.share.is_some() && consumer.is_none() && !filter.snapshot && !request.resumes;
+        let snapshots = Snapshots {
+            of_all: filter.snapshot,
+            named: named.collect(),
+            are_fixed: false,
+            are_nameless,
+        };
         RowOptions {
             tables: Tables::named(&filter.tables).restating(filter.restate),
             reports_troubles: filter.report_troubles,

@@ -385,7 +385,7 @@ class Cursor(_message.Message):
     def __init__(self, volume: _Optional[str] = ..., after: _Optional[int] = ..., checksum: _Optional[bytes] = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class FollowRequest(_message.Message):
-    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share", "partial", "packed_writes")
+    __slots__ = ("cursors", "prefix", "prefix_from_head", "detail", "rows", "consumer", "start_at_head", "share", "partial", "packed_writes", "resumes")
     CURSORS_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FROM_HEAD_FIELD_NUMBER: _ClassVar[int]
@@ -396,6 +396,7 @@ class FollowRequest(_message.Message):
     SHARE_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FIELD_NUMBER: _ClassVar[int]
     PACKED_WRITES_FIELD_NUMBER: _ClassVar[int]
+    RESUMES_FIELD_NUMBER: _ClassVar[int]
     cursors: _containers.RepeatedCompositeFieldContainer[Cursor]
     prefix: str
     prefix_from_head: bool
@@ -406,7 +407,8 @@ class FollowRequest(_message.Message):
     share: int
     partial: bool
     packed_writes: bool
-    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ..., partial: bool = ..., packed_writes: bool = ...) -> None: ...
+    resumes: bool
+    def __init__(self, cursors: _Optional[_Iterable[_Union[Cursor, _Mapping]]] = ..., prefix: _Optional[str] = ..., prefix_from_head: bool = ..., detail: _Optional[_Union[Detail, str]] = ..., rows: _Optional[_Union[RowFilter, _Mapping]] = ..., consumer: _Optional[str] = ..., start_at_head: bool = ..., share: _Optional[int] = ..., partial: bool = ..., packed_writes: bool = ..., resumes: bool = ...) -> None: ...
 
 class Event(_message.Message):
     __slots__ = ("volume", "state", "id", "note", "pages", "writes", "more", "rows", "trouble", "author", "packed_writes")

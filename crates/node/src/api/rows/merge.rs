@@ -47,9 +47,9 @@ pub struct Merge {
     strands: FuturesUnordered<StreamFuture<Items>>,
     /// The strand that is inside a commit, unless the client takes those interleaved.
     speaking: Option<Items>,
-    /// The volumes whose snapshots are still to come, each with the portion that follows.
-    snapshots: FxHashMap<VolumeName, Option<Portion>>,
-    /// If those are fixed for a consumer.
+    /// The volumes whose snapshots are still to come, each with its LSN and the portion that follows.
+    snapshots: FxHashMap<VolumeName, (Lsn, Option<Portion>)>,
+    /// If those are a worker's.
     skips: Option<SkipWatch>,
     catching_up: Arc<Semaphore>,
     bulk: Arc<Bulk>,
@@ -68,9 +68,10 @@ impl Merge {
         let mut heartbeats = interval_at(Instant::now() + HEARTBEAT_GAP, HEARTBEAT_GAP);
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let large = if options.interleaves { INTERLEAVED_MAX } else { 1 };
+        let is_watched = options.snapshots.are_fixed || options.snapshots.are_nameless;
         let mut merge = Self {
             caller,
-            skips: consumer.filter(|_| options.snapshots.are_fixed).map(SkipWatch::new),
+            skips: is_watched.then(|| SkipWatch::new(consumer)),
             options,
             feed: Some(feed),
             strands: FuturesUnordered::new(),
@@ -83,7 +84,7 @@ impl Merge {
         for (volume, lsn) in snapshots {
             let strand = merge.strand(&volume).snapshot(lsn);
             merge.strands.push(strand.boxed().into_future());
-            merge.snapshots.insert(volume, None);
+            merge.snapshots.insert(volume, (lsn, None));
         }
         merge
     }
@@ -97,7 +98,7 @@ impl Merge {
     }
 
     fn start(&mut self, portion: Portion) {
-        if let Some(next) = self.snapshots.get_mut(&portion.volume) {
+        if let Some((_, next)) = self.snapshots.get_mut(&portion.volume) {
             return *next = Some(portion);
         }
         let strand = self.strand(&portion.volume).rows(portion.commits, Some(portion.brake));
@@ -123,11 +124,16 @@ impl Merge {
                     return Poll::Ready(item);
                 }
                 Ok(Item::Rows(volume, _, part)) if part.is_last => {
-                    self.snapshots.remove(volume).flatten().into_iter().for_each(|p| self.start(p));
+                    self.snapshots
+                        .remove(volume)
+                        .and_then(|it| it.1)
+                        .into_iter()
+                        .for_each(|p| self.start(p));
                 }
-                Ok(Item::Trouble(volume, _)) if self.snapshots.contains_key(volume) => {
-                    let fixed_at = self.options.snapshots.named.get(volume);
-                    if let Some((skips, lsn)) = self.skips.as_mut().zip(fixed_at) {
+                Ok(Item::Trouble(volume, _)) => {
+                    if let Some((skips, (lsn, _))) =
+                        self.skips.as_mut().zip(self.snapshots.get(volume))
+                    {
                         skips.add(volume.clone(), *lsn);
                     }
                 }
