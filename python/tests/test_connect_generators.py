@@ -100,6 +100,58 @@ def test_its_end_splits_no_later_block(db, saved, has_ordered, end, fails):
     assert saved() == [0] * has_ordered + [1, 2] * (not fails)
 
 
+def test_nor_one_inside_that(db, saved):
+    items = stock(db)
+    next(items)
+    with db:
+        write(db, 1)
+        with suppress(KeyError), db:
+            write(db, 2)
+            list(items)
+            raise KeyError
+    assert saved() == [1]
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_block_ends_although_a_generator_that_it_began_waits(db, saved, fails):
+    with suppress(KeyError), db:
+        write(db, 1)
+        next(items := stock(db))
+        if fails:
+            raise KeyError
+    assert saved() == [1] * (not fails)
+    with db:
+        write(db, 2)
+        items.close()
+    assert saved() == [1] * (not fails) + [2]
+
+
+def test_an_error_of_the_generator_fails_the_block_that_has_its_writes(db, saved):
+    def transfer():
+        with db:
+            write(db, "debit")
+            yield 1
+            raise KeyError
+
+    with pytest.raises(sqlite3.OperationalError, match="rolled back"), db, suppress(KeyError):
+        for item in transfer():
+            order(db, item)
+    assert saved() == []
+
+
+def test_a_generator_that_calls_both_methods_itself_ends_no_other_block(db, saved):
+    def items():
+        db.__enter__()
+        yield 1
+        db.__exit__(None, None, None)
+
+    with db:
+        for item in items():
+            order(db, item)
+        assert saved() == []
+    assert saved() == [1]
+
+
 @pytest.mark.parametrize("sell", [write, order])
 def test_a_break_inside_a_block_undoes_nothing_of_the_loop(db, saved, sell):
     with db:

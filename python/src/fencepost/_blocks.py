@@ -16,6 +16,7 @@ loop over it does meanwhile is not inside that block, unless the generator is a 
 import asyncio
 import functools
 import inspect
+import itertools
 import sqlite3
 import sys
 import threading
@@ -71,6 +72,8 @@ class Block:
         self.generator: int | None = None
         # Whether the transaction has a write that was made while that generator waited.
         self.has_guests = False
+        # Whether it has left its work to the block around it, so that others can begin or end.
+        self.is_merged = False
         self.statement: weakref.ref[object] | None = None
         self.running = threading.Lock()
         self.running.acquire()
@@ -99,6 +102,10 @@ class Block:
         """Whether it is in a generator that is not running. For its own thread to ask."""
         generator = self.generator
         return generator is not None and generator not in map(id, _frames(sys._getframe(1)))
+
+    def can_merge(self) -> bool:
+        """Only the `__exit__` of its own statement would know that it has no block left to end."""
+        return self.statement is not None and self.is_waiting()
 
     def is_left(self) -> bool:
         return self.is_cut_short or (self.is_dropped() and not self._is_stacked)
@@ -152,8 +159,16 @@ class Blocks:
         """A framework may call `__exit__` itself, even in another thread than began the block."""
         return own if own in self._line else next(iter(self._line), None)
 
-    def is_innermost(self, block: Block) -> bool:
-        return self._line[:1] == [block]
+    def inside(self, block: Block) -> list[Block]:
+        """The open ones that began after it, from the innermost."""
+        return list(itertools.takewhile(lambda it: it is not block, self._open()))
+
+    def around(self, block: Block) -> list[Block]:
+        """Those that began before it, from the innermost."""
+        return self._open()[len(self.inside(block)) + 1 :]
+
+    def is_empty(self) -> bool:
+        return not self._line
 
     def is_apart(self, block: Block) -> bool:
         """Whether all other open ones are in generators that wait."""

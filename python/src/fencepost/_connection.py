@@ -90,7 +90,7 @@ class Connection(Guard):
         self._refuse_in_dropped_block()
         try:
             self._owner.enter(block)
-            self._begin_block()
+            self._begin_block(block)
             block.has_begun = True
         except sqlite3.Error:
             self._owner.leave(block)
@@ -104,6 +104,9 @@ class Connection(Guard):
     @Exit
     def __exit__(self, *exception: Any, own: Block) -> Literal[False]:
         self._end_left_blocks()
+        if own.is_merged:
+            self._end_merged(exception[1])
+            return False
         block = self._owner.ending(own)
         if block is None:
             self._end("rollback")
@@ -220,9 +223,13 @@ class Connection(Guard):
         self._catch_up()
         self._run(_BEGIN_UNSAVED)
 
-    def _begin_block(self) -> None:
+    def _begin_block(self, block: Block) -> None:
         if self._was_undone():
             raise _undone()
+        for other in self._owner.around(block):
+            if not (self._blocks[-1:] == [True] and other.can_merge()):
+                break
+            self._merge(other)
         is_inner = bool(self._blocks) and self.in_transaction
         if is_inner:
             self._run(f"SAVEPOINT {_SAVEPOINT}")
@@ -246,18 +253,17 @@ class Connection(Guard):
         self._blocks[:] = blocks
 
     def _end_block(self, block: Block, failure: BaseException | None) -> None:
+        for other in itertools.takewhile(Block.can_merge, self._owner.inside(block)):
+            self._merge(other)
+        if block.generator is not None and (later := self._owner.inside(block)):
+            # The loop's open blocks go on, and the first of them takes the place of this one.
+            del self._blocks[-len(later)]
+            return self._heed_generator(failure)
         is_undone, is_inner = self._was_undone(), self._blocks.pop()
-        is_overtaken = block.generator is not None and not self._owner.is_innermost(block)
         # A loop that leaves its generator hears of no failure, and so must lose nothing by it.
-        if isinstance(failure, GeneratorExit) and (
-            is_overtaken or (block.has_guests and (is_inner or self._keys.is_early))
-        ):
+        is_kept = block.has_guests and (is_inner or self._keys.is_early)
+        if is_kept and isinstance(failure, GeneratorExit):
             failure = None
-        if is_overtaken and failure is None:
-            # The loop's open block takes the place of this one.
-            if is_inner and not is_undone:
-                self._end_savepoint(undo=False)
-            return
         is_savepoint = is_inner and (failure is not None or not self._owner.is_apart(block))
         if is_savepoint and not is_undone and self._end_savepoint(undo=failure is not None):
             return
@@ -282,6 +288,25 @@ class Connection(Guard):
             raise
         if failure is None:
             raise _undone()
+
+    def _merge(self, block: Block) -> None:
+        """Takes the innermost block off, whose generator waits. Savepoints must end in order."""
+        block.is_merged = True
+        self._owner.leave(block)
+        if self._blocks.pop():
+            self._end_savepoint(undo=False)
+
+    def _end_merged(self, failure: BaseException | None) -> None:
+        with self._lock:
+            if not self._owner.is_empty():
+                self._heed_generator(failure)
+            elif self.in_transaction:
+                self.commit() if failure is None else self.rollback()
+
+    def _heed_generator(self, failure: BaseException | None) -> None:
+        """Its block has ended, but its work can be undone only with that of the open ones."""
+        if failure is not None and not isinstance(failure, GeneratorExit):
+            self._is_undone |= self._is_held
 
     def _end_left_blocks(self) -> None:
         """Rolls back if an exception has cut a block's start or end short, at whichever step."""
