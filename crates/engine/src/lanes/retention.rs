@@ -94,7 +94,8 @@ impl Retention {
         // Time has passed since, in which a merge may have joined what was due with later commits.
         let before = horizon.before.map(|before| later(before, began.elapsed()));
         let (keep, periods) = (horizon.keep, horizon.periods.clone());
-        let expected = Arc::new(Horizon { before, keep, periods, ..Horizon::default() });
+        let now = later(horizon.now, began.elapsed());
+        let expected = Arc::new(Horizon { before, keep, periods, now, ..Horizon::default() });
         let soon = later(store_time, began.elapsed() + CLOCK_WAIT);
         if !would_trim(&*self.confirmed(history, (expected, soon)).await?) {
             return Ok(Arc::default());
@@ -163,12 +164,17 @@ impl Retention {
         let began = Instant::now();
         let warn = |error: &_| tracing::warn!("retention drops nothing for now: {error}");
         let look = async {
-            let horizon = horizon(&self.consumers)
+            let mut horizon = horizon(&self.consumers)
                 .await
                 .inspect_err(warn)
                 .ok()
                 .filter(|it| it.before.is_some())?;
-            Some((Arc::new(horizon), self.env.store.time().await.ok()?))
+            let store_time = self.env.store.time().await.ok()?;
+            // An erasure names an LSN, so a clock that is behind need not hold it up.
+            if !horizon.periods.erased.is_empty() {
+                horizon.before = horizon.before.max(Some(store_time));
+            }
+            Some((Arc::new(horizon), store_time))
         };
         known.insert((began, look.await.unwrap_or_default())).clone()
     }

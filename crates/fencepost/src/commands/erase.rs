@@ -104,11 +104,11 @@ async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
     let old = Vec::from_iter(old.map(|node| node.address)).join(",");
     ensure!(
         old.is_empty(),
-        "nothing was erased, as these nodes are of release 0.5: {}; upgrade them, or name those \
-         that have died with --gone",
+        "nothing was erased, as these nodes are of release 0.5: {}; upgrade them, or name once \
+         with --gone each that has died, or crashed at any time before its upgrade",
         printable(&old)
     );
-    Ok(())
+    roll.strike_gone(store).await
 }
 
 /// They include those of dry runs' forks, whose histories have the same rows.

@@ -17,6 +17,10 @@ use super::{
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
+#[command(group = clap::ArgGroup::new("grant")
+    .args(["subject", "till", "write", "consumer", "expires"])
+    .multiple(true)
+    .conflicts_with_all(["revoke", "revoke_subject", "rotate", "retire"]))]
 pub struct Args {
     #[command(flatten)]
     store: StoreOptions,

@@ -36,8 +36,17 @@ pub struct Roll {
 impl Roll {
     pub async fn nodes(&self, store: &Store) -> anyhow::Result<BTreeSet<Enrolled>> {
         let mut nodes = Enrolled::list(store).await?;
-        nodes.retain(|node| self.gone.iter().all(|gone| bare(gone) != bare(&node.address)));
+        nodes.retain(|node| !self.is_gone(node));
         Ok(nodes)
+    }
+
+    /// Sees that no later command has to name them again.
+    pub async fn strike_gone(&self, store: &Store) -> anyhow::Result<()> {
+        Ok(Enrolled::strike(store, |node| self.is_gone(node)).await?)
+    }
+
+    fn is_gone(&self, node: &Enrolled) -> bool {
+        self.gone.iter().any(|gone| bare(gone) == bare(&node.address))
     }
 }
 
@@ -60,6 +69,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             printable(&behind)
         );
         store_options::change(Identity::raise_format(&store)).await?;
+    }
+    if args.finish {
+        args.roll.strike_gone(&store).await?;
     }
     let text = match written_format() {
         FORMAT_VERSION => {

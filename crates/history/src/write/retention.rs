@@ -76,7 +76,9 @@ impl Horizon {
         let newly_bytes: u64 = newly.iter().map(|segment| segment.weight_bytes).sum();
         let gap = now.0.saturating_sub(before.0) / WORTHWHILE_SHARE;
         let gap = gap.max(tuning.trim_gap.as_micros() as u64);
-        let waited = before.0.saturating_sub(last_pass.before.0) > gap;
+        // A clock that was ahead may have dated the last pass.
+        let waited = before.0.saturating_sub(last_pass.before.0) > gap
+            || last_pass.before.0.saturating_sub(now.max(before).0) > gap;
         let due = match newly {
             [] => last_pass.held && waited,
             _ => waited || newly_bytes >= first.weight_bytes / WORTHWHILE_SHARE,
@@ -118,8 +120,11 @@ impl History {
         }
         let shortest = heads.0.keys().filter_map(|it| periods.before(it, Lsn::EMPTY)).min();
         let Some(keep) = shortest else { return Ok(Horizon::default()) };
-        let longer_us = u64::try_from((keep - horizon.keep).as_micros()).unwrap_or(u64::MAX);
-        let before = horizon.before.map(|before| Timestamp(before.0.saturating_sub(longer_us)));
+        let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
+        let before = match keep == horizon.keep {
+            true => horizon.before,
+            false => horizon.before.and(Some(Timestamp(horizon.now.0.saturating_sub(keep_us)))),
+        };
         Ok(Horizon { before, keep, periods, ..horizon.clone() })
     }
 

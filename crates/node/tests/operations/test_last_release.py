@@ -194,6 +194,24 @@ def test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended(
     assert is_refused()
 
 
+def test_a_node_of_its_that_has_crashed_is_named_as_gone_only_once(start_cluster, binary):
+    cluster = start_cluster(nodes=1, release=OLD)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
+    node.kill()
+    node.start()
+    for release, gone, cause in [
+        (binary, [], "release 0.5"),
+        (None, ["--gone", node.url], "nodes go on"),
+        (None, [], "nodes go on"),
+        (OLD, [], "release 0.5"),
+    ]:
+        if release:
+            replace(node, release)
+        with pytest.raises(AssertionError, match=cause):
+            cluster.run("erase", "shop", "--wait", "1ms", *gone)
+
+
 def test_erase_waits_for_the_upgrade(start_cluster, binary):
     cluster = start_cluster(nodes=1)
     [node] = cluster.nodes

@@ -148,6 +148,14 @@ def test_a_restore_that_outlasts_its_token_saves_nothing(
         assert [commit.author for commit in client.log("shop", after=2)] == ["ann"]
 
 
+def test_ending_tokens_takes_no_option_that_only_a_new_token_has(start_cluster):
+    cluster = start_cluster(nodes=1)
+    for end in "--retire", "--rotate --overlap 1d", "--revoke token", "--revoke-subject ann":
+        for option in "--subject bob", "--consumer audit", "--till", "--write", "--expires 1h":
+            with pytest.raises(AssertionError, match="cannot be used with"):
+                cluster.run("token", *end.split(), *option.split())
+
+
 def test_a_revoked_token_ends_its_feeds_and_stays_out_after_a_restart(start_cluster, end_tokens):
     cluster = start_cluster(nodes=2)
     leaked = cluster.run("token", "--volume", "shop", "--write").strip()

@@ -547,3 +547,33 @@ fn slots_that_only_repeat_a_compacted_commit_go_from_an_idle_lane() {
         assert_eq!(cluster.store.read(&last), None);
     });
 }
+
+fn erases_twice_by_clocks_that_are_off_by(hours: [i64; 2]) {
+    story(async move |_, cluster| {
+        let neighbour = neighbour();
+        open(cluster, &neighbour).await;
+        let writes = (0..200).map(|page| Write::whole(page, zero_page())).collect();
+        let changes = Changes::of(writes).unwrap();
+        commit(cluster, Proposal { changes, ..sale(&shop(), Lsn(0)) }).await.unwrap();
+        let day = Some(ms(86_400_000));
+        fencepost_consumers::set_retention(&cluster.operator(), day).await.unwrap();
+        for (base, hours) in (1..).zip(hours) {
+            commit(cluster, sale(&shop(), Lsn(base))).await.unwrap();
+            cluster.process(0).skew_clock(hours * 3_600_000_000);
+            assert_eq!(erase(cluster, &[("shop", base + 1)]).await, None);
+            cluster.process(0).skew_clock(0);
+        }
+        cluster.restart_cold().await;
+        read(cluster, &neighbour, 1).await.unwrap();
+    });
+}
+
+#[test]
+fn a_clock_that_was_ahead_in_one_erasure_holds_up_no_later_one() {
+    erases_twice_by_clocks_that_are_off_by([48, 0]);
+}
+
+#[test]
+fn nor_does_one_that_is_behind() {
+    erases_twice_by_clocks_that_are_off_by([0, -1]);
+}
