@@ -1,12 +1,14 @@
-# Errors came from an old schema (open for plain drivers)
+# Errors came from an old schema (partly open)
 
 - **Found by:** a review of [the fix for a missed table](missing-table-is-no-read.md), by a model.
 - **How it showed:** After another connection had changed the schema, a valid statement got "duplicate column name", "index already exists" or "has 2 columns but 3 values", and again at each retry. Migrations take the first two for "done".
 - **Cause:** SQLite checks its copy of the schema only for a few errors, such as "no such table". It does the same on a file.
-- **Fix:** If SQLite refuses to prepare a statement, `fencepost.connect` has it check the schema, and tries once more. For `executemany` and scripts, which cannot be tried again, it checks first.
+- **Fix:** If SQLite refuses to prepare a statement, `fencepost.connect` has it check the schema, and tries once more. If no node answers, the first error stays.
   The check is a query of a table that does not exist. That keeps no snapshot, so a sale in between fails no transaction.
 - **Tests:** `python/tests/test_connect_schemas.py`.
-- **Cost:** One more request to a node for a refused statement, and three for a missing table. One more for each script that names a table. `executemany` parses its statement twice.
+- **Cost:** One more request to a node for a refused statement, and three for a missing table. In an outage such an error takes the whole timeout.
+- **Open:** A script and an `executemany` of an iterator cannot be run again, and beside an attached file there is no check. Expected to fail: `test_nor_for_a_script`.
+- **Attempt, undone:** Scripts had the check first. A review, by another model, showed that those on local tables then failed in an outage, and that with `autocommit=False` it tied the transaction to a schema that it had not read.
 
 ## Plain drivers
 

@@ -19,9 +19,10 @@
 - **Tests:** `tests/sqlites/test_schema_reads.py`.
 - **Second fix:** That review also showed that there was no mark with `query_only`, and that a `ROLLBACK TO` or another volume's mark ended it. The extension now lifts `query_only` for its one write.
   And the mark includes the random nonce in the header of the temporary database's journal, which lasts as long as the transaction. The test is `test_a_missed_table_stays_missing_in_other_transactions`.
-  A main database that is no volume hid those pragmas, so the extension's authorizer now hears them: `test_so_it_does_beside_a_main_database_that_is_no_volume`.
+- **Attempt, undone:** A main database that is no volume hides those pragmas, so the extension's authorizer read the schemas for them. A review showed that a pragma on a local table then failed in an outage.
+  Name the volume, as in `PRAGMA shop.index_info`. Expected to fail: `test_so_it_does_beside_a_main_database_that_is_no_volume`.
 - **Open, as on a file:** With temporary tables in memory, a `ROLLBACK TO` or another volume's mark still ends the mark. A newer SQLite draws no nonce there, so trusting it could hold a later transaction back, which is worse.
-  Expected to fail: `test_nor_does_a_savepoint_find_it_with_temporary_tables_in_memory`. The program's own authorizer can refuse the mark, and hides those pragmas beside a main database that is no volume.
+  Expected to fail: `test_nor_does_a_savepoint_find_it_with_temporary_tables_in_memory`. The program's own authorizer can refuse the mark.
   [Other errors from an old schema](error-from-an-old-schema.md) have their own entry.
 - **Cost:** A miss under `query_only` has the connection's statements prepared again.
 

@@ -47,7 +47,7 @@ def test_otherwise_its_last_row_is_saved_as_it_returns(connect, overtake):
     with connect(isolation_level=None) as db, connect() as other:
         kept = db.executemany("INSERT INTO sales VALUES (?) RETURNING item", [[1]])
         assert other.execute("SELECT item FROM sales").fetchall() == [(1,)]
-        kept.close()
+        assert kept.fetchall() == [(1,)] * (sys.version_info >= (3, 12))
 
 
 @pytest.mark.skipif(sys.version_info < (3, 11), reason="blobs are new in 3.11")

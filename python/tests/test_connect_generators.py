@@ -3,7 +3,7 @@
 import asyncio
 import sqlite3
 import sys
-from contextlib import ExitStack, asynccontextmanager, closing, contextmanager, suppress
+from contextlib import closing, nullcontext, suppress
 
 import pytest
 
@@ -38,38 +38,38 @@ def order(db, item):
         write(db, item)
 
 
-@contextmanager
-def transaction(db):
+def stock(db):
     with db:
-        yield
-
-
-@contextmanager
-def stacked(db):
-    with ExitStack() as stack:
-        yield stack.enter_context(db)
-
-
-def stock(db, block=lambda db: db):
-    with block(db):
-        for (item,) in db.execute("SELECT * FROM stock"):
+        for (item,) in db.execute("SELECT * FROM stock").fetchall():
             yield item
 
 
-@pytest.mark.parametrize("block", [lambda db: db, transaction, stacked])
-def test_a_block_of_the_loop_is_saved_as_it_ends(db, saved, block):
-    items = stock(db, block)
-    order(db, next(items))
-    assert saved() == [1]
-    with suppress(KeyError), db:
-        write(db, next(items))
-        raise KeyError
-    order(db, next(items))
-    items.close()
-    assert saved() == [1, 3]
+def transfer(db):
+    with db:
+        write(db, "debit")
+        yield 1
+        write(db, "credit")
 
 
-def test_so_is_one_after_a_loop_over_an_async_generator(db, saved):
+def rolled_back():
+    return pytest.raises(sqlite3.OperationalError, match="rolled back")
+
+
+@pytest.mark.parametrize("is_inner", [False, True])
+def test_a_break_saves_the_blocks_that_have_ended(db, saved, is_inner):
+    with db if is_inner else nullcontext():
+        for item in stock(db):
+            with suppress(KeyError), db:
+                write(db, "declined")
+                raise KeyError
+            order(db, item)
+            if item == 2:
+                break
+    assert saved() == [1, 2]
+    db.commit()
+
+
+def test_so_does_the_end_of_an_async_generator(db, saved):
     async def items():
         with db:
             yield 1
@@ -78,143 +78,98 @@ def test_so_is_one_after_a_loop_over_an_async_generator(db, saved):
         async for _ in items():
             break
         order(db, 1)
-        assert saved() == [1]
 
     asyncio.run(main())
-
-
-@pytest.mark.parametrize("has_ordered", [False, True])
-@pytest.mark.parametrize("end", [list, lambda items: items.close()], ids=["spent", "closed"])
-@pytest.mark.parametrize("fails", [False, True])
-def test_its_end_splits_no_later_block(db, saved, has_ordered, end, fails):
-    items = stock(db)
-    next(items)
-    if has_ordered:
-        order(db, 0)
-    with suppress(KeyError), db:
-        write(db, 1)
-        end(items)
-        write(db, 2)
-        if fails:
-            raise KeyError
-    assert saved() == [0] * has_ordered + [1, 2] * (not fails)
-
-
-def test_nor_one_inside_that(db, saved):
-    items = stock(db)
-    next(items)
-    with db:
-        write(db, 1)
-        with suppress(KeyError), db:
-            write(db, 2)
-            list(items)
-            raise KeyError
     assert saved() == [1]
 
 
-@pytest.mark.parametrize("fails", [False, True])
-def test_a_block_ends_although_a_generator_that_it_began_waits(db, saved, fails):
-    with suppress(KeyError), db:
-        write(db, 1)
-        next(items := stock(db))
-        if fails:
-            raise KeyError
-    assert saved() == [1] * (not fails)
-    with db:
-        write(db, 2)
-        items.close()
-    assert saved() == [1] * (not fails) + [2]
+def test_and_that_of_one_that_was_zipped_with_a_writer(db, saved):
+    assert len(list(zip(transfer(db), stock(db), strict=False))) == 1
+    assert saved() == ["debit", "credit"]
 
 
-def test_an_error_of_the_generator_fails_the_block_that_has_its_writes(db, saved):
-    def transfer():
-        with db:
-            write(db, "debit")
-            yield 1
-            raise KeyError
-
-    with pytest.raises(sqlite3.OperationalError, match="rolled back"), db, suppress(KeyError):
-        for item in transfer():
-            order(db, item)
+@pytest.mark.parametrize("then", ["commit", "close", "__enter__"])
+def test_with_writes_of_its_own_it_saves_nothing_and_says_so(db, saved, then):
+    order(db, next(steps := transfer(db)))
+    with rolled_back():
+        steps.close()
+    with rolled_back():
+        getattr(db, then)()
     assert saved() == []
 
 
-def test_a_generator_that_calls_both_methods_itself_ends_no_other_block(db, saved):
-    def items():
-        db.__enter__()
-        yield 1
-        db.__exit__(None, None, None)
-
-    with db:
-        for item in items():
-            order(db, item)
-        assert saved() == []
-    assert saved() == [1]
-
-
-@pytest.mark.parametrize("sell", [write, order])
-def test_a_break_inside_a_block_undoes_nothing_of_the_loop(db, saved, sell):
-    with db:
-        for item in stock(db):
+@pytest.mark.parametrize("sell", [order, write])
+def test_the_block_around_it_then_fails(db, saved, sell):
+    with rolled_back(), db:
+        write(db, "first")
+        for item in transfer(db):
             sell(db, item)
             break
-        assert saved() == []
+    assert saved() == []
+
+
+@pytest.mark.parametrize("end", [list, lambda items: items.close()], ids=["spent", "closed"])
+@pytest.mark.parametrize("fails", [False, True])
+def test_its_end_splits_no_later_block(db, saved, end, fails):
+    order(db, next(items := stock(db)))
+    with suppress(KeyError), db:
+        write(db, "debit")
+        with suppress(KeyError), db:
+            write(db, "coupon")
+            end(items)
+            raise KeyError
+        write(db, "credit")
+        if fails:
+            raise KeyError
+    assert saved() == [1] + ["debit", "credit"] * (not fails)
+
+
+def test_a_block_that_ends_before_its_generator_is_saved_with_that(db, saved):
+    with db:
+        write(db, 1)
+        next(items := stock(db))
+    items.close()
     assert saved() == [1]
 
 
-@pytest.mark.parametrize("db", MODES[1::2], ids=str, indirect=True)
-@pytest.mark.parametrize("is_kept", [False, True])
-def test_nor_a_write_that_would_commit_by_itself(db, saved, is_kept):
-    items = stock(db)
-    write(db, next(items))
-    if is_kept:
+def test_a_block_that_fails_before_its_generator_ends_saves_nothing(db, saved):
+    with suppress(KeyError), db:
+        write(db, "debit")
+        next(items := stock(db))
+        raise KeyError
+    with rolled_back():
+        list(items)
+    assert saved() == []
+
+
+def test_close_says_that_a_waiting_generator_has_kept_blocks_unsaved(db):
+    order(db, next(items := stock(db)))
+    with rolled_back():
         db.close()
     with suppress(sqlite3.ProgrammingError):
         items.close()
+
+
+def test_an_error_that_is_thrown_into_it_undoes_inner_blocks(db, saved):
+    """As a framework does with a fixture or a dependency."""
+    order(db, next(items := stock(db)))
+    with pytest.raises(KeyError):
+        items.throw(KeyError())
+    db.commit()
+    assert saved() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is inside the generator's block")
+@pytest.mark.parametrize("db", [{"isolation_level": None}], ids=str, indirect=True)
+def test_a_break_undoes_no_lone_write_of_the_loop(db, saved):
+    for item in stock(db):
+        write(db, item)
+        break
     assert saved() == [1]
 
 
-def test_close_saves_no_half_of_a_block_of_the_loop(db, saved):
-    with pytest.raises(sqlite3.ProgrammingError), closing(items := stock(db)):
-        next(items)
-        with db:
-            write(db, "debit")
-            db.close()
-    assert saved() == []
-
-
-def test_a_break_saves_no_half_of_the_generators_own_block(db, saved):
-    def transfer():
-        with db:
-            order(db, "debit")
-            yield
-            order(db, "credit")
-
-    next(transfer())
-    with db:
-        next(transfer())
-    assert saved() == []
-
-
-@pytest.mark.parametrize("wrapper", [transaction, stacked])
-def test_a_block_inside_a_wrapper_is_still_an_inner_one(db, saved, wrapper):
-    with suppress(KeyError), wrapper(db):
-        order(db, "debit")
-        raise KeyError
-    assert saved() == []
-
-
-def test_so_it_is_inside_an_async_one(db, saved):
-    @asynccontextmanager
-    async def wrapper():
-        with db:
-            yield
-
-    async def main():
-        async with wrapper():
-            order(db, "debit")
-            raise KeyError
-
-    with pytest.raises(KeyError):
-        asyncio.run(main())
-    assert saved() == []
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is inside the generator's block")
+def test_a_block_is_saved_while_a_generator_waits_in_another(db, saved):
+    with closing(stock(db)) as items:
+        order(db, next(items))
+        assert saved() == [1]

@@ -130,7 +130,6 @@ def test_a_block_that_never_began_makes_the_guard_forget_no_read(connect):
                 sell(db)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its generator is still in the block")
 def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
     @contextmanager
     def transaction():

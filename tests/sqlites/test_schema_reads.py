@@ -45,6 +45,7 @@ def test_a_pragma_knows_of_a_new_table(commands, till, pragma):
     assert till.execute(f"PRAGMA {pragma}").fetchall()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the main database hears of it")
 def test_so_it_does_beside_a_main_database_that_is_no_volume(commands, extension, cluster, volume):
     commands.values(STOCK)
     with closing(sqlite3.connect(":memory:", uri=True)) as db:

@@ -14,13 +14,6 @@ pub const OWN: [&str; 5] =
 /// A `cache_size` of 1 KiB, which holds no page. SQLite would take 0 for a size that is not set.
 pub const NO_CACHE: &str = "-1";
 
-/// Whether SQLite answers it from its copy of the schema, which it does not check.
-pub fn trusts_schema(name: &str) -> bool {
-    ["index_list", "index_info", "index_xinfo", "foreign_key_list", "foreign_key_check"]
-        .iter()
-        .any(|it| it.eq_ignore_ascii_case(name))
-}
-
 /// Refuses `PRAGMA name = value`, answers it, or with `None` leaves it to SQLite.
 pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
     match (name.to_lowercase().as_str(), value.to_lowercase().as_str()) {

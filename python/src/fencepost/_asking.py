@@ -110,30 +110,32 @@ class Asking(sqlite3.Connection):
             sets=dict(words).get("set"),
         )
 
-    def _renew_schema(self) -> None:
-        """SQLite checks its copy of the schema as it misses a table, and then keeps no snapshot."""
-        self._past_authorizer(lambda: self._effects("SELECT 1 FROM fencepost_no_such_table"))
+    def _by_current_schema(self, statement: Statement, attempt: Callable[[Statement], T]) -> T:
+        """For such errors as "duplicate column name", SQLite does not check its old schema."""
+        had_transaction = self.in_transaction
+        try:
+            return attempt(statement)
+        except sqlite3.OperationalError as error:
+            if self.in_transaction != had_transaction or not self._renew_schema(error, statement):
+                raise
+        return attempt(Statement(self, statement.sql, may_change=statement.may_change))
 
-    def _renew_schema_for(self, sql: str) -> bool:
-        """Does so if SQLite refuses to prepare the statement, and returns whether it does."""
-        is_refused = self._effects(sql).is_invalid
-        if is_refused:
-            self._renew_schema()
-        return is_refused
-
-    def _may_be_outdated(self, error: sqlite3.OperationalError, statement: Statement) -> bool:
-        """Whether the statement has not run, and is to be tried again with the current schema.
-
-        For such errors as "duplicate column name", SQLite does not check its copy of the schema.
-        """
-        return (
-            # Python 3.10 tells no code.
-            getattr(error, "sqlite_errorcode", _ERROR) == _ERROR
-            and not _NEEDS_NO_SCHEMA.search(str(error))
-            and statement.verb != "PRAGMA"
-            and self._renew_schema_for(statement.sql)
-            and not (statement.may_change and self._effects(statement.sql).is_invalid)
-        )
+    def _renew_schema(self, error: sqlite3.OperationalError, statement: Statement) -> bool:
+        """Returns whether the statement has not run, and is to be tried again."""
+        # Python 3.10 tells no code.
+        is_refusal = getattr(error, "sqlite_errorcode", _ERROR) == _ERROR
+        if not is_refusal or _NEEDS_NO_SCHEMA.search(str(error)) or statement.verb == "PRAGMA":
+            return False
+        try:
+            # The error may be a local file's, which must not wait for a node.
+            has_file = any(b"/" in path for *_, path in self._ask("PRAGMA database_list"))
+            if has_file or not self._effects(statement.sql).is_invalid:
+                return False
+            # SQLite checks its schema as it misses a table, and then keeps no snapshot.
+            self._past_authorizer(lambda: self._effects("SELECT 1 FROM fencepost_no_such_table"))
+            return not (statement.may_change and self._effects(statement.sql).is_invalid)
+        except sqlite3.Error:
+            return False
 
     def _volumes(self) -> dict[int, str]:
         """By their numbers. A local file's path has a slash."""

@@ -8,31 +8,22 @@ longer than that object.
 An `ExitStack` looks `__exit__` up on the class, or from 3.15 through `inspect`. It may also drop
 that on purpose, for other code to end the block. So its block goes on, but no other may begin
 inside it and pass for saved.
-
-A generator may wait at a `yield` inside its block, and be dropped there with no error. What the
-loop over it does meanwhile is not inside that block, unless the generator is a context manager's.
 """
 
 import asyncio
 import functools
-import inspect
-import itertools
 import sqlite3
 import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
-from types import FrameType
 from typing import Literal
 
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
 _LOOK_EVERY_SECONDS = 0.1
-_GENERATORS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
-# These enter a block for their caller.
-_ENTERS = ("__enter__", "__aenter__", "enter_context", "enter_async_context")
 
 # `exit` is a weak reference to the `__exit__` that this thread has looked up last.
 _found = threading.local()
@@ -43,25 +34,6 @@ def _caller() -> tuple[threading.Thread, object]:
     return threading.current_thread(), loop and asyncio.current_task(loop)
 
 
-def _frames(frame: FrameType | None) -> Iterator[FrameType]:
-    while frame:
-        yield frame
-        frame = frame.f_back
-
-
-def generator_of(caller: FrameType) -> int | None:
-    """The id of the frame that a block is for, if a generator's. The frame must not be kept."""
-    found = None
-    for frame in _frames(caller):
-        if frame.f_code.co_name in _ENTERS:
-            found = None
-        elif frame.f_code.co_flags & _GENERATORS:
-            found = found or id(frame)
-        else:
-            break
-    return found
-
-
 class Block:
     """One `with` block, or one call of `__enter__`."""
 
@@ -69,11 +41,8 @@ class Block:
         self.caller = _caller()
         self._is_stacked = is_stacked
         self.has_begun = self.is_cut_short = False
-        self.generator: int | None = None
-        # Whether the transaction has a write that was made while that generator waited.
-        self.has_guests = False
-        # Whether it has left its work to the block around it, so that others can begin or end.
-        self.is_merged = False
+        # Whether it has ended, and waits for later ones to.
+        self.is_over = False
         self.statement: weakref.ref[object] | None = None
         self.running = threading.Lock()
         self.running.acquire()
@@ -97,15 +66,6 @@ class Block:
     def is_dropped(self) -> bool:
         statement = self.statement
         return statement is not None and statement() is None
-
-    def is_waiting(self) -> bool:
-        """Whether it is in a generator that is not running. For its own thread to ask."""
-        generator = self.generator
-        return generator is not None and generator not in map(id, _frames(sys._getframe(1)))
-
-    def can_merge(self) -> bool:
-        """Only the `__exit__` of its own statement would know that it has no block left to end."""
-        return self.statement is not None and self.is_waiting()
 
     def is_left(self) -> bool:
         return self.is_cut_short or (self.is_dropped() and not self._is_stacked)
@@ -159,36 +119,13 @@ class Blocks:
         """A framework may call `__exit__` itself, even in another thread than began the block."""
         return own if own in self._line else next(iter(self._line), None)
 
-    def inside(self, block: Block) -> list[Block]:
-        """The open ones that began after it, from the innermost."""
-        return list(itertools.takewhile(lambda it: it is not block, self._open()))
+    def count_inside(self, block: Block) -> int:
+        """How many open ones began after it. Generators can end their blocks out of order."""
+        return self._line.index(block)
 
-    def around(self, block: Block) -> list[Block]:
-        """Those that began before it, from the innermost."""
-        return self._open()[len(self.inside(block)) + 1 :]
-
-    def is_empty(self) -> bool:
-        return not self._line
-
-    def is_apart(self, block: Block) -> bool:
-        """Whether all other open ones are in generators that wait."""
-        return all(it.is_waiting() for it in self._open() if it is not block)
-
-    def note_write(self) -> None:
-        for block in self._open():
-            block.has_guests |= block.is_waiting()
-
-    def waits_with_guests(self) -> bool:
-        blocks = self._open()
-        return any(it.has_guests for it in blocks) and all(it.is_waiting() for it in blocks)
-
-    def forget_guests(self) -> None:
-        for block in self._line[:]:
-            block.has_guests = False
-
-    def _open(self) -> list[Block]:
-        line = self._line[:]
-        return [block for block in line if block.caller == line[0].caller]
+    def over(self) -> Block | None:
+        """The innermost, if it has ended already."""
+        return next((first for first in self._line[:1] if first.is_over), None)
 
     def left(self) -> list[Block]:
         return [block for block in self._line[:] if block.is_left()]
@@ -208,3 +145,28 @@ class Blocks:
             self._line.remove(block)
             block.statement = None
             block.running.release()
+
+
+class Writes:
+    """Which open blocks have writes in the transaction, by depth. The outermost's is 1."""
+
+    def __init__(self) -> None:
+        self.own: set[int] = set()
+        # Those that have the writes of an inner block that ended well.
+        self.finished: set[int] = set()
+
+    def has_any(self, depth: int) -> bool:
+        """Whether that block has, or one inside it."""
+        return any(it >= depth for it in self.own | self.finished)
+
+    def finish(self, depth: int) -> None:
+        """That block has ended well, and any write since its start may be its own."""
+        self.finished |= {depth, *(it for it in self.own if it >= depth)}
+        self.own = {it for it in self.own if it < depth}
+
+    def end(self, depth: int, *, is_kept: bool) -> None:
+        """The innermost block ends."""
+        if is_kept and self.has_any(depth):
+            self.finished.add(depth - 1)
+        self.own.discard(depth)
+        self.finished.discard(depth)

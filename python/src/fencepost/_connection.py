@@ -1,5 +1,6 @@
 """An `sqlite3` connection that loses no update and hides no failure."""
 
+import asyncio
 import functools
 import itertools
 import re
@@ -12,7 +13,7 @@ from weakref import WeakSet
 
 from ._asking import Statement
 from ._blobs import Blob, ReadBlob
-from ._blocks import Block, Blocks, Exit, generator_of
+from ._blocks import Block, Blocks, Exit, Writes
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
@@ -47,8 +48,7 @@ class Connection(Guard):
     count as such reads. A query of no table does not, and `PRAGMA user_version` or `application_id`
     counts only if that number changes. A change of those numbers or of the schema is a write.
 
-    `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. A block
-    that ends while the others are in generators that wait commits, as on a file. With
+    `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. With
     `autocommit=False`, the end of a transaction fetches unfinished cursors and blobs into memory.
 
     If the URI has `unsaved=1`, a transaction may read commits that are not in the bucket yet. The
@@ -72,6 +72,9 @@ class Connection(Guard):
         # The script that began with that commit.
         self._failed_script: str | None = None
         self._keys = ForeignKeys()
+        self._writes = Writes()
+        # Why a generator's end has undone blocks that had ended well. Python drops its exceptions.
+        self._untold: sqlite3.Error | None = None
         self._written_blobs: WeakSet[Blob] = WeakSet()
 
     def __setattr__(self, name: str, value: Any) -> None:
@@ -85,12 +88,12 @@ class Connection(Guard):
 
     def __enter__(self) -> "Connection":
         block = Block.entering(self._end_left_blocks)
-        block.generator = generator_of(sys._getframe(1))
         self._end_left_blocks()
         self._refuse_in_dropped_block()
+        self._tell()
         try:
             self._owner.enter(block)
-            self._begin_block(block)
+            self._begin_block()
             block.has_begun = True
         except sqlite3.Error:
             self._owner.leave(block)
@@ -104,16 +107,27 @@ class Connection(Guard):
     @Exit
     def __exit__(self, *exception: Any, own: Block) -> Literal[False]:
         self._end_left_blocks()
-        if own.is_merged:
-            self._end_merged(exception[1])
-            return False
         block = self._owner.ending(own)
         if block is None:
             self._end("rollback")
             raise _undone()
+        failure = exception[1]
+        # As it stops, asyncio cancels the task that was to close a generator.
+        if isinstance(failure, asyncio.CancelledError) and not self._owner.is_caller():
+            failure = GeneratorExit()
+        if self._owner.count_inside(block) and self._put_off(block, failure):
+            return False
+        try:
+            self._exit(block, failure)
+        finally:
+            while over := self._owner.over():
+                self._exit(over, GeneratorExit())
+        return False
+
+    def _exit(self, block: Block, failure: BaseException | None) -> None:
         try:
             with self._lock:
-                self._end_block(block, exception[1])
+                self._leave_block(block, failure)
         except sqlite3.Error:
             self._owner.leave(block)
             raise
@@ -122,7 +136,6 @@ class Connection(Guard):
             self._end_left_blocks()
             raise
         self._owner.leave(block)
-        return False
 
     def cursor(self, factory: Any = Cursor) -> Any:
         cursor = super().cursor(guarded(factory) if isinstance(factory, type) else factory)
@@ -185,6 +198,7 @@ class Connection(Guard):
 
     def commit(self) -> None:
         had_transaction = self.in_transaction
+        self._tell()
         self._refuse_repeat()
         self._call(self._commit, Statement(self, "COMMIT"))
         # With `autocommit=False`, the next one has begun already.
@@ -206,14 +220,14 @@ class Connection(Guard):
 
     def close(self) -> None:
         try:
-            if self._owner.waits_with_guests() and self._keys.is_early:
-                # But for a generator's block, those writes would have committed by themselves.
-                self._call(self._commit_block, Statement(self, "COMMIT"))
             with suppress(sqlite3.Error):
                 super().rollback()
                 for blob in list(self._written_blobs):
                     blob._blob.close()
             self._confirm()
+            if self._writes.finished:
+                self._writes, self._untold = Writes(), _abandoned()
+            self._tell()
         finally:
             super().close()
 
@@ -223,13 +237,9 @@ class Connection(Guard):
         self._catch_up()
         self._run(_BEGIN_UNSAVED)
 
-    def _begin_block(self, block: Block) -> None:
+    def _begin_block(self) -> None:
         if self._was_undone():
             raise _undone()
-        for other in self._owner.around(block):
-            if not (self._blocks[-1:] == [True] and other.can_merge()):
-                break
-            self._merge(other)
         is_inner = bool(self._blocks) and self.in_transaction
         if is_inner:
             self._run(f"SAVEPOINT {_SAVEPOINT}")
@@ -252,20 +262,52 @@ class Connection(Guard):
             self._run(f"SAVEPOINT {_SAVEPOINT}")
         self._blocks[:] = blocks
 
-    def _end_block(self, block: Block, failure: BaseException | None) -> None:
-        for other in itertools.takewhile(Block.can_merge, self._owner.inside(block)):
-            self._merge(other)
-        if block.generator is not None and (later := self._owner.inside(block)):
-            # The loop's open blocks go on, and the first of them takes the place of this one.
-            del self._blocks[-len(later)]
-            return self._heed_generator(failure)
-        is_undone, is_inner = self._was_undone(), self._blocks.pop()
-        # A loop that leaves its generator hears of no failure, and so must lose nothing by it.
-        is_kept = block.has_guests and (is_inner or self._keys.is_early)
-        if is_kept and isinstance(failure, GeneratorExit):
+    def _put_off(self, block: Block, failure: BaseException | None) -> bool:
+        """With generators a block can end before later ones. But savepoints must end in order."""
+        depth = len(self._blocks) - self._owner.count_inside(block)
+        if self._was_undone():
+            return False
+        if failure is None:
+            self._writes.finish(depth)
+        elif not isinstance(failure, GeneratorExit) and self._writes.has_any(depth):
+            self._is_undone = True
+            if any(it < depth for it in self._writes.finished):
+                self._untold = _abandoned()
+            return False
+        block.statement, block.is_over = None, True
+        return True
+
+    def _leave_block(self, block: Block, failure: BaseException | None) -> None:
+        """A loop that leaves its generator ends its block with an exception that nobody sees."""
+        writes, depth = self._writes, len(self._blocks)
+        is_missed = depth in writes.finished or (depth > 1 and depth in writes.own)
+        is_left = is_missed and isinstance(failure, GeneratorExit)
+        if is_left and depth not in writes.own:
             failure = None
-        is_savepoint = is_inner and (failure is not None or not self._owner.is_apart(block))
-        if is_savepoint and not is_undone and self._end_savepoint(undo=failure is not None):
+        # The blocks that go on must not take the transaction for whole.
+        is_spoiled = (is_left and failure is not None) or self._owner.count_inside(block) > 0
+        writes.end(depth, is_kept=failure is None)
+        told = self._untold
+        if is_left and (depth == 1 or not is_spoiled):
+            self._untold = _abandoned()
+        self._is_undone |= is_spoiled
+        try:
+            self._end_block(failure)
+        finally:
+            self._is_undone |= is_spoiled and depth > 1
+        if not is_spoiled:
+            self._untold = told
+        elif depth == 1:
+            raise _abandoned()
+
+    def _tell(self) -> None:
+        untold, self._untold = self._untold, None
+        if untold:
+            raise untold
+
+    def _end_block(self, failure: BaseException | None) -> None:
+        is_undone, is_inner = self._was_undone(), self._blocks.pop()
+        if is_inner and not is_undone and self._end_savepoint(undo=failure is not None):
             return
         self._end_reads(goes_on=bool(self._blocks))
         self._is_held = self._is_undone = False
@@ -288,25 +330,6 @@ class Connection(Guard):
             raise
         if failure is None:
             raise _undone()
-
-    def _merge(self, block: Block) -> None:
-        """Takes the innermost block off, whose generator waits. Savepoints must end in order."""
-        block.is_merged = True
-        self._owner.leave(block)
-        if self._blocks.pop():
-            self._end_savepoint(undo=False)
-
-    def _end_merged(self, failure: BaseException | None) -> None:
-        with self._lock:
-            if not self._owner.is_empty():
-                self._heed_generator(failure)
-            elif self.in_transaction:
-                self.commit() if failure is None else self.rollback()
-
-    def _heed_generator(self, failure: BaseException | None) -> None:
-        """Its block has ended, but its work can be undone only with that of the open ones."""
-        if failure is not None and not isinstance(failure, GeneratorExit):
-            self._is_undone |= self._is_held
 
     def _end_left_blocks(self) -> None:
         """Rolls back if an exception has cut a block's start or end short, at whichever step."""
@@ -331,8 +354,7 @@ class Connection(Guard):
 
     def _end_reads(self, *, goes_on: bool) -> None:
         super()._end_reads(goes_on=goes_on)
-        self._keys = ForeignKeys(due=self._keys.due)
-        self._owner.forget_guests()
+        self._keys, self._writes = ForeignKeys(due=self._keys.due), Writes()
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction
@@ -442,7 +464,7 @@ class Connection(Guard):
                 self._run_between(statement.sql)
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None
-                self._owner.note_write()
+                self._writes.own.add(len(self._blocks))
             result = work()
             if statement.changes_rows:
                 self._confirm_rows()
@@ -519,6 +541,13 @@ def _undone() -> sqlite3.OperationalError:
     return _aborted(
         "the transaction of this `with connection:` block was rolled back, so the block saves "
         "nothing more; run the outermost block again, or call `rollback()` in it to start afresh"
+    )
+
+
+def _abandoned() -> sqlite3.OperationalError:
+    return _aborted(
+        "`with connection:` blocks that had ended were rolled back with the block around them; "
+        "do not `yield` inside a block, or run that generator to its end"
     )
 
 

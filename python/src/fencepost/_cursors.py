@@ -9,7 +9,6 @@ from typing import Any, cast
 
 from ._asking import Statement
 from ._fetching import Replayed, Rows, own_fetches
-from ._statements import names_tables
 
 
 class Statements(sqlite3.Cursor):
@@ -18,42 +17,39 @@ class Statements(sqlite3.Cursor):
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
         run = functools.partial(super().execute, sql, *more, **named)
-        statement = Statement(db, sql, may_change=not isbuiltin(run.func))
+        may_change = not isbuiltin(run.func)
+
+        def attempt(statement: Statement) -> Any:
+            return db._call(lambda: self._execute_guarded(statement, run), statement)
+
         with db._lock:
-            had_transaction = db.in_transaction
-            try:
-                return db._call(lambda: self._execute_guarded(statement, run), statement)
-            except sqlite3.OperationalError as error:
-                if db.in_transaction != had_transaction or not db._may_be_outdated(
-                    error, statement
-                ):
-                    raise
-            again = Statement(db, sql, may_change=statement.may_change)
-            return db._call(lambda: self._execute_guarded(again, run), again)
+            return db._by_current_schema(Statement(db, sql, may_change=may_change), attempt)
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        statement = Statement(db, sql, may_change=True)
         run = functools.partial(super().executemany, sql, *more, **named)
 
-        def work() -> Any:
-            # A second try could not give back the rows that the first took from an iterator.
-            db._renew_schema_for(sql)
+        def work(statement: Statement) -> Any:
             result = db._apply(statement, run)
             if self.description is not None and not db.in_transaction:
-                self._commit_last_row()
+                # Before 3.12, Python has reset the statement, and dropped that error.
+                db._confirm()
+                self._commit_rows()
             return result
 
-        return db._call(work, statement)
+        def attempt(statement: Statement) -> Any:
+            return db._call(lambda: work(statement), statement)
+
+        statement = Statement(db, sql, may_change=True)
+        # A second try could not give back a row that the first took from an iterator.
+        can_repeat = all(isinstance(rows, list | tuple) for rows in (*more, *named.values()))
+        return db._by_current_schema(statement, attempt) if can_repeat else attempt(statement)
 
     def executescript(self, script: str, /) -> Any:
         db, run = self._start()._db, super().executescript
 
         def work() -> Any:
-            has_reads = db._start_script(script)
-            if names_tables(script):
-                db._renew_schema()
-            if not has_reads:
+            if not db._start_script(script):
                 return run(script)
             db._run_checked(script)
             return self
@@ -77,10 +73,7 @@ class Statements(sqlite3.Cursor):
             if statement.changes_rows and db.in_transaction:
                 rows._facts = db._read(statement)
             elif statement.changes_rows:
-                # It commits after its last row, and `close` would drop that error.
-                rows._set_aside()
-                if rows._failure:
-                    raise rows._failure
+                self._commit_rows()
             return result
         except BaseException:
             # A traceback keeps the cursor, and would keep its snapshot.
@@ -89,18 +82,12 @@ class Statements(sqlite3.Cursor):
                     self._end_query()
             raise
 
-    def _commit_last_row(self) -> None:
-        """With `RETURNING`, that of `executemany` commits in a reset, whose error is dropped."""
-        db = cast(Rows, self)._db
-        db._confirm()
-        # Newer Pythons have not reset it yet.
-        try:
-            db._ask("BEGIN")
-            self._end_query()
-            db._ask("COMMIT")
-        finally:
-            if db.in_transaction:
-                db._ask("ROLLBACK")
+    def _commit_rows(self) -> None:
+        """A lone write commits after its last row, and `close` would drop that error."""
+        rows = cast(Rows, self)
+        rows._set_aside()
+        if rows._failure:
+            raise rows._failure
 
     def _start(self) -> Rows:
         """Ends the cursor's last query, whose snapshot the checks would otherwise see."""

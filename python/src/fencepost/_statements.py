@@ -14,8 +14,6 @@ CHANGES_ROWS = ("INSERT", "UPDATE", "DELETE", "REPLACE")
 CHANGES_SCHEMA = ("CREATE", "DROP", "ALTER")
 ASKS = ("SELECT", "VALUES")
 
-_NAMES_TABLES = re.compile(rf"\b({'|'.join(CHANGES_ROWS + CHANGES_SCHEMA)}|FROM|REINDEX)\b", re.I)
-
 
 def verb(sql: str) -> str:
     """The first keyword, after any `WITH name(columns) AS (query), ...`."""
@@ -32,11 +30,6 @@ def verb(sql: str) -> str:
 
 def drops_table(sql: str) -> bool:
     return list(islice(_tokens(sql), 2)) == ["DROP", "TABLE"]
-
-
-def names_tables(script: str) -> bool:
-    """Whether it may. One of nothing but pragmas and such as `COMMIT` does not."""
-    return bool(_NAMES_TABLES.search(script))
 
 
 def last_name(sql: str) -> str:

@@ -9,8 +9,7 @@
 //! own only as a connection opens, when it cannot displace the application's. Where the pragma
 //! gets past, `database/uncached.rs` refuses the next read.
 //!
-//! It is also the first to hear of the statement after a [lock that is left over](super::leftover),
-//! and alone hears of a pragma that would be answered from such a volume's old schema.
+//! It is also the first to hear of the statement after a [lock that is left over](super::leftover).
 
 use std::ffi::{c_char, c_int, c_void};
 
@@ -44,15 +43,6 @@ pub(super) unsafe extern "C" fn authorize(
         && Connection::of(&db).has_unguarded_volume()
     {
         report("PRAGMA locking_mode", &pragma::exclusive_locking());
-        return sys::SQLITE_DENY;
-    }
-    if action == sys::SQLITE_PRAGMA
-        && schema.is_null()
-        && unsafe { text(name) }.is_some_and(|name| pragma::trusts_schema(&name))
-        && Connection::of(&db).has_unguarded_volume()
-        && let Err(fault) = Connection::of(&db).read_schemas()
-    {
-        report("a pragma on the schema", &fault);
         return sys::SQLITE_DENY;
     }
     sys::SQLITE_OK

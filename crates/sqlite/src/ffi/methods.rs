@@ -184,7 +184,10 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
                 file::<Database>(handle).connection.clone().refresh_full_text().map(|()| None)
             }
-            (name, _) if pragma::trusts_schema(name) => {
+            ("index_list" | "index_info" | "index_xinfo" | "foreign_key_list", Some(_))
+            | ("foreign_key_check", _)
+                if !effects::is_explaining() =>
+            {
                 file::<Database>(handle).connection.clone().read_schemas().map(|()| None)
             }
             (_, None) => Ok(None),

@@ -6,11 +6,7 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use libsqlite3_sys as sys;
 
-use super::{
-    Connection, api,
-    effects::{is_explaining, words},
-    methods,
-};
+use super::{Connection, api, effects::words, methods};
 use crate::fault::Result;
 
 /// A number in the temporary database that no program has a use for.
@@ -120,9 +116,6 @@ impl Connection {
 
     /// Brings SQLite's copy of each volume's schema up to date. No volume may be borrowed.
     pub(super) fn read_schemas(&self) -> Result<()> {
-        if is_explaining() {
-            return Ok(());
-        }
         for name in self.names() {
             let file = self.pointer(&name, sys::SQLITE_FCNTL_FILE_POINTER);
             if unsafe { methods::is_database(file) }
