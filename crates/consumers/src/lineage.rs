@@ -102,15 +102,16 @@ impl Witness {
     /// Has the prefix count as a copy if this is a witness that was `replaced`, or is older than that.
     pub async fn remove_unless_after(&self, store: &Store, replaced: &Self) -> Result<()> {
         let ((line, count), (its_line, its_count)) = (place(&self.0), place(&replaced.0));
-        if line == its_line && count <= its_count {
+        let is_later = if line == its_line { count > its_count } else { self.1 >= replaced.1 };
+        if !is_later {
             store.delete(std::slice::from_ref(&self.0)).await?;
         }
         Ok(())
     }
 }
 
-/// A witness's line, which each copying ends, and how many came before it there. Dates cannot order
-/// witnesses, as the store's clock may be set back.
+/// A witness's line, which each copying ends, and how many came before it there. Unlike its date, that
+/// keeps its order if the store's clock is set back.
 fn place(key: &str) -> (&str, u64) {
     let mut parts = key.split('-');
     (parts.next().unwrap_or(key), parts.next().and_then(|count| count.parse().ok()).unwrap_or(0))

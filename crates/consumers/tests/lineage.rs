@@ -163,8 +163,12 @@ async fn witnesses_keep_their_order_whatever_the_buckets_clock_does() {
     prefix.start().await;
     witness().await.remove_unless_after(&prefix.0, &replaced).await.unwrap();
     assert!(goes_on(&prefix.start().await, "audit").await);
+}
 
-    // The bucket is back at a witness before the one that a node has seen replaced.
+#[tokio::test(start_paused = true)]
+async fn a_nodes_note_shows_each_way_back_to_an_earlier_witness() {
+    let prefix = Prefix::used().await;
+    let witness = async || Witness::current(&prefix.0).await.unwrap().unwrap();
     let (older, copy) = (witness().await, prefix.objects().await);
     prefix.start().await;
     let replaced = witness().await;
@@ -176,6 +180,12 @@ async fn witnesses_keep_their_order_whatever_the_buckets_clock_does() {
     prefix.start().await.confirm(None).await.unwrap();
     witness().await.remove_unless_after(&prefix.0, &replaced).await.unwrap();
     assert!(goes_on(&prefix.start().await, "audit").await);
+
+    // A note that was made since then shows the same way back.
+    let replaced = witness().await;
+    prefix.sync(&copy).await;
+    older.remove_unless_after(&prefix.0, &replaced).await.unwrap();
+    assert_eq!(prefix.0.list("witnesses/").await.unwrap().len(), 0);
 }
 
 /// A put of `lineage` takes effect at once, but only a repeat at this time is answered.
