@@ -118,3 +118,16 @@ def test_nothing_commits_by_itself_if_the_begin_after_a_rollback_is_refused_too(
     till.run("BEGIN")
     till.run(SELL, "COMMIT")
     assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the driver ignores what it is told")
+def test_the_compat_driver_saves_no_rest_of_a_rolled_back_sale(cluster, volume, till):
+    script = f"""import {{ createClient }} from "@tursodatabase/serverless/compat";
+        const client = createClient({{ url: "{cluster.urls[0]}/v1/volumes/{volume}/sql/" }});
+        const sale = await client.transaction("write");
+        for (const sql of ["INSERT OR ROLLBACK INTO stock VALUES ('tea', 1)", "{SELL}"])
+            await sale.execute(sql).catch(() => {{}});
+        await sale.rollback().catch(() => {{}});"""
+    command = ["node", "--input-type=module", "--eval", script]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True)
+    assert till.one(TEA) == 10
