@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_dump_with_autoincrement_loads_and_one_with_a_virtual_table_names_import` in `tests/commands/test_sql_scripts.py`.
+
+**Later,** an independent test, by a model, found that `migrate` still refused such a dump. It now leaves the same two statements out. A case of `test_a_sound_script_runs_once` shows it.

@@ -23,3 +23,4 @@ A down file that is meant to run must be copied under another name.
 **Later,** a second reader found that a case had left the test, and that `1_drop_it_down.sql` beside `1_make.sql` was run. A shared number below 1,000 cannot be a date, so it now makes a twin.
 
 **A gap in the header's exemption,** found by a later test of the operator's tools, by a model: below `-- migrate:down`, a statement that was commented out cancelled the mark, if the way up had no statement. Release 0.5 refused that file. A file with a tool's own mark, or a line that only says up, now has no header. `test_a_script_that_cannot_run_as_written_saves_nothing` has three such cases.
+A review of that added `-- upgrade --` and `-- Up: add notes`.

@@ -106,10 +106,24 @@ def test_a_sale_during_a_pause_in_a_rebuild_is_not_lost(commands, copy, swap):
     assert code == 1 and "line 4" in errors and "BEGIN" in errors
 
 
-def test_nor_if_the_table_is_renamed_before_it_is_dropped(commands):
+ANEW = """BEGIN; ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);
+    INSERT INTO prices SELECT * FROM old; DROP TABLE old; COMMIT;"""
+NOTE = "CREATE TABLE notes(n); INSERT INTO notes SELECT count(*) FROM prices;"
+
+
+@pytest.mark.parametrize(
+    ("copy", "swap"),
+    [
+        (COPY, "ALTER TABLE prices RENAME TO old; ALTER TABLE new RENAME TO prices"),
+        (COPY, f"BEGIN; {NOTE} {SWAP} COMMIT;"),
+        (ANEW + COPY, SWAP),
+        ("CREATE TABLE new AS SELECT p.* FROM (SELECT 1) AS one, main.prices p;", SWAP),
+    ],
+    ids=["renamed", "read again", "made anew", "joined"],
+)
+def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     commands.values(SHOP)
-    swap = "ALTER TABLE prices RENAME TO old; ALTER TABLE new RENAME TO prices; DROP TABLE old;"
-    code, errors = sell_during_a_pause(commands, COPY, swap)
+    code, errors = sell_during_a_pause(commands, copy, swap)
     assert commands.values(CENTS) == [101]
     assert code == 1 and "BEGIN" in errors
 
@@ -137,14 +151,17 @@ def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
     "script",
     [
         f"BEGIN; {COPY} <pause> {SWAP} COMMIT;",
-        f"CREATE TABLE kept AS SELECT * FROM prices; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
+        f"CREATE TABLE copy AS SELECT * FROM prices; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
         "ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);"
         "<pause> INSERT INTO prices SELECT * FROM old; <pause> DROP TABLE old;",
+        "INSERT INTO kept SELECT 1 FROM prices AS p WHERE cents; <pause> DROP TABLE cents;",
+        "INSERT INTO kept SELECT * FROM spare; <pause> ALTER TABLE spare RENAME TO last_year;",
+        f"{NOTE} <pause> DROP TABLE notes; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
     ],
-    ids=["in one transaction", "after a spare copy", "of a table that tills do not know"],
+    ids=["one transaction", "spare copy", "unknown to tills", "column", "renamed", "scratch copy"],
 )
 def test_a_rebuild_that_can_lose_no_sale_may_pause(commands, script):
-    commands.values(SHOP)
+    commands.values(SHOP + "".join(f"; CREATE TABLE {it}(n)" for it in ("kept", "spare", "cents")))
     *starts, end = script.split("<pause>")
     with commands.start("sql", commands.volume, "--json") as shell:
         for start in starts:

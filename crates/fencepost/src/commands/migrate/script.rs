@@ -10,7 +10,7 @@ use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
 use super::{folder, transactions::Transactions, undoing};
 use crate::commands::output::printable;
-use crate::commands::sql::text::Splitter;
+use crate::commands::sql::text::{Splitter, is_needless_in_a_dump};
 
 /// A script travels in one request, whose body has at most 16 MiB.
 const SCRIPT_BYTES_MAX: u64 = 8 << 20;
@@ -72,7 +72,7 @@ impl Script {
         // The setting now, and those under which statements change rows.
         let (mut foreign_keys, mut settings) = (true, HashSet::new());
         let (mut runs_without_keys, mut set_outside) = (false, true);
-        for sql in all {
+        for sql in all.into_iter().filter(|sql| !is_needless_in_a_dump(sql)) {
             ensure!(
                 !starts_with(&sql, &["VACUUM"]),
                 "a script is one transaction, in which SQLite allows no VACUUM"

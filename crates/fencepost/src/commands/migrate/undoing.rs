@@ -104,12 +104,12 @@ pub fn check_text(text: &str) -> Result<()> {
     Ok(())
 }
 
-/// Whether it is a tool's own mark, or only says up. A file with such a line has no header.
+/// Whether it is a tool's own mark, or only says up before any colon. A file with such a line has no header.
 fn opens_section(comment: &str) -> bool {
-    let words = words(comment);
-    let words = Vec::from_iter(words.iter().map(String::as_str));
-    let telling = Vec::from_iter(words.iter().copied().filter(|word| !FILLERS.contains(word)));
-    is_of_a_tool(comment, &words) || matches!(telling[..], ["up" | "ups"])
+    let (all, mut title) = (words(comment), words(comment.split(':').next().unwrap_or(comment)));
+    title.retain(|word| !FILLERS.contains(&word.as_str()));
+    is_of_a_tool(comment, &Vec::from_iter(all.iter().map(String::as_str)))
+        || matches!(&title[..], [only] if only == "ups" || FORTH.contains(&only.as_str()))
 }
 
 fn is_of_a_tool(comment: &str, words: &[&str]) -> bool {

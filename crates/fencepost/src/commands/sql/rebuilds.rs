@@ -10,6 +10,8 @@ use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 use fencepost_sql::{Nesting, alters, table_after};
 
 const CHANGES_ROWS: [&str; 5] = ["DELETE", "INSERT", "REPLACE", "UPDATE", "WITH"];
+const OTHER_CLAUSES: [&str; 7] =
+    ["GROUP", "ORDER", "RETURNING", "SELECT", "SET", "VALUES", "WHERE"];
 
 /// Follows the statements of a script as they are read. They are numbered from 1.
 #[derive(Default)]
@@ -25,10 +27,25 @@ pub struct Rebuilds {
     created: HashSet<String>,
     /// The names that are surely its own, so that no till writes to them.
     own: HashSet<String>,
-    /// For other names, the last statement that may have copied rows from there.
-    copied: HashMap<String, usize>,
-    /// The last copy into a new table, until a table that it read is taken away.
-    filling: usize,
+    /// The names that it has taken from the tills, who write to any new table of such a name.
+    taken: HashSet<String>,
+    /// For tables that are not its own, the copy that is likeliest to take their place.
+    copies: HashMap<String, Copy>,
+}
+
+#[derive(Clone)]
+struct Copy {
+    statement: usize,
+    target: String,
+    kind: Kind,
+}
+
+/// How much a copy looks like the start of a rebuild.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Kind {
+    IntoOlderTable,
+    CreateAs,
+    IntoNewTable,
 }
 
 impl Rebuilds {
@@ -36,66 +53,79 @@ impl Rebuilds {
     pub fn follow(&mut self, sql: &str) -> Result<usize> {
         self.nesting.follow(sql);
         self.last += 1;
-        let table = may_start_rebuild(sql).then(|| table_after("TABLE", sql)).flatten();
-        let creates = starts_with(sql, &["CREATE", "TABLE"]);
-        let mut tied = 0;
-        match table {
-            Some(table) if starts_with(sql, &["DROP"]) => tied = self.take_away(&table)?,
-            Some(table) if creates => {
-                if !starts_with(sql, &["CREATE", "TABLE", "IF"]) {
-                    self.copied.remove(&table);
-                    self.own.insert(table.clone());
-                }
-                self.created.insert(table);
-            }
-            Some(table) => {
-                if let Some(new) = new_name(sql) {
-                    tied = self.take_away(&table)?;
-                    self.own.extend((!self.created.contains(&table)).then_some(new));
-                }
-            }
-            None => {}
-        }
         let changes_rows = CHANGES_ROWS.iter().any(|verb| starts_with(sql, &[verb]));
-        let target = changes_rows.then(|| table_after("INTO", sql)).flatten();
-        if creates || target.is_some() {
-            self.note_copy(sql, target.is_none_or(|it| self.created.contains(&it)));
+        let mut tied = 0;
+        if let Some(target) = changes_rows.then(|| table_after("INTO", sql)).flatten() {
+            let is_new = self.created.contains(&target);
+            self.copy(sql, target, if is_new { Kind::IntoNewTable } else { Kind::IntoOlderTable });
+        } else if let Some(table) =
+            may_start_rebuild(sql).then(|| table_after("TABLE", sql)).flatten()
+        {
+            if starts_with(sql, &["CREATE"]) {
+                self.create(sql, table);
+            } else if starts_with(sql, &["DROP"]) {
+                self.copies.retain(|_, copy| copy.target != table);
+                tied = self.take_away(&table)?;
+            } else if let Some(new) = new_name(sql) {
+                tied = self.rename(&table, new)?;
+            }
         }
         if !self.nesting.is_open() {
             self.ended = self.last;
         }
         // Other rows need not share a request with a definition.
         self.may_go_on |= may_start_rebuild(sql);
-        self.may_go_on &= self.filling > self.sent || !(self.nesting.is_open() || changes_rows);
+        if self.may_go_on && (self.nesting.is_open() || changes_rows) {
+            let waits = |it: &Copy| it.kind > Kind::IntoOlderTable && it.statement > self.sent;
+            self.may_go_on = self.copies.values().any(waits);
+        }
         Ok(tied)
     }
 
-    fn note_copy(&mut self, sql: &str, fills_new_table: bool) {
-        for source in sources(sql) {
-            if self.own.contains(&source) {
-                self.copied.remove(&source);
-            } else {
-                self.copied.insert(source, self.last);
-            }
-            if fills_new_table {
-                self.filling = self.last;
+    fn create(&mut self, sql: &str, table: String) {
+        if !starts_with(sql, &["CREATE", "TABLE", "IF"]) && !self.taken.contains(&table) {
+            self.own.insert(table.clone());
+        }
+        self.created.insert(table.clone());
+        self.copy(sql, table, Kind::CreateAs);
+    }
+
+    fn copy(&mut self, sql: &str, target: String, kind: Kind) {
+        let copy = Copy { statement: self.last, target, kind };
+        for source in sources(sql).filter(|it| !self.own.contains(it) && *it != copy.target) {
+            let known = self.copies.get(&source);
+            if known.is_none_or(|it| it.kind < kind || it.target == copy.target) {
+                self.copies.insert(source, copy.clone());
             }
         }
+    }
+
+    fn rename(&mut self, old: &str, new: String) -> Result<usize> {
+        // No new table is about to take its place, so only its `DROP` could lose sales.
+        if self.copies.get(old).is_some_and(|copy| copy.kind == Kind::IntoOlderTable) {
+            let copy = self.copies.remove(old);
+            self.copies.extend(copy.map(|copy| (new.clone(), copy)));
+        }
+        if !self.created.contains(old) && !self.taken.contains(&new) {
+            self.own.insert(new);
+        }
+        self.take_away(old)
     }
 
     /// Drops or renames a table. Sales that it has taken since its copy would be missing there.
     fn take_away(&mut self, table: &str) -> Result<usize> {
-        self.own.remove(table);
-        let Some(copy) = self.copied.remove(table) else { return Ok(0) };
+        if !self.own.remove(table) {
+            self.taken.insert(table.into());
+        }
+        let Some(Copy { statement, .. }) = self.copies.remove(table) else { return Ok(0) };
         ensure!(
-            copy > self.sent,
+            statement > self.sent,
             "table {table:?} stays, as it may have changed since the script copied it; put the whole \
              rebuild between one BEGIN and COMMIT"
         );
-        if copy == self.filling {
-            self.filling = 0;
-        }
-        Ok(self.last - copy)
+        // The other tables of that statement were only looked up.
+        self.copies.retain(|_, copy| copy.statement != statement);
+        Ok(self.last - statement)
     }
 
     /// The statements so far are sent.
@@ -108,18 +138,21 @@ pub fn may_start_rebuild(sql: &str) -> bool {
     alters(sql) || starts_with(sql, &["CREATE", "TABLE"])
 }
 
-/// The words that may name a table which the statement reads.
+/// The words of its `FROM` clauses that may name a table.
 fn sources(sql: &str) -> impl Iterator<Item = String> {
-    let rest = tokens(sql).skip_while(|word| !word.eq_ignore_ascii_case("FROM"));
-    // A long script has too many values to keep.
-    let is_value =
-        |word: &str| word.starts_with(|c: char| c.is_ascii_digit()) || word.ends_with('\'');
-    let words = rest.scan(false, move |is_table, word| {
-        let may_be_name = *is_table || !is_value(word);
-        *is_table = word.eq_ignore_ascii_case("FROM");
-        Some(may_be_name.then_some(word))
+    let (mut is_in_clause, mut outer, mut may_name) = (false, Vec::new(), false);
+    let names = tokens(sql).filter(move |word| {
+        let is_any = |all: &[&str]| all.iter().any(|it| it.eq_ignore_ascii_case(word));
+        match *word {
+            "(" => outer.push(is_in_clause),
+            ")" => is_in_clause = outer.pop().unwrap_or_default(),
+            _ => is_in_clause = is_any(&["FROM"]) || (is_in_clause && !is_any(&OTHER_CLAUSES)),
+        }
+        std::mem::replace(&mut may_name, is_in_clause && is_any(&["FROM", "JOIN", ",", ".", "("]))
     });
-    words.flatten().map(|word| unquoted(word).to_ascii_lowercase())
+    names
+        .filter(|word| !word.starts_with(|c: char| c.is_ascii_digit()))
+        .map(|word| unquoted(word).to_ascii_lowercase())
 }
 
 /// The name that an `ALTER TABLE` gives to its table.

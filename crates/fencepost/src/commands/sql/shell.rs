@@ -8,7 +8,7 @@ use fencepost_dbfile::words::{starts_with, tokens};
 use super::rebuilds::Rebuilds;
 use super::script::{ABORTED, Script, Statement};
 use super::stream::Stream;
-use super::text::Splitter;
+use super::text::{Splitter, is_needless_in_a_dump};
 use crate::commands::connect::{OUTPUT_LOST, Refusal};
 use crate::commands::output::{Output, printable, remark};
 
@@ -109,10 +109,7 @@ impl Shell {
     fn add(&mut self, sql: String) -> Result<()> {
         let mut tied = 0;
         if !self.is_interactive {
-            // A dump of sqlite3 has these, to make a table that SQLite makes by itself when needed.
-            if starts_with(&sql, &["PRAGMA", "writable_schema", "="])
-                || starts_with(&sql, &["CREATE", "TABLE", "IF", "NOT", "EXISTS", "sqlite_sequence"])
-            {
+            if is_needless_in_a_dump(&sql) {
                 return Ok(());
             }
             let fills = |table| starts_with(&sql, &["INSERT", "INTO", table]);

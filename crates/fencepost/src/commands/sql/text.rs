@@ -1,7 +1,7 @@
 //! Cuts SQL into statements.
 
 use anyhow::{Result, ensure};
-use fencepost_dbfile::words::tokens;
+use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::is_complete;
 
 /// Takes text in whole lines, and gives its statements as they end.
@@ -66,6 +66,12 @@ impl Splitter {
         }
         Ok(self.has_words.then_some(self.partial))
     }
+}
+
+/// A dump of sqlite3 has these, to make a table that SQLite makes by itself when needed.
+pub fn is_needless_in_a_dump(sql: &str) -> bool {
+    starts_with(sql, &["PRAGMA", "writable_schema", "="])
+        || starts_with(sql, &["CREATE", "TABLE", "IF", "NOT", "EXISTS", "sqlite_sequence"])
 }
 
 #[cfg(test)]
