@@ -15,7 +15,6 @@ use crate::generation::{Entry, Generation};
 use crate::keep::{self, KEEP_DEFAULT};
 use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Settings, Versions, another_cluster};
 use crate::shard::{Copied, Ends, Heads, of_backup};
-use crate::vetting::Checks;
 use crate::{Progress, copier::Copier, marker::MARKER, origin::Origin, spares, sweep::Sweep};
 
 const SOURCE_CACHE_BYTES: usize = 256 << 20;
@@ -87,10 +86,8 @@ impl Backup {
             return Err(Error::Invalid(why.into()));
         }
         let target = spares::standing_in(&target);
-        let history = History::new(source.clone(), SOURCE_CACHE_BYTES, None);
         let ends = Ends {
-            checks: Arc::new(Checks::new(history.clone())),
-            source: history,
+            source: History::new(source.clone(), SOURCE_CACHE_BYTES, None),
             backup: History::new(target.clone(), BACKUP_CACHE_BYTES, None),
             target,
             copier: Copier::new(progress.clone()),

@@ -33,7 +33,6 @@ mod spares;
 mod sweep;
 #[cfg(test)]
 mod tests;
-mod vetting;
 
 pub use backup::{Backup, Options};
 pub use progress::Progress;

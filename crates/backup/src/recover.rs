@@ -113,7 +113,9 @@ impl Source {
         }
         self.finish(store, writer, &strays).await?;
         // A later recovery stores the same identity, but its own list before that.
-        if store.get(NOT_RECOVERED).await?.is_some_and(|found| found.bytes == list) {
+        if !strays.is_empty()
+            && store.get(NOT_RECOVERED).await?.is_some_and(|found| found.bytes == list)
+        {
             store.delete(&Vec::from_iter(strays)).await?;
         }
         Ok(())

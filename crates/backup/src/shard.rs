@@ -12,7 +12,6 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 
 use crate::copier::{Copier, sealed, unsealed};
-use crate::vetting::{Checks, Vetting};
 
 pub type Heads = BTreeMap<VolumeName, Head>;
 
@@ -23,7 +22,6 @@ pub struct Ends {
     pub backup: History,
     pub target: Store,
     pub copier: Copier,
-    pub checks: Arc<Checks>,
     /// Is told of the faults that the backup goes on after.
     pub warn: Arc<dyn Fn(&Error) + Send + Sync>,
     /// The keys under `shards/` that the backup is known to have.
@@ -52,8 +50,7 @@ impl Ends {
         let parts = self.lacking(self.source.needed_parts(&history, |_| false).await?);
         // All that depends on young objects comes first, as a merge may soon delete them.
         let (young, mut old): (Vec<_>, Vec<_>) = parts.into_iter().partition(Part::is_young);
-        let young = self.copy(young, Vetting::new(&self.checks, &history, None));
-        let (_, tail) = try_join(young, self.source.tail(&history, logged)).await?;
+        let (_, tail) = try_join(self.copy(young), self.source.tail(&history, logged)).await?;
         let earlier_heads = match earlier_heads {
             Some(heads) => heads,
             None => self.heads_of(&earlier).await?,
@@ -63,7 +60,7 @@ impl Ends {
             return Ok(Copied::Lacks(volume, head));
         }
         self.source.measure_uploads(&history, &mut old).await?;
-        let (heads, vetting) = (tail.heads(), Vetting::new(&self.checks, &history, Some(&tail)));
+        let heads = tail.heads();
         let (history, tail) =
             self.source.seal_tail((shard, moves, taken_over_in), &history, tail).await?;
         if let Some(tail) = tail {
@@ -73,7 +70,7 @@ impl Ends {
                 self.copier.run(vec![(tail.part.size_bytes(), store)]).await?;
             }
         }
-        self.copy(old, vetting).await?;
+        self.copy(old).await?;
         Ok(Copied::Whole(history, heads))
     }
 
@@ -93,13 +90,11 @@ impl Ends {
         parts
     }
 
-    async fn copy(&self, parts: Vec<Part>, vetting: Vetting) -> Result<()> {
-        let vetting = Arc::new(vetting);
+    async fn copy(&self, parts: Vec<Part>) -> Result<()> {
         let copy = |part: Part| {
-            let (ends, vetting) = (self.clone(), vetting.clone());
+            let ends = self.clone();
             let copy = async move {
                 let bytes = ends.source.read_part(part).await?;
-                vetting.vet(part, &bytes).await?;
                 ends.store(part, bytes).await
             };
             (part.size_bytes(), copy)

@@ -58,16 +58,6 @@ impl Part {
         self.object.role == Role::Young
     }
 
-    /// Whether its bytes, as [`History::read_part`] gave them, say whose they are.
-    pub fn is_labelled(bytes: &[u8]) -> bool {
-        frame::is_labelled(bytes)
-    }
-
-    /// Whether it is a part of this upload.
-    pub fn is_of(&self, bulk: &Bulk) -> bool {
-        self.is_upload() && (self.object.tenure, self.object.nonce) == (bulk.tenure, bulk.nonce)
-    }
-
     pub(crate) fn is_upload(&self) -> bool {
         matches!(self.object.role, Role::Upload(_))
     }
@@ -142,12 +132,6 @@ impl Tail {
         self.compacted.clone().into_iter().chain(self.runs.iter().filter_map(last)).collect()
     }
 
-    /// The uploads of its commits.
-    pub fn uploads(&self) -> impl Iterator<Item = (&VolumeName, &Bulk)> {
-        let commits = self.runs.iter().flat_map(|(name, run)| run.iter().map(move |it| (name, it)));
-        commits.filter_map(|(name, commit)| Some((name, commit.changes.bulk()?)))
-    }
-
     /// The forks among its commits, with their pins.
     pub fn forks(&self) -> Vec<(Pin, Fork)> {
         let commits = self.runs.iter().flat_map(|(name, run)| run.iter().map(move |it| (name, it)));
@@ -175,19 +159,6 @@ impl History {
             parts.extend(uploads.chain(Part::all_of(segment, &root)).map(|it| (it.object, it)));
         }
         Ok(parts.into_values().collect())
-    }
-
-    /// The position of the first segment that needs a part.
-    pub async fn holder_of(&self, history: &ShardHistory, part: Part) -> Result<Option<usize>> {
-        for (position, segment) in history.segments.iter().enumerate() {
-            let (root, ledger) =
-                try_join(self.root(segment, Requester::LIVE), self.ledger(segment)).await?;
-            let is_own = Part::all_of(segment, &root).iter().any(|it| it.object == part.object);
-            if is_own || ledger.uploads.contains(&part.object) {
-                return Ok(Some(position));
-            }
-        }
-        Ok(None)
     }
 
     /// Finds out how long the uploads among `parts` must be. An upload has no index of its own.
@@ -344,8 +315,10 @@ impl History {
             return Ok((history, None));
         }
         let mut uploads = Vec::new();
-        for (volume, bulk) in tail.uploads() {
-            uploads.extend(Part::of_upload(volume, bulk)?);
+        for (volume, run) in &tail.runs {
+            for bulk in run.iter().filter_map(|commit| commit.changes.bulk()) {
+                uploads.extend(Part::of_upload(volume, bulk)?);
+            }
         }
         let tenure = Tenure { moves, epoch: 0 };
         let unnamed = ObjectId { shard, tenure, nonce: salt, role: Role::Young };

@@ -211,17 +211,6 @@ impl History {
         Ok(heads.0.into_iter().collect())
     }
 
-    /// Checks the last of a history's first `segments` alone, and that it follows on from the others.
-    pub async fn verify_last(&self, segments: &[Segment]) -> Result<()> {
-        let earlier = &segments[..segments.len() - 1];
-        let mut done = Vec::from_iter(earlier.iter().map(|it| (it.clone(), Heads::default())));
-        if let Some((_, heads)) = done.last_mut() {
-            *heads = self.heads(earlier).await?;
-        }
-        let shard = ShardHistory { segments: segments.to_vec(), ..ShardHistory::default() };
-        self.verify_rest(&shard, &mut Verified(done)).await.map(drop)
-    }
-
     /// Checks that an upload has the writes that its commit claims.
     pub async fn verify_upload(&self, volume: &VolumeName, bulk: &Bulk) -> Result<()> {
         self.hash_upload(volume, bulk, Lsn::EMPTY).await.map(drop)

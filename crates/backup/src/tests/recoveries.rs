@@ -13,6 +13,8 @@ struct Gate {
     objects: Arc<MemoryBucket>,
     sent: AtomicUsize,
     limit: watch::Sender<usize>,
+    /// Whether its policy is one for release 0.5, which lists the keys.
+    is_narrow: bool,
 }
 
 impl Gate {
@@ -26,6 +28,9 @@ impl Gate {
 #[async_trait]
 impl Bucket for Gate {
     async fn get(&self, key: &str, at: Option<Range<u64>>) -> Result<Option<Object>, BucketError> {
+        if self.is_narrow && key == fencepost_history::NOT_RECOVERED {
+            return Err(BucketError::Denied("403".into()));
+        }
         self.pass().await.get(key, at).await
     }
 
@@ -87,7 +92,7 @@ impl Vaults {
         requests: usize,
     ) -> Paused {
         let (objects, limit) = (objects.clone(), watch::Sender::new(requests));
-        let gate = Arc::new(Gate { objects, sent: 0.into(), limit });
+        let gate = Arc::new(Gate { objects, sent: 0.into(), limit, is_narrow: false });
         let (vault, store) = (self.0[generation as usize - 1].clone(), self.store(gate.clone()));
         let source = Source::open(vault, time, Arc::default(), |_| ()).await.unwrap();
         let run = tokio::spawn(async move { Ok(source.recover(&store).await?.generation) });
@@ -177,5 +182,15 @@ async fn a_late_put_of_an_abandoned_recovery_is_not_taken_for_lost_commits() {
     let earlier = vaults.recover(&objects, (3, Some(VirtualHost::START)), 0).await;
     assert_eq!(earlier.go_on().await, Ok(1));
     store.create(&key, late).await.unwrap();
+    assert_eq!(vaults.recovered(&objects).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_try_needs_no_right_to_the_list_of_other_tries() {
+    let (vaults, objects) = (Vaults::new().await, Arc::<MemoryBucket>::default());
+    let limit = watch::Sender::new(usize::MAX);
+    let gate = Gate { objects: objects.clone(), sent: 0.into(), limit, is_narrow: true };
+    let source = Source::open(vaults.0[0].clone(), None, Arc::default(), |_| ()).await.unwrap();
+    source.recover(&vaults.store(Arc::new(gate))).await.unwrap();
     assert_eq!(vaults.recovered(&objects).await, 1);
 }

@@ -110,12 +110,6 @@ fn unlabelled(frame: &[u8]) -> &[u8] {
     &covered[..covered.len() - zstandard::after_frame(&covered[HEADER_BYTES..]).len()]
 }
 
-/// Whether the first frame of a checked object has a label.
-pub fn is_labelled(bytes: &[u8]) -> bool {
-    let frame = &bytes[..size(bytes).unwrap_or_default() as usize];
-    stored_size(frame) == frame.len()
-}
-
 /// A label without its last byte.
 fn name(object: ObjectId) -> Vec<u8> {
     [LABEL_START, checksum(object.key().as_bytes()).to_le_bytes()].concat()

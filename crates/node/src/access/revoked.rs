@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fencepost_bucket::{Condition, Race, Store, envelope::Stored};
-use fencepost_core::{Author, Error, Result};
+use fencepost_core::{Author, Error, Result, Timestamp};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
@@ -99,8 +99,15 @@ impl Revoked {
                 Some((list, version)) => (list, Condition::Is(version)),
                 None => (Self::default(), Condition::Absent),
             };
-            let now_s = store.host().now().0 / 1_000_000;
-            list.tokens.retain(|expires_s, _| expires_s.saturating_add(KEPT_S) > now_s);
+            let is_kept = |expires_s: &u64, now: Timestamp| {
+                expires_s.saturating_add(KEPT_S) > now.0 / 1_000_000
+            };
+            let now = store.host().now();
+            if !list.tokens.keys().all(|expires_s| is_kept(expires_s, now)) {
+                // Either clock may be wrong, and a token that is dropped too early works again.
+                let now = now.min(store.time().await.unwrap_or_default());
+                list.tokens.retain(|expires_s, _| is_kept(expires_s, now));
+            }
             edit(&mut list);
             if let Race::Won(_) = store.put(KEY, list.seal(), condition).await? {
                 tokio::time::sleep(LAST_USE).await;
@@ -139,6 +146,10 @@ pub fn merge_revoked(older: &[u8], newer: Bytes) -> Result<Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use fencepost_bucket::{MemoryBucket, VirtualHost};
+
     use super::*;
 
     fn grant(subject: Option<&str>, after_revocation: u64) -> Grant {
@@ -163,5 +174,19 @@ mod tests {
         let grants = [(None, 0), (Some("ann"), 5), (Some("ann"), 7), (Some("bob"), 0)];
         let holds = grants.map(|(subject, after)| list.check(&grant(subject, after)).is_ok());
         assert_eq!(holds, [false, false, true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_clock_that_is_far_ahead_of_the_stores_drops_no_revocation() {
+        // The bucket's clock starts in 1970.
+        let store = Store::new(Arc::<MemoryBucket>::default(), Arc::new(VirtualHost::new(0)));
+        let token = ((Scope::Prefix(String::new()), true, None, 9), (false, None));
+        Revoked::change(&store, |list| list.add(token.clone())).await.unwrap();
+        for is_kept in [true, false] {
+            revoke_subject(&store, &"ann".parse().unwrap()).await.unwrap();
+            let list = Revoked::read(&store).await.unwrap().unwrap();
+            assert_eq!(list.check(&grant(None, 0)).is_err(), is_kept);
+            tokio::time::sleep(Duration::from_secs(KEPT_S)).await;
+        }
     }
 }

@@ -289,7 +289,9 @@ impl Caller {
     /// Lets the consumer with this name go on in a bucket that is a copy. Without a name, all may.
     pub async fn confirm_consumers(&self, name: Option<&str>) -> Result<()> {
         name.map_or(self.grant().may_steer_all(), |name| self.grant().may_steer(name))?;
-        self.change(Instant::now(), self.node().consumers.confirm(name)).await
+        // An unknown outcome does not carry its cause, which may be a policy's 403.
+        let warn = |error: &Error| tracing::warn!("cannot confirm consumers: {error}");
+        self.change(Instant::now(), self.node().consumers.confirm(name).inspect_err(warn)).await
     }
 
     /// Fills in a consumer's saved cursors for the volumes that `follow` covers and has no cursor

@@ -33,6 +33,17 @@ def test_a_skip_or_a_removal_that_may_still_land_is_not_called_refused(start_clu
             removal.result()
 
 
+def test_the_log_says_why_a_confirmation_has_failed(start_cluster, binary, eventually):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.set_store_faults({"kind": "outage", "path": "lineage"})
+    command = [binary, "consumers", "--confirm-all", "--node", node.url]
+    with subprocess.Popen(command, env=cluster.env) as confirming:
+        eventually(lambda: confirming.poll() or "cannot confirm" in node.log.read_text())
+        confirming.kill()
+    assert "cannot confirm consumers: " in node.log.read_text()
+
+
 @pytest.mark.parametrize("how", ["save", "skip"])
 def test_a_bare_cursor_is_stored_with_its_checksum(start_cluster, how):
     cluster = start_cluster(nodes=1)

@@ -453,7 +453,7 @@ fn an_object_that_cannot_be_deleted_is_named() {
 
 #[test]
 fn a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped() {
-    for (sales_meanwhile, way) in [0, 2].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+    for (sales_meanwhile, way) in [0, 2].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         story(async move |_, cluster| {
             open(cluster, &shop()).await;
             read(cluster, &shop(), 5).await.unwrap();
