@@ -18,9 +18,10 @@
 
 - **How it showed:** Behind nginx 1.22 with `proxy_pass`, Python's `transact` took 88 s of its 30, and said only that the node was silent.
 - **Cause:** Such a proxy holds a stream back until its request ends. The node seemed alive, as a refusal has no trailers to lose, so each silence [doubled the next limit](commit-times-out-on-a-slow-link.md).
-- **Fix:** An answer without trailers names the proxy and ends the call, unless that address has passed trailers before. At a stream's first limit, a listing of one volume finds that out. With nginx, `transact` ends after 13 s, and `head` at once.
+- **Fix:** At a stream's first limit, the client asks for a listing of one volume. If that comes without trailers while the node still answers, it names the proxy and ends the call. With nginx, `transact` ends after 13 s. Calls without a stream take their timeout, and suggest the cause.
+- **An attempt, undone:** Any answer without trailers ended its call at once. But gRPC sometimes reports nginx's page of 502 so, and tills behind a sound proxy failed when their node restarted. A review by a model found that, and `test_an_answer_that_is_cut_short_is_tried_again` failed with it.
 - **Not chosen:** To have nodes refuse gRPC over HTTP/1.1. Some calls work through a proxy that does not buffer.
-- **Test:** `test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_failure`, which failed before.
+- **Test:** `test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_silence`, which failed before.
 - **Cost:** That listing, which can put off a try on another node by 3.5 s.
 
 ## A balancer's page of 502, 503 or 504

@@ -129,21 +129,32 @@ class PassesCallsOnAsHttp1(TakesOnlySmallRequests):
         return frame(HEADERS, END_HEADERS | END_STREAM, stream, start + refusal)
 
 
-@pytest.mark.parametrize("call", ["transact", "head"])
-def test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_failure(
-    monkeypatch, caplog, call
-):
+def test_one_that_passes_calls_on_as_http_1_is_named_at_the_first_silence(monkeypatch, caplog):
     caplog.set_level("INFO", "fencepost")
-    if call == "transact":
-        monkeypatch.setattr("fencepost._nodes._ANSWER_TIME_MAX_S", 0.4)
-        monkeypatch.setattr("fencepost._stream._QUIET_S", 0.2)
+    monkeypatch.setattr("fencepost._nodes._ANSWER_TIME_MAX_S", 0.4)
+    monkeypatch.setattr("fencepost._stream._QUIET_S", 0.2)
     with (
         proxy(PassesCallsOnAsHttp1) as url,
         fencepost.Client(url, timeout=2) as client,
         pytest.raises(fencepost.Unavailable, match="passes calls on as HTTP"),
     ):
-        client.transact("shop", print) if call == "transact" else client.head("shop")
+        client.transact("shop", print)
     assert caplog.text.count("failed") == 1
+
+
+class CutsItsFirstAnswersShort(TakesOnlySmallRequests):
+    """gRPC sometimes reports a proxy's own page so, and not by its status."""
+
+    def answer(self, stream, size):
+        self.server.count = getattr(self.server, "count", 0) + 1
+        if self.server.count > 2:
+            return super().answer(stream, size)
+        return PassesCallsOnAsHttp1.answer(self, stream, 100)
+
+
+def test_an_answer_that_is_cut_short_is_tried_again():
+    with proxy(CutsItsFirstAnswersShort) as url, fencepost.Client(url) as client:
+        assert client.head("shop").lsn == 0
 
 
 class StartsWithASorryPage(TakesOnlySmallRequests):

@@ -136,6 +136,10 @@ class NoGrpc(Blocked, Unreachable):
     """What answers at the node's address speaks only HTTP/1.1."""
 
 
+class CutShort(Unreachable):
+    """An answer has ended without its trailers. A proxy's own page can look so too."""
+
+
 class NoTrailers(Blocked, Unreachable):
     """A proxy passes calls on as HTTP/1.1. It cuts their answers short, and holds streams back."""
 
@@ -174,7 +178,7 @@ def from_failure(failure: pb.Failure) -> Error:
     return error
 
 
-def from_status(url: str, status: grpc.RpcError, passes_trailers: bool = True) -> Error:
+def from_status(url: str, status: grpc.RpcError) -> Error:
     trailers = dict(cast(Iterable[tuple[str, bytes]], status.trailing_metadata() or ()))
     if _FAILURE_TRAILER in trailers:
         return from_failure(pb.Failure.FromString(trailers[_FAILURE_TRAILER]))
@@ -189,9 +193,8 @@ def from_status(url: str, status: grpc.RpcError, passes_trailers: bool = True) -
             f"what answers at {url} speaks only HTTP/1.1; give a Fencepost node's own address, or "
             "that of a proxy which passes gRPC or TCP"
         )
-    if "Data frame with END_STREAM" in cause and not passes_trailers:
-        return NoTrailers(
-            f"a proxy at {url} passes calls on as HTTP/1.1; give a Fencepost node's own address, "
-            "or that of a proxy which passes gRPC or TCP"
+    if "Data frame with END_STREAM" in cause:
+        return CutShort(
+            f"no whole answer from {url}: a proxy there cannot reach a node, or uses HTTP/1.1 to it"
         )
     return Unreachable(f"no answer from {url}: {cause}")

@@ -14,6 +14,7 @@ from google.protobuf.message import Message
 
 from ._errors import (
     Blocked,
+    CutShort,
     Error,
     Invalid,
     NoGrpc,
@@ -100,7 +101,6 @@ class Node:
         self._bulk, self._bulk_until = self._open(_BULK_OPTIONS), 0.0
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
         self._answered = self.has_ever_answered = False
-        # Once a whole answer has come, one that is cut short is only a failure like any other.
         self._passes_trailers = False
         self.anew: Callable[[], Node] = lambda: Node(url, token, authorities)
         self._silences: list[float] = []
@@ -166,7 +166,7 @@ class Node:
         raise Unreachable(f"{self.url} was silent for over {quiet_s:.0f} s")
 
     def error_of(self, status: grpc.RpcError) -> Error:
-        error = from_status(self.url, status, self._passes_trailers)
+        error = from_status(self.url, status)
         self._answered &= not isinstance(error, Unavailable)
         if isinstance(error, Unreachable):
             self._bulk_until = time.monotonic() + _SLOW_LINK_S
@@ -183,8 +183,11 @@ class Node:
             call(pb.ListRequest(limit=1), _PROBE_TIME_MAX_S, self._metadata)
             self._passes_trailers = True
         except grpc.RpcError as status:
-            if isinstance(error := self.error_of(status), NoTrailers):
-                raise error from None
+            if isinstance(self.error_of(status), CutShort) and self._lives():
+                raise NoTrailers(
+                    f"a proxy at {self.url} passes calls on as HTTP/1.1; give a Fencepost node's "
+                    "own address, or that of a proxy which passes gRPC or TCP"
+                ) from None
 
     def _lives(self) -> bool:
         """A node refuses a call that names no volume at once, and needs no bucket for that."""
