@@ -11,7 +11,7 @@ use std::{future::ready, sync::atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use fencepost_consumers::{Consumers, Cursors};
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, PageNo, Write, Writes};
-use fencepost_service::Service;
+use fencepost_service::{Follow, Service};
 use futures::{StreamExt, future::join_all, stream};
 use rig::{MIB, Node, http2, read_past, with_node};
 use serde_json::json;
@@ -19,6 +19,7 @@ use serde_json::json;
 // What work counts as while it runs, by docs/limits.md, on the smallest node.
 const REQUEST_BYTES: usize = 8 << 10;
 const LOOKUP_BYTES: usize = MIB;
+const CURSOR_BYTES: usize = 400;
 const SAVES_BYTES: usize = 32 * MIB;
 const CENSUS_READS_BYTES: usize = 16 * MIB;
 // The same for the least cache.
@@ -148,6 +149,23 @@ fn feeds_of_many_shops_that_start_together() {
         // The node keeps one replica of each shop for all feeds.
         let _first = node.insist("GET /v1/feed?prefix=shop-&from_head=true".into(), "").await;
         node.stays_within(40 * LOOKUP_BYTES, join_all((0..40).map(follow))).await;
+    });
+}
+
+/// Each waits for its heads, so here all are under way at once.
+#[test]
+fn feeds_of_many_shops_that_wait_to_start() {
+    const SHOPS: usize = 5000;
+    with_node(async |node| {
+        make_shops(node, SHOPS).await;
+        let follow = async |_| {
+            let cursors = (0..SHOPS).map(|shop| (format!("shop-{shop}").parse().unwrap(), None));
+            node.engine.follow(Follow { cursors: cursors.collect(), ..Follow::default() }).await
+        };
+        let _replicas = follow(0).await.unwrap();
+        let feeds =
+            node.stays_within(16 * SHOPS * CURSOR_BYTES, join_all((0..16).map(follow))).await;
+        assert!(feeds.iter().all(Result::is_ok));
     });
 }
 

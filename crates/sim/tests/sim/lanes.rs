@@ -1,12 +1,15 @@
 //! The lanes' settings, and moves of shards.
 
+use std::time::Duration;
+
 use fencepost_consumers::LanePlan;
 use fencepost_core::Lane;
+use fencepost_log::Takeover;
 use fencepost_sim::world::{Fate, Kind, Request, Weather, ms, now, trace};
-use fencepost_sim::{Cluster, Setup, address, script};
+use fencepost_sim::{Cluster, Setup, address, script, trial};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::stage::*;
 
@@ -105,11 +108,16 @@ fn a_lane_leaves_a_shunned_hub_although_its_log_takes_seconds_to_read() {
                 *read_at.lock() = now() + ms(2400);
             }
             let left = read_at.lock().checked_sub(now());
-            left.filter(|_| reads_the_lane(request)).map(Fate::ReplyLate)
+            let delay = left.filter(|_| reads_the_lane(request))?;
+            if delay > ms(2000) {
+                trace::count("a read of the log is seconds late");
+            }
+            Some(Fate::ReplyLate(delay))
         });
         shun(cluster, slow).await;
         let has_left = || trace::counted("left the lane: handed over") > 0;
         sell_until(&clients, others[0], "the lane was handed over", has_left).await;
+        assert!(trace::counted("a read of the log is seconds late") > 0);
         assert!(timed(sell(&clients, others[0])).await.1 < ms(1000));
         assert_ne!(sequencer(cluster).await, slow);
     });
@@ -132,4 +140,46 @@ fn a_stopping_node_hands_over_to_its_standby_although_another_offer_is_open() {
         trap.release().await;
         cluster.process(others[0]).resume();
     });
+}
+
+/// The hubs of two lanes die, and their heirs' fences hang. Gives the time until the first lane's
+/// heir goes for the second too, if it loses the race for the first after `loses_after`.
+fn time_until_the_other_heir_steps_in(loses_after: Option<Duration>) -> Duration {
+    let setup = Setup::nodes(4).configured(|_, config| config.lanes_min = 2);
+    trial(0, setup, async move |clients| {
+        let cluster = &clients.cluster;
+        cluster.store.set_weather(Weather { latency_ms: 5..6, ..Weather::default() });
+        cluster.start_all().await;
+        sleep(ms(20_000)).await;
+        let [(first, _), (second, _)] = cluster.lanes_seen_by(0)[..] else {
+            panic!("no two lanes")
+        };
+        let heir = standby(cluster, 0);
+        let is_fence = |lane, it: Request<'_>| it.key.starts_with(lane) && puts_a_fence(it);
+        let own = Trap::hold(cluster, move |it| it.node == heir && is_fence("lanes/00/", it));
+        let others = Trap::hold(cluster, move |it| it.node != heir && is_fence("lanes/01/", it));
+        let step = Trap::watch(cluster, move |it| it.node == heir && is_fence("lanes/01/", it));
+        cluster.kill(second);
+        let began = Instant::now();
+        let race = async {
+            sleep(ms(3000)).await;
+            cluster.kill(first);
+            let Some(time) = loses_after else { return };
+            sleep_until(began + time).await;
+            let rival = Takeover::begin(&cluster.operator(), manifest(cluster).await).await;
+            assert!(rival.unwrap().finish(&address(first)).await.unwrap().is_some());
+            own.release().await;
+        };
+        let ((_, took), ()) = futures::join!(timed(step.sprung()), race);
+        assert!(!own.keys().is_empty() && !others.keys().is_empty(), "there was no race");
+        futures::join!(own.release(), others.release());
+        took
+    })
+}
+
+#[test]
+fn a_node_that_has_lost_the_race_for_one_lane_no_longer_leaves_another_to_idle_nodes() {
+    let while_busy = time_until_the_other_heir_steps_in(None);
+    let once_idle = time_until_the_other_heir_steps_in(Some(while_busy - ms(650)));
+    assert!(once_idle < while_busy - ms(300), "{once_idle:?} against {while_busy:?}");
 }
