@@ -299,6 +299,15 @@ impl Failure {
         Self::new("FOREIGN_KEYS", Error::Invalid, message)
     }
 
+    pub(crate) fn copy_differs(table: &str, copy: &str) -> Self {
+        Error::Invalid(format!(
+            "{table:?} differs from its copy {copy:?}, as after a sale in the middle of drizzle-kit \
+             push, so it was not dropped. Drop the copy, and send the rebuild as one script or \
+             transaction, as drizzle-kit migrate does"
+        ))
+        .into()
+    }
+
     pub(crate) fn too_slow() -> Self {
         let message = format!(
             "a request's SQL, and a transaction that writes, may take {} s; nothing was saved, so \

@@ -12,6 +12,7 @@ use fencepost_dbfile::words::{tokens, unquoted};
 use rustc_hash::FxHashSet;
 
 use crate::Failure;
+use crate::sqlite::copies::copy_of;
 use crate::words::starts;
 
 /// The header's counts of commits and of changes to the schema.
@@ -71,6 +72,13 @@ impl Mixing {
                 _ => self.has_sale = true,
             }
         }
+    }
+
+    /// The table that a statement outside a transaction drops, unless this request has copied it.
+    pub fn drops_apart(&self, sql: &str) -> Option<String> {
+        let table = starts(sql, &["DROP", "TABLE"]).then(|| table_after("TABLE", sql))??;
+        let copy = copy_of(&table);
+        (!self.created.contains(&copy) && !self.filled.contains(&copy)).then_some(table)
     }
 
     /// Must come at the end of each request. A volume that it creates has no table to migrate.

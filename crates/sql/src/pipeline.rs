@@ -430,7 +430,13 @@ impl Pipeline<'_> {
             self.session.connection.refresh_full_text()?;
         }
         if statement.writes() && !statement.is_explain() {
-            self.session.connection.scrub_before(&statement.sql())?;
+            let (sql, session) = (statement.sql(), &mut *self.session);
+            session.connection.scrub_before(&sql)?;
+            if session.connection.is_autocommit()
+                && let Some(table) = session.mixing.drops_apart(&sql)
+            {
+                session.connection.check_copy(&table)?;
+            }
         }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         let was_open = !self.session.connection.is_autocommit();

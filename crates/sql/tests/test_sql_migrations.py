@@ -180,3 +180,56 @@ def test_a_script_may_rebuild_a_table_without_a_transaction(shop, cluster, volum
 def test_a_sale_does_not_pass_for_the_rebuilding_of_a_table(till, script):
     with pytest.raises(SqlError, match=r"INVALID.*between BEGIN and COMMIT"):
         till.script(script)
+
+
+PUSH = [
+    "CREATE TABLE `__new_sales`(id INTEGER PRIMARY KEY, item, pence REAL, till DEFAULT 1)",
+    'INSERT INTO `__new_sales`("id", "item", "pence") SELECT "id", "item", "pence" FROM `sales`',
+    "DROP TABLE `sales`",
+    "ALTER TABLE `__new_sales` RENAME TO `sales`",
+]
+
+
+@pytest.fixture
+def sales(stream):
+    return stream().script(
+        """CREATE TABLE sales(id INTEGER PRIMARY KEY, item COLLATE NOCASE, pence TEXT, gone);
+        INSERT INTO sales VALUES (1, 'tea', '250', 0), (2, x'00', NULL, 0)"""
+    )
+
+
+@pytest.mark.parametrize(
+    "sale",
+    [
+        "INSERT INTO sales(item) VALUES ('jam')",
+        "UPDATE sales SET item = 'Tea'",
+        "DELETE FROM sales",
+    ],
+)
+def test_a_rebuild_in_several_requests_drops_no_sale(sales, sale):
+    """As `drizzle-kit push` sends it."""
+    for sql in *PUSH[:2], sale:
+        sales.run(sql)
+    sold = sales.run("SELECT * FROM sales")
+    with pytest.raises(SqlError, match="differs from its copy"):
+        sales.run(PUSH[2])
+    assert sales.run("SELECT * FROM sales") == sold
+    sales.run("DROP TABLE __new_sales")
+    sales.run(PUSH[2])
+
+
+def test_it_passes_if_none_came_in_between(sales):
+    for sql in PUSH:
+        sales.run(sql)
+    assert sales.run("SELECT pence, till FROM sales") == [[(250.0, 1), (None, 1)]]
+
+
+def test_so_does_one_whose_request_has_made_the_copy(sales):
+    sales.script(f"CREATE TABLE __new_sales AS SELECT 7 AS pence; {PUSH[2]}; {PUSH[3]}")
+    assert sales.one("SELECT sum(pence) FROM sales") == 7
+
+
+@pytest.mark.parametrize("frame", ["{}", "BEGIN; {}; COMMIT"])
+def test_one_in_one_request_may_change_its_rows(sales, frame):
+    sales.script(frame.format(";".join(PUSH).replace('"pence" FROM', "7 FROM")))
+    assert sales.one("SELECT sum(pence) FROM sales") == 14

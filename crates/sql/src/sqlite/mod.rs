@@ -5,6 +5,7 @@
 
 mod codes;
 mod connection;
+pub mod copies;
 mod drops;
 mod guard;
 mod intent;

@@ -130,7 +130,7 @@ impl Connection {
         ))
     }
 
-    fn rows<const N: usize>(&mut self, query: &str) -> Result<Vec<[Value; N]>, Stop> {
+    pub(super) fn rows<const N: usize>(&mut self, query: &str) -> Result<Vec<[Value; N]>, Stop> {
         let (Some(mut query), mut rows) = (self.prepare(query)?.0, Vec::new()) else {
             return Ok(Vec::new());
         };
@@ -145,6 +145,6 @@ impl Connection {
     }
 }
 
-fn text(value: &Value) -> &str {
+pub(super) fn text(value: &Value) -> &str {
     if let Value::Text { value } = value { value } else { "" }
 }

@@ -1,0 +1,10 @@
+# `drizzle-kit push` dropped the sales that came in the middle of a rebuild
+
+- **Found by:** an independent test of drivers and tools, by a model.
+- **How it showed:** A push made a column `NOT NULL` beside six tills. It reported success, and up to four acknowledged sales were gone.
+- **Cause:** It copies the table to `__new_NAME`, drops the table and renames the copy, each in a request of its own and with no transaction. A file has that gap too, but here it lasts for a put.
+- **Fix:** Before a lone `DROP TABLE` whose copy an earlier request made, a node compares the two in the columns that they share. If they differ it refuses, and says to send one script.
+- **Test:** `test_a_rebuild_in_several_requests_drops_no_sale`.
+- **Rejected:** Refusing every such `DROP`, which would also fail a push on a quiet shop.
+- **Cost:** One query of the schema for each lone `DROP TABLE`, and a scan of both tables if there is a copy. A refused push leaves its copy, which must be dropped by hand.
+- **Left, by reading:** An update of only a column that the copy lacks, or has under another name, is not noticed. Nor is a rebuild by another tool that sends its statements apart.
