@@ -3,6 +3,9 @@
 /// How the Python package begins a `with` block, whose end tells if unsaved commits are lost.
 pub const BEGIN_UNSAVED: &str = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved";
 
+/// How SQLite's session module commits a changeset.
+pub const END_CHANGESET: &str = "RELEASE changeset_apply";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     /// A `CREATE` or `DROP` with `IF [NOT] EXISTS`. It mostly finds nothing to do.

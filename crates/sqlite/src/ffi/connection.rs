@@ -25,7 +25,7 @@ pub struct Connection {
     pub is_shared: bool,
     /// Whether the application has run `PRAGMA busy_timeout = ...`.
     pub(super) chose_timeout: bool,
-    /// Whether extended result codes are on only until the lock is released.
+    /// Whether extended result codes are on only for one failure.
     has_lent_codes: bool,
 }
 
@@ -158,12 +158,13 @@ impl Connection {
         texts.any(|sql| statement::may_call_changes(sql.bytes()))
     }
 
-    /// VACUUM runs statements of its own, and passes on their errors only as far as `sqlite3_step`
-    /// shows them. So a failing one needs extended codes, until [`Self::restore_codes`].
-    pub fn keep_code_through_vacuum(&mut self) {
-        if !self.is_running(Kind::Vacuum) {
-            return;
-        }
+    pub fn is_ending_changeset(&self) -> bool {
+        self.runs(|sql| sql == statement::END_CHANGESET)
+    }
+
+    /// VACUUM and changesets run statements of their own, and pass on their errors only as far as
+    /// `sqlite3_step` shows them. So a failing one needs extended codes, until [`Self::restore_codes`].
+    pub fn lend_codes(&mut self) {
         // No call tells whether they are on, but this error has an extended code.
         match self.prepare(c"SELECT '' = '' COLLATE \"no such collation\"") {
             Ok(statement) => _ = unsafe { (api().sqlite3_finalize)(statement) },
@@ -175,9 +176,11 @@ impl Connection {
         }
     }
 
-    /// A VACUUM that fails releases its lock before it returns to the application.
+    /// A VACUUM that fails releases its lock before it returns to the application. A changeset needs
+    /// them until later, and so gives them back at the next lock.
     pub fn restore_codes(&mut self) {
-        if std::mem::take(&mut self.has_lent_codes) {
+        if self.has_lent_codes && !self.is_ending_changeset() {
+            self.has_lent_codes = false;
             unsafe { (api().sqlite3_extended_result_codes)(self.db(), 0) };
         }
     }

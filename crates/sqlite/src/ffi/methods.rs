@@ -6,7 +6,7 @@ use fencepost_dbfile::file::{Reporting, call, file, methods};
 use libsqlite3_sys as sys;
 
 use super::{api, effects, give, report, schema, text};
-use crate::{database::Database, fault::Fault, journal::Journal, pragma};
+use crate::{database::Database, fault::Fault, journal::Journal, pragma, statement::Kind};
 
 impl Reporting for Journal {
     fn fail(&mut self, fault: Fault) -> c_int {
@@ -27,8 +27,10 @@ impl Reporting for Database {
         } else {
             report(self.name(), &fault)
         };
-        if code == sys::SQLITE_BUSY_SNAPSHOT {
-            self.connection.keep_code_through_vacuum();
+        if (code == sys::SQLITE_BUSY_SNAPSHOT && self.connection.is_running(Kind::Vacuum))
+            || (code == sys::SQLITE_IOERR_COMMIT_ATOMIC && self.connection.is_ending_changeset())
+        {
+            self.connection.lend_codes();
         }
         self.last_error = Some(fault.message);
         code
@@ -69,6 +71,7 @@ unsafe fn lock_to_read(handle: *mut sys::sqlite3_file) -> c_int {
     if schema::forbids_locks() {
         return sys::SQLITE_LOCKED;
     }
+    unsafe { file::<Database>(handle) }.connection.restore_codes();
     let connection = unsafe { file::<Database>(handle) }.start_uncaching();
     let outcome = connection.map(|connection| connection.turn_cache_off());
     let lock = |db: &mut Database| {

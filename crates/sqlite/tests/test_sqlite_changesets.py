@@ -1,0 +1,28 @@
+"""SQLite's session module, which Python does not wrap, commits a changeset by itself."""
+
+import ctypes
+import sqlite3
+
+from volumes import uri
+
+# An insert of 7 into `sales`, whose one column is its key.
+CHANGESET = b"T\1\1sales\0" + bytes([sqlite3.SQLITE_INSERT, 0, 1]) + (7).to_bytes(8, "big")
+READ_WRITE_URI = 0x42
+
+
+def test_an_unknown_outcome_keeps_its_code(extension, start_cluster):
+    cluster = start_cluster(nodes=1, latency="0")
+    cluster.run("sql", "shop", "CREATE TABLE sales(id INTEGER PRIMARY KEY)")
+    library, db = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p()
+    name = uri("shop", cluster.urls[0], timeout=1).encode()
+    assert library.sqlite3_open_v2(name, ctypes.byref(db), READ_WRITE_URI, None) == 0
+    try:
+        cluster.set_store_faults({"kind": "hang"})
+        code = library.sqlite3changeset_apply(db, len(CHANGESET), CHANGESET, None, None, None)
+        assert code == sqlite3.SQLITE_IOERR_COMMIT_ATOMIC
+        cluster.set_store_faults()
+        # It has not asked for extended codes.
+        clash = b"INSERT INTO sales VALUES (1), (1)"
+        assert library.sqlite3_exec(db, clash, None, None, None) == sqlite3.SQLITE_CONSTRAINT
+    finally:
+        library.sqlite3_close(db)
