@@ -14,10 +14,12 @@ def test_an_unknown_outcome_keeps_its_code(extension, start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
     cluster.run("sql", "shop", "CREATE TABLE sales(id INTEGER PRIMARY KEY)")
     library, db = ctypes.CDLL("libsqlite3.so.0"), ctypes.c_void_p()
-    name = uri("shop", cluster.urls[0], timeout=1).encode()
+    name = uri("shop", cluster.urls[0], timeout=2).encode()
     assert library.sqlite3_open_v2(name, ctypes.byref(db), READ_WRITE_URI, None) == 0
+    # The bucket stops once the changeset has its turn, and has read all that it needs.
+    stop = ctypes.CFUNCTYPE(ctypes.c_int)(lambda: cluster.set_store_faults({"kind": "hang"}) or 0)
     try:
-        cluster.set_store_faults({"kind": "hang"})
+        library.sqlite3_commit_hook(db, stop, None)
         code = library.sqlite3changeset_apply(db, len(CHANGESET), CHANGESET, None, None, None)
         assert code == sqlite3.SQLITE_IOERR_COMMIT_ATOMIC
         cluster.set_store_faults()
