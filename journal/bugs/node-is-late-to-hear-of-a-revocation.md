@@ -13,3 +13,21 @@
 - **Cost:** Each check of a token reads the clock once more. While no node can read the list, each HTTP request with a token waits up to 500 ms.
 
 **A further cost,** measured by an independent check, by a model: while `revoked` hangs for all nodes, interactive sales on one shop fell from 14.5 a second to 1.3, and none failed. Waiting less often would let a revoked token in just after an outage, so the wait stays.
+
+## What a node let in during an outage
+
+- **Found by:** an independent test of the operator's commands, by a model.
+- **How it showed:** The bucket failed just after a revocation. Commits that the token sent in the outage's last second waited in the node, and were saved.
+- **Cause:** A node that heard nothing went by its last list, and nothing checks a waiting commit again.
+- **Fix:** A node that has read neither `revoked` nor `identity` for 6 s, and has no news from a peer, counts as paused. So it refuses tokens once its news is 10 s old. While it is behind, it reads both each second. A fault of one of the two objects still stops no sale.
+- **Tests:** `test_a_commit_that_waits_out_an_outage_is_not_saved_for_a_token_that_ended_in_it`. `a_node_keeps_its_last_list_except_around_a_pause_or_an_outage` replaces a test that demanded the old behaviour.
+- **Cost:** After 10 s of such an outage, cached reads with a token get `unavailable` too, as those without one do after 8 s. Open sessions go on up to a second after the bucket. A new node without its bucket sells nothing among nodes that are all of 0.5.
+
+## A hub of 0.5
+
+- **Found by:** the same test.
+- **How it showed:** A new node without its bucket went on taking a revoked token, though a new peer had the list.
+- **Cause:** It asked only the node that it was linked to, and 0.5 lacks the route.
+- **Fix:** When that fails, it asks one of the other members.
+- **Test:** `test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended`.
+- **Cost:** One more call a second from such a node.

@@ -12,3 +12,15 @@
 - **A review of the fix,** by another model, found that a node of 0.5 merges large blocks of the log by copying them, label and all. After a rolling upgrade, new nodes then called a sound shard damaged. Those blocks now have no label (`a_block_that_release_0_5_merges_unread_is_sound_in_any_object`).
 - **Those blocks,** then, could still be taken from a twin by a node that had the index cached. Each block of the log now ends with a hash of its volume's name, which 0.5 does not read, and which stays true when it is copied. Reads and merges compare it, and a read checks the LSNs as before (`nor_does_it_give_another_volumes_commit`). That costs 8 bytes for each block.
 - **A test was replaced** with that. `a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` slept 10 s for a pass of retention, which in one seed was then in its last step. It now asks as soon as the pass is stored.
+
+## Two attempts for the objects of 0.5
+
+**Reads.** A page read looked up the commit of each upload that it needed, and hashed that whole upload. The test above then passed. On a store with 20-80 ms on the same machine, the first page of an import of 256 MiB took 0.75 s against 0.09 s, and it has to fetch all 256 MiB. Three tests of round trips failed, since this build spared no labelled upload and remembered nothing. With both, each node would still fetch a shop's whole import before its first sale there, and 2 GiB do not cross a usual link within a request's 9 s. It cannot cover an upload whose commit has expired, nor a segment. It was dropped.
+
+**Backups.** Before it stored an object without a label, the backup verified the segment that needs it, and all later ones. That refused a swapped upload and a segment of another history. It was undone after a review by a model:
+
+- It read such data twice: 64 MiB in 55 s for a shop of 32 MiB, against 32 MiB in 28 s.
+- By reading, the young segments that it checks can be merged away while a large object crosses a slow link, in each round. The first backup of an upgraded shop might then never end.
+- It gains little. A backup never reads again an object that it has. For one that it lacks, a refusal keeps the whole shard out, and tells no more than `verify`.
+
+`test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another` and `test_nor_a_segment_of_its_from_another_history` show that with the real 0.5, and are expected to fail. Objects that 0.6 wrote are refused by their labels.

@@ -7,3 +7,13 @@
 - **Test:** `test_an_upgrade_waits_for_each_of_two_nodes_with_one_address` and `test_a_node_that_once_crashed_leaves_nothing_behind_when_it_stops`.
 - **Rejected:** Deleting all marks of an address at a start, which would hide the other node for good.
 - **Cost:** A node that crashed and came back without its disk, or that crashed as 0.5, stays listed with that release. An upgrade to a later format then needs `--gone`.
+
+## One old crash blocked every erasure
+
+- **Found by:** an independent test of the operator's commands, by a model.
+- **How it showed:** A node had once crashed as 0.5. After its upgrade, each `erase` called it a node of 0.5, and needed `--gone` with a live address.
+- **Cause:** Release 0.5 notes no marks on its disk, and `--gone` was only a filter.
+- **Fix:** `erase --gone` and `upgrade --finish --gone` replace the content of other releases' marks at that address with a line of text. The key stays, so a node that lives after all is still a peer. A node of 0.5 that starts there later has a new mark, and counts.
+- **Why it must be named once:** The bucket looks the same if a second node of 0.5 is running at that address.
+- **Test:** `test_a_node_of_its_that_has_crashed_is_named_as_gone_only_once`.
+- **Cost:** A node that is named by mistake stays off the list until it restarts.

@@ -485,6 +485,21 @@ fn a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped() {
 }
 
 #[test]
+#[should_panic(expected = "it served an erased state")]
+fn nor_does_one_whose_clock_stood_still() {
+    story(async |_, cluster| {
+        open(cluster, &shop()).await;
+        read(cluster, &shop(), 5).await.unwrap();
+        commit(cluster, sale(&shop(), Lsn(5))).await.unwrap();
+        read(cluster, &shop(), 5).await.unwrap();
+        cluster.process(1).pause_with_its_clock();
+        assert_eq!(erase(cluster, &[("shop", 6)]).await, None);
+        cluster.process(1).resume();
+        assert!(read(cluster, &shop(), 5).await.is_err(), "it served an erased state");
+    });
+}
+
+#[test]
 fn endless_large_commits_do_not_keep_an_erasure_from_its_end() {
     story(async |_, cluster| {
         open(cluster, &shop()).await;
