@@ -5,7 +5,10 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 ## Possible losses and wrong answers
 
 - Go's client has not been run against this release. By its source, it shows only the `error` of a failed request, which is `invalid` for an expired stream.
-- A backup can take in an upload that was replaced by another sound one. [By reading](backup.md).
+- `prisma db push` may rebuild a table over separate requests, as [drizzle-kit's does](bugs/push-drops-sales.md).
+- With Turso's `compat` driver, a failed `RELEASE` in `executeMultiple` seems to leave a transaction open, so that the next statement is not saved.
+- By reading, a sequencer of 0.5 passes a revocation's knock without saving its last commits first.
+- By reading, `migrate` skips a folder's subfolders in silence, and a clone of a node's disk that starts at its address deletes its mark.
 
 ## Possible stalls
 
@@ -38,11 +41,9 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - With a load of 100 to 220, `a_restore_gets_in_among_the_turns_of_its_own_node` and `imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once` failed once each.
 - The simulator's `frozen_store` [stalls a lane](bugs/frozen-keys-stop-a-lane.md) on about one seed in 100, so any change of random numbers can fail it. `rush_on_thin_hubs` has missed its bound so, and seed 5 of `a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` its 10 s.
 - One run with nodes of 0.5, and errors in listings, lost a fork's parent state and history that a consumer held. That fits 0.5's own bugs, which was not proved. Runs with new nodes alone passed.
-- Behind a proxy that turns HTTP/2 into HTTP/1.1, Python's `transact` had not ended after 50 s.
-- By reading, two objects that hang can fill the room for cold reads. Turns of a node's own SQL keep uncounted commits, and shared ones stay charged to a client that has left. About 200 live feeds on connections that once sent 240 kB can get a request cut.
-- A woken node served an erased state for under 2 s. Beside frequent large commits `erase` took 53-90 s, against 35, so endless uploads might starve it. A killed node of 0.5 blocks it even once replaced, until `--gone` names it.
-- A new consumer whose first feed fails on an erased shop stays registered. `status` does not name a quarantined shard.
-- A worker that wakes inside a large commit that has expired still gets `expired`. By reading, a Rust worker of 0.5 that has reconnected [misses the skip of a snapshot](bugs/old-worker-misses-a-moved-snapshot.md).
-- A running worker once took 12 s past two frozen nodes, against 6 s on 0.5. One row past a Kafka broker's limit ended a sink with only "unexpected end of file".
+- By reading, two objects that hang can fill the room for cold reads, and a hub that takes the lanes of several full hubs can pass its memory. About 200 live feeds on connections that once sent 240 kB can get a request cut.
+- A sequencer that woke inside a merge logged damage in a whole bucket three times. No client got the error, and a script did not repeat it.
+- After heavy writes to one shard, `erase` had not dropped its history in 7 minutes, and under frequent takeovers it rarely ended in 4. A commit that 0.5 dated in the future cannot be erased before that time.
+- After a failed write to an R-tree, `PRAGMA integrity_check` gave `interrupted` in 3 of 500 programs. `drizzle-kit push` stops half applied if another table refers to the one that it rebuilds.
 - On a full machine, up to 199 of the Rust client's sales got `overloaded` within 2 s of the bucket's return. `an_edge_loses_every_peer` took 2.06 s of its 2 at a load of 50.
-- `test_a_commit_that_waits_behind_the_next_turn_is_not_in_doubt` can take 123 s, as its rival's `BEGIN` waits.
+- On Python 3.15, `test_a_block_is_whole_or_absent_and_the_next_is_saved` leaves the connection's lock held. Its injected exception probably falls between that lock's `__enter__` and its block.

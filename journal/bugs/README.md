@@ -26,6 +26,7 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 
 A missing answer says nothing about a commit, and a refusal speaks only for the sending that it answers.
 
+- [A saved changeset got the code for "nothing was saved"](changeset-hides-an-unknown-outcome.md)
 - [A COMMIT that was sent twice was told to run again](commit-sent-twice-called-unsaved.md)
 - [A dead connection to a healthy home left outcomes unknown](dead-connection-to-home.md)
 - [`retention` exited with 1 after it had stored its setting](failed-command-has-stored-its-setting.md)
@@ -42,10 +43,11 @@ A missing answer says nothing about a commit, and a refusal speaks only for the 
 - [A replay that ran out of time gave `ALREADY_SAVED`](late-replay-called-a-resend.md)
 - [An import's conflict named an old head](lost-import-names-an-old-head.md)
 - [A proxy's error made a node run a sale again](proxy-error-applies-a-sale-twice.md)
+- [`fencepost.connect` hid the failed commit of `executemany`, and of a dropped blob](python-drops-two-failed-commits.md)
 - [Python's `settle()` failed once its client was closed](python-settle-after-close.md)
 - [A cancelled transaction could commit if its node stalled before the ban](recall-forgotten-before-the-ban.md)
 - [A refused skip or removal took effect later](refused-consumer-change.md)
-- [A strict commit's id stays refused in its next turn (open)](refused-id-stays-refused.md)
+- [A strict commit's id stayed refused in its next turn](refused-id-stays-refused.md)
 - [A lost sale's resend was told that it was saved](resend-called-saved-on-a-twin-state.md)
 - [A refused resend was taken for a verdict on the first sending](resend-hides-a-saved-commit.md)
 - [A lost commit stayed in doubt behind the next writer's turn](resend-waits-behind-a-turn.md)
@@ -78,12 +80,13 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [Two ways in which a cursor still kept a connection in the past](cursors-that-still-kept-a-snapshot.md)
 - [`DROP TABLE` after a stale read lost a sale](definition-passes-the-guard.md)
 - [A dry run could pass on an empty volume, and a hangup left its forks](dry-run-passes-on-an-empty-fork.md)
+- [Errors came from an old schema (partly open)](error-from-an-old-schema.md)
 - [Exclusive locking mode kept an attached volume stale](exclusive-mode-inside-a-read.md)
 - [Nodes served expired commits from memory](expired-commits-served-from-memory.md)
 - [FTS5 kept what it knew of an earlier state](fts5-keeps-an-old-state.md)
 - [After an import in another text encoding, open connections fail](import-in-another-encoding-stops-connections.md)
 - [`fencepost_lsn()` after VACUUM gave another writer's LSN](lsn-after-vacuum.md)
-- [A transaction was told "no such table", and then read that table (open in the extension)](missing-table-is-no-read.md)
+- [A transaction was told "no such table", and then read that table](missing-table-is-no-read.md)
 - [A rolled-back transaction's note went with the next commit](note-outlives-a-rollback.md)
 - [A block wrote from rows that were older than it](old-rows-fetched-in-a-block.md)
 - [An open blob kept a whole connection in the past](open-blob-keeps-a-snapshot.md)
@@ -98,6 +101,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [An `EXPLAIN` that was repeated after `DROP TABLE` crashed nodes](repeated-explain-crashes-nodes.md)
 - [A statement that ran again saved wrong data](rerun-saves-wrong-data.md)
 - [A connection kept its schema across a deletion](schema-outlives-a-deletion.md)
+- [A second outage of an empty volume was called "no such table"](second-outage-is-called-a-missing-table.md)
 - [`serialize` gave pages of zeros](serialize-gives-zeros.md)
 - [Old pages past a database's end hid updates from the feed](stale-pages-hide-updates.md)
 - [A write rested on a stale read of an attached volume](stale-read-of-an-attached-volume.md)
@@ -123,6 +127,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [Another thread's `commit()` saves half of a block, as on a file](commit-of-another-thread-saves-half-a-block.md)
 - [The guard broke sound programs](connect-breaks-sound-programs.md)
 - [A node that was cut off refused a statement, and the rest was saved](cut-off-node-leaves-a-transaction-open.md)
+- [Leaving a loop over a generator undid blocks that had ended well (partly open)](generator-undoes-finished-blocks.md)
 - [Go's client lost `PRAGMA foreign_keys = OFF`, and with it rows](go-client-loses-the-pragma.md)
 - [Before SQLite 3.39, a volume and a file could commit apart](half-a-commit-in-old-sqlite.md)
 - [A signal left a connection holding the turn](interrupted-block-keeps-the-turn.md)
@@ -131,6 +136,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [After a refused `BEGIN`, the rest of a sale committed by itself](refused-begin-lets-the-rest-commit.md)
 - [A request that was refused unread left its transaction open](refused-request-leaves-a-transaction-open.md)
 - [A refused `ROLLBACK` stopped a connection of Turso's driver for good](refused-rollback-stops-a-connection.md)
+- [The rest of a sale committed alone after SQLite had rolled it back](rest-of-a-rolled-back-sale-commits.md)
 - [A rollback to a savepoint emptied a shop over HTTP](savepoint-empties-a-shop-over-http.md)
 - [A rollback to a savepoint emptied a volume, in the extension](savepoint-empties-a-volume-in-the-extension.md)
 - [A script committed the open transaction under `autocommit = False`](script-commits-without-autocommit.md)
@@ -149,7 +155,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 Stored bytes and messages outlive the build that wrote them, so list what all versions agree on and refuse the rest.
 
 - [drizzle-kit's `ALTER COLUMN` got a bare syntax error](alter-column-of-libsql.md)
-- [`fencepost_error()` fails in an outage with SQLite 3.54 (open)](cause-cannot-be-asked-for.md)
+- [`fencepost_error()` failed in an outage with SQLite 3.54](cause-cannot-be-asked-for.md)
 - [An integrity check called a sound FTS5 index corrupt, in the extension](check-of-fts5-in-the-extension.md)
 - [A shared index missed rows whose numbers a till had misread](conversions-pass-the-guard.md)
 - [A cut column still made a feed differ from SQL](cut-column-passes-unseen.md)
@@ -166,12 +172,12 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [Row consumers of 0.2 missed altered rows on newer nodes](old-client-misses-altered-rows.md)
 - [An import by a client of 0.2 looked like sales](old-clients-import-has-no-origin.md)
 - [A command of 0.4 reported a revocation that new nodes ignored](old-command-revokes-nothing.md)
-- [A sale of 0.1 or 0.2 with the note `import` counted as an import](old-sale-passes-for-an-import.md)
+- [A sale of 0.1 or 0.2 with the note `import` counted as an import (partly open)](old-sale-passes-for-an-import.md)
 - [Sink files of 0.2 spelt one column in two ways](old-sink-files-spell-a-column-twice.md)
 - [A sink went on in an old target whose sums were wrong](old-sink-target-gives-wrong-sums.md)
 - [On Python 3.10 a volume's trouble raised `AttributeError`](python-310-trouble.md)
 - [A Python feed lacked its snapshot, or joined one to a commit](python-feed-lacks-its-snapshot.md)
-- [Rare values pass the guard](rare-values-pass-the-guard.md)
+- [Rare values still reached an index](rare-values-pass-the-guard.md)
 - [A client that resumed inside a commit across the upgrade got wrong rows](resumed-commit-in-another-order.md)
 - [An index on a rounded value is wrong for another SQLite](rounded-index-differs-between-sqlites.md)
 - [The Rust client did not notice that a node of 0.2 sent no snapshot](rust-feed-takes-no-snapshot-for-an-answer.md)
@@ -237,11 +243,12 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A sweep could delete an object that a bucket which was put back needed again](sweep-takes-what-a-put-back-needs.md)
 - [A backup that was taken over kept settings that a recovery had undone](take-over-keeps-undone-settings.md)
 - [`verify` gave no cure for a left-over lane](verify-hides-a-left-over-lane.md)
-- [A way back that keeps all dates warns no consumer (open)](way-back-with-dates-is-unnoticed.md)
+- [A way back that keeps all dates warns no consumer (partly open)](way-back-with-dates-is-unnoticed.md)
 - [`erase` dropped history although a fork was sure to keep the row](erase-drops-history-in-vain.md)
 - [An erased row stayed in an R-tree](erased-row-stays-in-an-r-tree.md)
 - [A late put of an abandoned recovery damaged the next one's cluster](late-put-of-an-abandoned-recovery.md)
 - [A recovery that was killed near its end needed a new prefix](nearly-finished-recovery-needs-a-new-prefix.md)
+- [A recovery that woke marked the live cluster as a copy](woken-recovery-marks-a-live-cluster.md)
 
 ## One bad part that stopped the rest
 
@@ -303,6 +310,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [An import took another program's open transaction](import-takes-uncommitted-pages.md)
 - [A longer retention did not stop a pass](longer-retention-comes-too-late.md)
 - [A node took a revoked token after a pause or an outage, and a sequencer asked no peer](node-is-late-to-hear-of-a-revocation.md)
+- [`drizzle-kit push` dropped the sales that came in the middle of a rebuild](push-drops-sales.md)
 - [Python's `import_file` dropped its own process's locks](python-import-drops-locks.md)
 - [Python imported a torn file, or another file](python-imports-a-changing-file.md)
 - [A replica failed after another program changed its page size](replica-with-other-pages.md)
@@ -313,6 +321,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [In a bucket, a sink can write a file again that was moved away (open)](sink-writes-a-moved-file-again.md)
 - [A sweep called a segment damaged that a merge had replaced](sweep-calls-a-merged-segment-damaged.md)
 - [Threads in one Python transaction got each other's pages](threads-get-other-pages.md)
+- [Two rotations at once failed open sales](two-rotations-fail-sales.md)
 - [Beside running nodes, `verify` left out saved commits](verify-beside-nodes-leaves-out-commits.md)
 - [`verify` never ended beside a busy lane](verify-chases-a-busy-log.md)
 - [`verify` demanded an upload that retention had dropped](verify-misses-an-expired-upload.md)
@@ -337,12 +346,12 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Feeds took memory that no budget counted](feeds-take-uncounted-memory.md)
 - [Connections without a token each held a frame of 1 MiB](frames-are-not-counted.md)
 - [Stale bytes in free pages kept a node's threads busy for minutes](free-pages-hang-a-feed.md)
-- [Idle connections' buffers get a new request cut (open)](idle-buffers-get-a-request-cut.md)
+- [Idle connections' buffers got a new request cut](idle-buffers-get-a-request-cut.md)
 - [Idle connections took a node past its memory](idle-connections-pass-the-memory.md)
 - [Idle shops kept their last grant](idle-shops-keep-their-last-grant.md)
 - [Indexes of ids could fill the memory for SQL](ids-take-memory.md)
 - [`json_patch` and `snippet` ran on after their request had ended](json-patch-outlives-its-request.md)
-- [No budget counts a lane's commits (open)](lanes-pass-the-memory.md)
+- [No budget counted a lane's commits, or the threads of SQL](lanes-pass-the-memory.md)
 - [A large node refused feeds for which it had memory](large-node-refuses-feeds.md)
 - [A row within the limits ended a feed at every try](large-row-cuts-the-feed.md)
 - [Late subscribers that stopped reading took a node past its memory](late-feeds-pass-the-memory.md)
@@ -361,13 +370,14 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Many scans at once take the extension past its `page_cache` (open)](scans-pass-the-page-cache.md)
 - [One schema took a node past its memory](schema-multiplies-in-the-catalog.md)
 - [Pages beside a connection were outside the budget for SQL](schema-pages-take-memory.md)
+- [A small node closed half of its slow, late subscribers](slow-subscribers-are-closed.md)
 - [A large answer to SQL was cut short](sql-answer-is-cut-short.md)
 - [SQL was compiled on the node's own threads without limits](sql-is-judged-without-limits.md)
-- [SQL collapsed under overload](sql-overload.md)
+- [SQL collapsed under overload (fixed)](sql-overload.md)
 - [A full node closed a feed whose client read steadily](steady-reader-is-closed.md)
 - [A streamed commit kept its messages in memory](streamed-commit-keeps-messages.md)
 - [A node aborted when it could not start a thread](thread-limit-aborts-node.md)
-- [A stall left a node over its memory](threads-after-a-stall.md)
+- [A stall left a node over its memory (fixed)](threads-after-a-stall.md)
 - [The threads of a burst of SQL never ended](threads-of-sql-never-end.md)
 - [Feeds by prefix were counted too late, or never](volumes-of-prefix-feeds-pass-the-memory.md)
 - [Sessions in frames kept their largest answer's buffer](frames-keep-their-buffers.md)
@@ -387,11 +397,12 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A query of a cold shop's past never answered](cold-past-never-answers.md)
 - [A crowd that reaches only the bucket waits long for it, and reads it much (open)](crowd-waits-at-the-inbox.md)
 - [A failed write took room on disk that was not counted](failed-disk-write-took-uncounted-room.md)
-- [Four distant tills stopped a contended page](far-tills-stop-a-page.md)
+- [Four distant tills stopped a contended page (fixed)](far-tills-stop-a-page.md)
 - [A shop's first sale with an id read old commits' pages, and stopped its other sales](first-id-reads-old-pages.md)
 - [A nearly full link kept a partition's backlog long after it (partly open)](full-link-keeps-a-backlog.md)
 - [The wait for a fresh head used up a turn](head-uses-up-a-turn.md)
 - [A hub waited for a dead sequencer to read 400 rings](heir-waits-behind-a-crowd.md)
+- [A hot shop whose tills wait for saved commits sells once in a round trip (open)](hot-shop-sells-once-in-a-round-trip.md)
 - [A hot shop stayed on two starved nodes, and went to and fro between them](hot-shop-stays-on-starved-nodes.md)
 - [An import gave up at the first refusal](import-gives-up-at-once.md)
 - [Workers lost their volumes on over seven nodes that reach nobody (partly open)](isolated-nodes-outlast-a-lease.md)
@@ -437,6 +448,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
 - [A node that failed as a turn started gave an I/O error](failure-as-a-turn-starts.md)
 - [A feed was silent while it waited for pages](feed-is-silent-while-it-loads.md)
+- [A running feed waited for each frozen spare in turn](feed-waits-for-each-frozen-spare.md)
 - [A node that had just been fenced took its lane back at once](fenced-node-takes-its-lane-back.md)
 - [A session's Finish was answered after 14 s](finish-outlives-its-time.md)
 - [One frozen node failed most shops of a migration](frozen-node-fails-migration.md)
@@ -473,8 +485,10 @@ A timeout should measure the lack of progress, and another path must be tried wh
 
 Clocks jump, stop and differ, so no answer and no deletion should rest on one machine's time.
 
+- [A bucket whose clock was set back counted as put back](bucket-clock-stops-consumers.md)
 - [A node whose clock was ahead took an id for new](clock-ahead-takes-an-id-for-new.md)
 - [A wrong clock made retention drop fresh history](clocks-drop-history.md)
+- [A fast clock on the operator's machine dropped revocations](fast-clock-drops-revocations.md)
 - [One wrong clock dated a volume's later commits in the future](future-date-sticks.md)
 - [The state at a past time changed in a takeover](past-time-changes-in-a-takeover.md)
 - [A read as of a past time changed its answer](past-time-changes.md)
@@ -485,6 +499,7 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 - [A slow clock and erasing dropped another shop's history](slow-clock-shortens-a-longer-period.md)
 - [A sequencer whose clocks stood still gives an old head](stopped-clock-gives-an-old-head.md)
 - [On a lone node, a writer that takes turns is half as fast (a cost)](lone-node-halves-turns.md)
+- [A wrong clock held up erasing](wrong-clock-holds-up-erasing.md)
 
 ## A cursor that did not match what was handled
 
@@ -494,6 +509,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 - [The sink and `follow` gave rows twice after a trouble](commands-repeat-parts-after-a-trouble.md)
 - [One volume's commit came between the parts of another's](commit-between-the-parts-of-another.md)
 - [`follow --exec` did not wait for its command without a consumer](exec-is-not-waited-for.md)
+- [A new consumer whose first feed failed stayed, and held history](failed-first-feed-leaves-its-consumer.md)
 - [`follow --consumer` did not save when its feed failed](follow-does-not-save-on-failure.md)
 - [A reader of `follow` counted a large commit's first rows twice](follow-numbers-no-parts.md)
 - [A program behind `follow --consumer` missed commits after a crash](follow-pipe-loses-commits.md)
@@ -550,6 +566,7 @@ SQLite allows more names, types and schema changes than any other format, so com
 
 Real names, scripts, stores and folders are odder than a test's, and each must work or get an error that names the cause.
 
+- [`transact` took an async function, and saved nothing](async-transaction-saves-nothing.md)
 - [A backup deleted a cluster that lay under its target](backup-sweeps-foreign-objects.md)
 - [A blank after a comma dropped a table's rows](blank-after-a-comma-drops-a-table.md)
 - [A bulk delete's reply aborted a node](bulk-delete-reply-aborts-node.md)
@@ -561,6 +578,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [`migrate` ran other tools' down migrations, and V10 before V2](down-migrations-are-run.md)
 - [An empty or false variable counted as given](empty-variable-counts-as-given.md)
 - [The Rust client gave `unavailable` for a token that had ended](ended-token-called-unavailable.md)
+- [`token --retire --subject` ended everybody's overlap](ending-tokens-ignores-a-subject.md)
 - [An erased customer stayed in the bucket](erased-customer-stays-in-bucket.md)
 - [`migrate` ran `V1_2` before `V1.1`](flyway-separators-sort-apart.md)
 - [A folder's marker aborted every node](folder-marker-aborts-nodes.md)
@@ -569,17 +587,20 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [After an outage, an idle node left a lane to a busy one](idle-node-leaves-a-lane-to-a-busy-one.md)
 - [An import whose end never arrived was left with an unknown outcome](import-in-doubt-is-not-sent-again.md)
 - [An index on the record of migrations lacked a row](index-on-the-record.md)
+- [A sink did not name the row at which a broker hung up](kafka-hang-up-names-no-row.md)
 - [The manual's way to migrate from Python hid every error](libsql-executescript-drops-errors.md)
 - [Turso's Python driver could not read a text with U+2028](line-separator-fails-turso-python.md)
 - [A log that could not be written ended or froze nodes](log-aborts-node.md)
 - [`Content-MD5` was outside the signature](md5-header-is-not-signed.md)
 - [The new guards of `migrate` had gaps, and two broke sound scripts](migrate-guards-had-gaps.md)
 - [`migrate` ran a migration's way down](migrate-runs-the-way-down.md)
+- [`migrate` turned foreign keys on where SQLite does not](migrate-turns-foreign-keys-on.md)
 - [A script could drop the record of migrations](migration-drops-its-own-record.md)
 - [A mistake in a later index stranded large shops](misspelt-index-strands-a-shop.md)
 - [A mistyped volume claimed a replica's file](mistyped-replica-claims-the-file.md)
 - [`Mode=ro` opened a volume for writing](mode-in-capitals.md)
 - [A month was taken for a minute](month-is-taken-for-a-minute.md)
+- [A policy that lists keys failed a finished recovery](narrow-policy-fails-a-recovery.md)
 - [A node deleted a user's folder named `blocks`](node-deletes-blocks.md)
 - [A node waited for ever on a store's bad certificate](node-waits-on-a-store-certificate.md)
 - [A revoked token went on committing through a node that had lost the bucket](node-without-the-bucket-hears-of-no-revocation.md)
@@ -619,6 +640,7 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [A leaked token could not be stopped](leaked-token.md)
 - [A loopback node stayed open after the first token](loopback-stays-open.md)
 - [Guards of SQL over HTTP failed open](sql-guards-fail-open.md)
+- [`status` did not name a damaged shard](status-hides-a-damaged-shard.md)
 - [A store that ignored checksums, or later conditions, went unnoticed](store-breaks-its-rules-unnoticed.md)
 - [`FENCEPOST_TOKEN_ALL=false` issued a token for every volume](token-all-false.md)
 - [`verify` missed an upload that was cut short](verify-misses-a-short-upload.md)
