@@ -10,5 +10,5 @@
 - **Result:** On debug builds, none of the 300 is closed. The node peaked at 370 to 541 MiB in four runs, against 395 to 504 in three before. In three pairs of runs, a quick subscriber beside them replayed 60,000 commits in 2.3 to 3.0 s, against 3.0 to 3.2. With commits whose pages must be loaded, the first two changes took the closed from 236 to 91, and the third to none.
 - **Options:** The old wait would starve quick subscribers again. A larger budget would only move the limit.
 - **Tests:** the three in `fencepost`'s `heap/slow.rs`.
-- **Cost:** While the buffers are crowded, each connection makes a write for every 8 KiB, and a quick feed of pages takes some round trips to reach its speed. Idle connections that once sent large bodies can keep them crowded. An answer's frames are now counted every 8 KiB, and not every 16.
+- **Cost:** While the buffers are crowded, each connection makes a write for every 8 KiB, and a quick feed of pages takes some round trips to reach its speed. In a review by a model, such a feed of cold pages was 1.7 to 2.4 times slower beside 100 stalled subscribers. Idle connections that once sent large bodies can keep them crowded. An answer's frames are now counted every 8 KiB, and not every 16.
 - **The limit that stays:** A slow subscriber still holds about 20 KiB, or one whole part of a large commit. Of 1,500 on such a node, 224 were closed, against 1,355 before this fix and 271 before the other.
