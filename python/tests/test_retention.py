@@ -85,6 +85,9 @@ def test_an_expired_and_a_malformed_volume_wait_while_another_delivers(start_clu
         client.follow(["shop-good", "shop-old"], consumer="by-name")
     with pytest.raises(fencepost.NoSuchVolume):
         client.follow("misspelt", prefix="shop-", consumer="misspelt", rows=True)
+    for options in {"prefix": "shop-"}, {"volumes": ["shop-good", "shop-old"]}:
+        with pytest.raises(fencepost.Expired, match="shop-old"):
+            client.follow(consumer="worker", worker=True, **options).close()
     assert client.consumers() == {}
 
     with client.follow(prefix="shop-", rows=True, on_trouble=lambda _: None) as feed:
