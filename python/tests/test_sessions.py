@@ -22,6 +22,16 @@ def test_threads_that_read_in_one_transaction_get_their_own_pages(cluster, clien
     assert client.transact(volume, read_all).value == list(PAGES)
 
 
+def test_a_commit_whose_node_was_lost_goes_to_the_next_at_once(start_cluster, monkeypatch):
+    cluster, asked, reach = start_cluster(nodes=1), [], _nodes.Node.reach
+    cluster.add_node("--no-lanes")
+    spare, own = cluster.nodes
+    monkeypatch.setattr(_nodes.Node, "reach", lambda it, v: asked.append(it.url) or reach(it, v))
+    with fencepost.Client([own.url, spare.url]) as till:
+        assert till.transact("shop", lambda tx: (tx.write(0, b"a"), own.kill())).lsn == 1
+    assert asked[0] == spare.url
+
+
 class MuteStreams(grpc.GenericRpcHandler):
     """Answers pings and `Head`, and nothing on a stream, like a proxy whose node has frozen."""
 

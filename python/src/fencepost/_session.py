@@ -28,6 +28,7 @@ class _Session:
     """One stream for one transaction, with one call at a time. Closing it gives up any turn."""
 
     def __init__(self, node: Node) -> None:
+        self.node = node
         self._calls: queue.SimpleQueue[Any] = queue.SimpleQueue()
         # It ends gRPC's sending thread, also if an exception keeps the session from being closed.
         self._end = weakref.ref(self, self._calls.put)
@@ -48,7 +49,7 @@ class _Session:
                     if answer.HasField("failure"):
                         raise from_failure(answer.failure)
                     return answer
-        raise Unreachable(f"{self._answers.node.url} ended the session")
+        raise Unreachable(f"{self.node.url} ended the session")
 
     def transaction(self, answer: pb.Answer, pages: Sequence[int]) -> Transaction:
         """The attempt in `answer`, with which `pages` were sent along."""
@@ -124,6 +125,8 @@ def _run(
         except (OutcomeUnknown, Unreachable) as error:
             if commit is None:
                 raise Unreachable(str(error)) from error
+            if isinstance(error, Unreachable):
+                nodes.leave(session.node, error)
             return result, plain(commit).send(nodes, in_doubt=True)
         if answer.HasField("commit"):
             return result, answer.commit.lsn
