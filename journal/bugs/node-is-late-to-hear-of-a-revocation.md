@@ -21,7 +21,8 @@
 - **Cause:** A node that heard nothing went by its last list, and nothing checks a waiting commit again.
 - **Fix:** A node that has read neither `revoked` nor `identity` for 6 s, and has no news from a peer, counts as paused. So it refuses tokens once its news is 10 s old. While it is behind, it reads both each second. A fault of one of the two objects still stops no sale.
 - **Tests:** `test_a_commit_that_waits_out_an_outage_is_not_saved_for_a_token_that_ended_in_it`. `a_node_keeps_its_last_list_except_around_a_pause_or_an_outage` replaces a test that demanded the old behaviour.
-- **Cost:** After 10 s of such an outage, cached reads with a token get `unavailable` too, as those without one do after 8 s. Open sessions go on up to a second after the bucket. A new node without its bucket sells nothing among nodes that are all of 0.5: a review by a model saw 27 of 53 sales refused there in 25 s. That stays, as nothing can tell such a node of a revocation, and it would save commits after the command had succeeded.
+- **Cost:** From about 8 s into such an outage, reads with a token get `unavailable`, cached ones at an LSN too. Those without a token did so already. Open sessions go on up to a second after the bucket. A new node without its bucket sells nothing among nodes that are all of 0.5: a review by a model saw 27 of 53 sales refused there in 25 s. That stays, as nothing can tell such a node of a revocation, and it would save commits after the command had succeeded.
+- **A review of the fix,** by another model, found that while `revoked` hung, one late read of `identity` refused all tokens for 10 s. The read of each second dropped the identity along with the list that hung. Each answer now counts by itself (`a_list_that_hangs_does_not_hide_that_the_identity_can_be_read`).
 
 ## A hub of 0.5
 

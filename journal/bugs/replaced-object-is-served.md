@@ -20,7 +20,7 @@
 **Backups.** Before it stored an object without a label, the backup verified the segment that needs it, and all later ones. That refused a swapped upload and a segment of another history. It was undone after a review by a model:
 
 - It read such data twice: 64 MiB in 55 s for a shop of 32 MiB, against 32 MiB in 28 s, on a link of 10 Mbit/s. At 4 Mbit/s it read 96 MiB in 205 s, against 32 in 68.
-- By reading, the young segments that it checks can be merged away while a large object crosses a slow link, in each round. The first backup of an upgraded shop might then never end, though both of those runs did.
+- By reading, the young segments that it checks can be merged away while a large object crosses a slow link, in each round. The first backup of an upgraded shop then starts over. The review stopped one of 32 MiB on a link of 2 Mbit/s after 500 s with 68 KiB stored, which took 136 s without the checks.
 - It gains little. A backup never reads again an object that it has. For one that it lacks, a refusal keeps the whole shard out, and tells no more than `verify`.
 
 `test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another` and `test_nor_a_segment_of_its_from_another_history` show that with the real 0.5, and are expected to fail. Objects that 0.6 wrote are refused by their labels.

@@ -80,11 +80,11 @@ impl Gate {
 
     /// Reads at once if its news is stale, so that no request gets in before that after an outage.
     pub(crate) async fn catch_up(&self, keys: &Keys) {
-        let read = || async {
-            let (_, identity) =
-                tokio::join!(self.policy.read_list(), Identity::load(&self.policy.store));
-            self.refresh(keys, identity.ok().flatten().as_ref());
+        // Each answer counts by itself, as the other may hang.
+        let identify = || async {
+            self.refresh(keys, Identity::load(&self.policy.store).await.ok().flatten().as_ref());
         };
+        let read = || futures::future::join(self.policy.read_list(), identify());
         self.policy.read_if(|| self.policy.news.read().is_stale(self.now()), read).await;
     }
 
