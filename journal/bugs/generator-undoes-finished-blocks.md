@@ -3,11 +3,15 @@
 - **Found by:** an independent test of the clients, by a model.
 - **How it showed:** A generator read inside `with db:`. The loop over it saved orders in blocks of its own, and left with `break`. Nothing raised, and no order was saved. After a loop over an async generator, later blocks were lost too.
 - **Cause:** Any block of the same thread or task is an inner one. The generator's then rolled all back for a `GeneratorExit`, which Python swallows.
-- **Fix:** `GeneratorExit` now commits a block whose writes were all made in inner blocks that ended well. If it has others too, it is rolled back aloud: the block around it fails, or else the next `commit`, `close` or block raises.
-  So does a `close` that finds finished blocks unsaved. A block that ends before later ones waits for them, where it used to end the wrong savepoint.
-- **Tests:** `python/tests/test_connect_generators.py`.
+- **Fix:** An exception never commits. A write that is made while a generator waits looks like its own. So if `GeneratorExit` undoes any write, or a block ends out of order in a transaction with writes, the whole transaction is rolled back.
+  The open blocks raise as they end, and else the next block, `commit` or `close` does. So does a `close` that finds finished blocks unsaved, unless a fixture called `__enter__` by hand. With no write, blocks end in any order.
+  Any other exception, in order, undoes only its own block with the inner ones, since the program sees it. Wrappers and fixtures rest on that.
+- **Tests:** `python/tests/test_connect_generators.py`, which also plays 200 seeded orders of blocks in each mode.
 - **Attempt, undone:** A block noted its generator's frame, and committed at once if all blocks around it were in generators that waited. A review, by another model, showed that this saved half transactions.
   A fixture or a framework's dependency waits in just the same way, and must keep its inner blocks. A plain loop also gave up its turn, and then failed on a busy volume.
-- **Cost:** A generator that is left between two inner blocks of its own saves the first, as on a file. One that is left with writes inside another block now fails that block.
+- **Second attempt, undone:** `GeneratorExit` committed a block whose writes were all in finished inner blocks, and a block that ended out of order waited for the later ones. Another review showed that this too saved half blocks in silence.
+  A generator's own inner blocks look like the loop's, and a block that waited lost what it had written after the generator's start.
+- **Cost:** A loop that writes and then leaves its generator's block gets an error and saves nothing, where a file saves its finished blocks. After a generator is dropped with writes of its own, one later block or commit is refused.
+  Once the transaction is rolled back, writes are refused until the waiting generators have ended.
 - **Open:** While the generator waits, the loop's blocks are not saved, so a crash or an error of the generator undoes them. Expected to fail: `test_a_block_is_saved_while_a_generator_waits_in_another`.
-  With `isolation_level=None`, a `break` undoes the loop's lone writes in silence, as they look like the generator's own: `test_a_break_undoes_no_lone_write_of_the_loop`.
+  If that error is caught inside an outer block, that block loses what it wrote during the wait, and saves the rest. It looks just like a wrapper's savepoint: `test_a_caught_error_of_a_generator_undoes_no_write_of_the_loop`.

@@ -15,7 +15,7 @@
 
 - **How it shows:** A wrapper such as `contextlib.contextmanager` has its own `__enter__` and `__exit__`. If the handler raises there, its block stays open for as long as the traceback keeps the wrapper.
   Blocks in that time are inner ones, and were lost with it. The connection gets no call.
-- **Fix:** Once the wrapper is freed, those blocks are saved or their loss is raised, [as for any generator](generator-undoes-finished-blocks.md). The test is `test_a_wrapper_that_is_cut_short_loses_no_later_sale`. Until then they are not saved.
+- **Fix:** Once the wrapper is freed, the loss of those blocks is raised, [as for any generator](generator-undoes-finished-blocks.md). The test is `test_a_wrapper_that_is_cut_short_loses_no_later_sale_in_silence`. They are not saved.
 - **Attempt, undone:** A block kept the frame whose `with` statement had entered the wrapper, and asked its table of exception handlers whether it was still in that statement. Twelve ways of cutting a wrapper then lost nothing.
   But a review, by another model, showed that the frames kept the wrapper alive. So one that held a lock kept it for good, where before it was freed with the traceback, as it is in most programs.
   A frame takes no weak reference, and one that is looked for on the stack may only be suspended.

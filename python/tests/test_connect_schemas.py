@@ -40,10 +40,32 @@ def test_no_error_comes_from_an_old_schema(shop, change, case, way):
     assert shop.execute("SELECT count(*) FROM stock").fetchall() == [(case == "values",)]
 
 
+@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="its first rows may have been written")
 def test_nor_for_many_rows(shop, change):
     change("ALTER TABLE stock ADD price")
     shop.executemany("INSERT INTO stock VALUES (?, 0, 0)", [[1], [2]])
     assert shop.execute("SELECT item FROM stock").fetchall() == [(1,), (2,)]
+
+
+def test_many_rows_are_never_written_twice(shop, change):
+    class Rows(list):
+        """The table is away from the second row until the connection looks for it."""
+
+        def __iter__(self):
+            yield [1]
+            if not moves:
+                moves.append(change("ALTER TABLE stock RENAME TO away"))
+                yield [2]
+
+    def effects(sql):
+        if "no_such_table" in sql:
+            change("ALTER TABLE away RENAME TO stock")
+        return plain(sql)
+
+    moves, plain = [], shop._effects
+    shop.isolation_level, shop._effects = None, effects
+    with pytest.raises(sqlite3.OperationalError, match="no such table"):
+        shop.executemany("INSERT INTO stock VALUES (?, 0)", Rows())
 
 
 @pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="a script cannot be run again")

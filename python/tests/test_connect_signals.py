@@ -130,7 +130,7 @@ def test_a_block_that_never_began_makes_the_guard_forget_no_read(connect):
                 sell(db)
 
 
-def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
+def test_a_wrapper_that_is_cut_short_loses_no_later_sale_in_silence(connect):
     @contextmanager
     def transaction():
         with db:
@@ -140,5 +140,9 @@ def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
     # As when a handler raises before the first line of its `__exit__`, and a traceback keeps it.
     wrapper.__enter__()
     sell(db)
-    del wrapper
+    with pytest.raises(sqlite3.OperationalError, match="rolled back"):
+        wrapper.gen.close()
+    with pytest.raises(sqlite3.OperationalError, match="rolled back"):
+        sell(db)
+    sell(db)
     assert books(connect()) == 1

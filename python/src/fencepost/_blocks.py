@@ -41,8 +41,6 @@ class Block:
         self.caller = _caller()
         self._is_stacked = is_stacked
         self.has_begun = self.is_cut_short = False
-        # Whether it has ended, and waits for later ones to.
-        self.is_over = False
         self.statement: weakref.ref[object] | None = None
         self.running = threading.Lock()
         self.running.acquire()
@@ -123,9 +121,9 @@ class Blocks:
         """How many open ones began after it. Generators can end their blocks out of order."""
         return self._line.index(block)
 
-    def over(self) -> Block | None:
-        """The innermost, if it has ended already."""
-        return next((first for first in self._line[:1] if first.is_over), None)
+    def has_statement(self) -> bool:
+        """Whether any was begun by `with` or a stack, and not by hand."""
+        return any(block.statement for block in self._line[:])
 
     def left(self) -> list[Block]:
         return [block for block in self._line[:] if block.is_left()]
@@ -158,11 +156,6 @@ class Writes:
     def has_any(self, depth: int) -> bool:
         """Whether that block has, or one inside it."""
         return any(it >= depth for it in self.own | self.finished)
-
-    def finish(self, depth: int) -> None:
-        """That block has ended well, and any write since its start may be its own."""
-        self.finished |= {depth, *(it for it in self.own if it >= depth)}
-        self.own = {it for it in self.own if it < depth}
 
     def end(self, depth: int, *, is_kept: bool) -> None:
         """The innermost block ends."""

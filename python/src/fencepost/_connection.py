@@ -73,8 +73,8 @@ class Connection(Guard):
         self._failed_script: str | None = None
         self._keys = ForeignKeys()
         self._writes = Writes()
-        # Why a generator's end has undone blocks that had ended well. Python drops its exceptions.
-        self._untold: sqlite3.Error | None = None
+        # Whether a generator has undone writes, and the program may not have heard of it.
+        self._is_untold = False
         self._written_blobs: WeakSet[Blob] = WeakSet()
 
     def __setattr__(self, name: str, value: Any) -> None:
@@ -115,16 +115,6 @@ class Connection(Guard):
         # As it stops, asyncio cancels the task that was to close a generator.
         if isinstance(failure, asyncio.CancelledError) and not self._owner.is_caller():
             failure = GeneratorExit()
-        if self._owner.count_inside(block) and self._put_off(block, failure):
-            return False
-        try:
-            self._exit(block, failure)
-        finally:
-            while over := self._owner.over():
-                self._exit(over, GeneratorExit())
-        return False
-
-    def _exit(self, block: Block, failure: BaseException | None) -> None:
         try:
             with self._lock:
                 self._leave_block(block, failure)
@@ -136,6 +126,7 @@ class Connection(Guard):
             self._end_left_blocks()
             raise
         self._owner.leave(block)
+        return False
 
     def cursor(self, factory: Any = Cursor) -> Any:
         cursor = super().cursor(guarded(factory) if isinstance(factory, type) else factory)
@@ -225,8 +216,8 @@ class Connection(Guard):
                 for blob in list(self._written_blobs):
                     blob._blob.close()
             self._confirm()
-            if self._writes.finished:
-                self._writes, self._untold = Writes(), _abandoned()
+            self._is_untold |= bool(self._writes.finished) and self._owner.has_statement()
+            self._writes = Writes()
             self._tell()
         finally:
             super().close()
@@ -249,7 +240,7 @@ class Connection(Guard):
         self._hold()
 
     def _begin_early(self) -> None:
-        self._call(self._begin)
+        self._call(self._begin, Statement(self, "BEGIN"))
         self._keys.is_early = getattr(self, "autocommit", None) is not False
 
     def _run_between(self, pragma: str) -> None:
@@ -262,50 +253,44 @@ class Connection(Guard):
             self._run(f"SAVEPOINT {_SAVEPOINT}")
         self._blocks[:] = blocks
 
-    def _put_off(self, block: Block, failure: BaseException | None) -> bool:
-        """With generators a block can end before later ones. But savepoints must end in order."""
-        depth = len(self._blocks) - self._owner.count_inside(block)
-        if self._was_undone():
-            return False
-        if failure is None:
-            self._writes.finish(depth)
-        elif not isinstance(failure, GeneratorExit) and self._writes.has_any(depth):
-            self._is_undone = True
-            if any(it < depth for it in self._writes.finished):
-                self._untold = _abandoned()
-            return False
-        block.statement, block.is_over = None, True
-        return True
-
     def _leave_block(self, block: Block, failure: BaseException | None) -> None:
-        """A loop that leaves its generator ends its block with an exception that nobody sees."""
-        writes, depth = self._writes, len(self._blocks)
-        is_missed = depth in writes.finished or (depth > 1 and depth in writes.own)
-        is_left = is_missed and isinstance(failure, GeneratorExit)
-        if is_left and depth not in writes.own:
-            failure = None
-        # The blocks that go on must not take the transaction for whole.
-        is_spoiled = (is_left and failure is not None) or self._owner.count_inside(block) > 0
-        writes.end(depth, is_kept=failure is None)
-        told = self._untold
-        if is_left and (depth == 1 or not is_spoiled):
-            self._untold = _abandoned()
-        self._is_undone |= is_spoiled
-        try:
-            self._end_block(failure)
-        finally:
-            self._is_undone |= is_spoiled and depth > 1
-        if not is_spoiled:
-            self._untold = told
-        elif depth == 1:
+        """A generator's block can end before later ones, or by an exception that nobody sees.
+
+        A write that was made while it waited looks like its own. So all are undone then, aloud.
+        """
+        later = self._owner.count_inside(block)
+        depth, is_unseen = len(self._blocks) - later, isinstance(failure, GeneratorExit)
+        is_savepoint = not later and self._blocks[-1]
+        has_writes = self.in_transaction and self._writes.has_any(depth if is_savepoint else 0)
+        spoils = has_writes and (later > 0 or is_unseen)
+        if spoils or (later and self._was_undone()):
+            self._is_untold |= spoils
+            self._is_undone = True
+            # Each must fail now, and none may start afresh.
+            self._blocks[:] = [True] * len(self._blocks)
+        elif later:
+            return self._hand_over(depth, failure)
+        is_told = failure is None or getattr(failure, "sqlite_errorcode", 0) == _ABORT_ROLLBACK
+        if self._was_undone() and is_told:
+            self._is_untold = False
+        self._writes.end(len(self._blocks), is_kept=failure is None)
+        self._end_block(failure, _abandoned if spoils else _undone)
+        if spoils and is_unseen and not self._blocks:
             raise _abandoned()
 
-    def _tell(self) -> None:
-        untold, self._untold = self._untold, None
-        if untold:
-            raise untold
+    def _hand_over(self, depth: int, failure: BaseException | None) -> None:
+        """With no write, all savepoints are alike, and a spare one does no harm."""
+        del self._blocks[depth - 1]
+        self._blocks[0] = False
+        if not isinstance(failure, INTERRUPTS):
+            self._confirm()
 
-    def _end_block(self, failure: BaseException | None) -> None:
+    def _tell(self) -> None:
+        is_untold, self._is_untold = self._is_untold, False
+        if is_untold:
+            raise _abandoned()
+
+    def _end_block(self, failure: BaseException | None, why: Callable[[], sqlite3.Error]) -> None:
         is_undone, is_inner = self._was_undone(), self._blocks.pop()
         if is_inner and not is_undone and self._end_savepoint(undo=failure is not None):
             return
@@ -320,7 +305,7 @@ class Connection(Guard):
             self._end("rollback")
         finally:
             # An inner block that found no savepoint has undone the outer one's work too.
-            self._is_undone = is_inner
+            self._is_undone = is_inner and bool(self._blocks)
             self._hold()
         try:
             self._confirm()
@@ -329,7 +314,7 @@ class Connection(Guard):
                 raise failure from loss
             raise
         if failure is None:
-            raise _undone()
+            raise why()
 
     def _end_left_blocks(self) -> None:
         """Rolls back if an exception has cut a block's start or end short, at whichever step."""
@@ -354,7 +339,7 @@ class Connection(Guard):
 
     def _end_reads(self, *, goes_on: bool) -> None:
         super()._end_reads(goes_on=goes_on)
-        self._keys, self._writes = ForeignKeys(due=self._keys.due), Writes()
+        self._keys = ForeignKeys(due=self._keys.due)
 
     def _hold(self) -> None:
         self._is_held = bool(self._blocks) and self.in_transaction
@@ -362,6 +347,7 @@ class Connection(Guard):
     def _let_go(self) -> None:
         """The program has ended the transaction, and so the savepoints of all blocks."""
         self._blocks[:] = [False] * len(self._blocks)
+        self._writes = Writes()
         self._hold()
 
     def _give_up(self) -> None:
@@ -413,6 +399,7 @@ class Connection(Guard):
                 self._renew(how.upper())
         elif self.in_transaction:
             self._run(how.upper())
+        self._writes = Writes()
 
     def _refuse_repeat(self, script: str | None = None) -> None:
         """With no transaction left, a commit that has failed would succeed the second time."""
@@ -432,6 +419,7 @@ class Connection(Guard):
                     self._failed_commit, self._failed_script = error, script
                 raise
             self._end_reads(goes_on=True)
+            self._writes.own.add(len(self._blocks))
         self._catch_up()
         return bool(self._pending() or _TEMP.search(script))
 
@@ -459,12 +447,14 @@ class Connection(Guard):
             self._end_reads(goes_on=False)
         try:
             if not had_transaction:
+                self._writes = Writes()
                 self._keys.catch_up(self)
             elif self._keys.needs_new_transaction(self, statement):
                 self._run_between(statement.sql)
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None
-                self._writes.own.add(len(self._blocks))
+                if statement.verb != "BEGIN":
+                    self._writes.own.add(len(self._blocks))
             result = work()
             if statement.changes_rows:
                 self._confirm_rows()
@@ -546,8 +536,8 @@ def _undone() -> sqlite3.OperationalError:
 
 def _abandoned() -> sqlite3.OperationalError:
     return _aborted(
-        "`with connection:` blocks that had ended were rolled back with the block around them; "
-        "do not `yield` inside a block, or run that generator to its end"
+        "a `with connection:` block was left unfinished or ended out of order, so the whole "
+        "transaction was rolled back, even blocks that had ended; do not `yield` inside a block"
     )
 
 

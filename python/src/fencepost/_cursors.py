@@ -27,9 +27,10 @@ class Statements(sqlite3.Cursor):
 
     def executemany(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
+        statement = Statement(db, sql, may_change=True)
         run = functools.partial(super().executemany, sql, *more, **named)
 
-        def work(statement: Statement) -> Any:
+        def work() -> Any:
             result = db._apply(statement, run)
             if self.description is not None and not db.in_transaction:
                 # Before 3.12, Python has reset the statement, and dropped that error.
@@ -37,13 +38,8 @@ class Statements(sqlite3.Cursor):
                 self._commit_rows()
             return result
 
-        def attempt(statement: Statement) -> Any:
-            return db._call(lambda: work(statement), statement)
-
-        statement = Statement(db, sql, may_change=True)
-        # A second try could not give back a row that the first took from an iterator.
-        can_repeat = all(isinstance(rows, list | tuple) for rows in (*more, *named.values()))
-        return db._by_current_schema(statement, attempt) if can_repeat else attempt(statement)
+        # It is never tried again, as its first rows may have been written.
+        return db._call(work, statement)
 
     def executescript(self, script: str, /) -> Any:
         db, run = self._start()._db, super().executescript
