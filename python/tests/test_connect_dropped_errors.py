@@ -68,3 +68,36 @@ def test_commit_raises_the_failure_of_a_blob_that_was_dropped(connect, overtake)
         del blob
         with pytest.raises(sqlite3.OperationalError, match="commit of a blob failed"):
             db.commit()
+
+
+def plain(cluster, volume):
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
+    return closing(sqlite3.connect(uri, uri=True, isolation_level=None))
+
+
+BY_SQLITE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite stays in it")
+
+
+@pytest.mark.parametrize("way", ["execute", "script", pytest.param("plain", marks=BY_SQLITE)])
+def test_a_write_after_a_failed_release_is_saved(connect, overtake, cluster, volume, way):
+    steps = ["SAVEPOINT sale", "INSERT INTO sales VALUES (1)", "SELECT overtake()", "RELEASE sale"]
+    with plain(cluster, volume) if way == "plain" else connect(isolation_level=None) as db:
+        db.create_function("overtake", 0, overtake)
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            if way == "script":
+                db.executescript(";".join(steps))
+            else:
+                for step in steps:
+                    db.execute(step).fetchall()
+        db.execute("INSERT INTO sales VALUES (2)")
+    with connect() as db:
+        assert db.execute("SELECT item FROM sales").fetchall() == [(2,)]
+
+
+def test_a_mistaken_release_undoes_nothing(connect, overtake):
+    with connect() as db:
+        with db:
+            db.execute("INSERT INTO sales VALUES (1)")
+            with pytest.raises(sqlite3.OperationalError, match="no such savepoint"):
+                db.execute("RELEASE sale")
+        assert db.execute("SELECT item FROM sales").fetchall() == [(1,)]

@@ -21,6 +21,7 @@ from ._guard import Guard, StaleError
 from ._statements import quoted, split
 
 _ABORT_ROLLBACK = 516
+_BUSY = 5
 _BUSY_SNAPSHOT = 517
 _BARE_MESSAGES = ("disk I/O error", "SQL logic error")
 # `sqlite3` commits when it is given one of these, and does not call `commit` for that.
@@ -29,6 +30,7 @@ if sys.version_info >= (3, 12):
     _COMMITTING_SETTINGS.append(("autocommit", True))
 # By this very text, the extension lets one transaction read unsaved commits.
 _BEGIN_UNSAVED = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved"
+_COMMIT_FAILURES = ("disk I/O error", "database is locked", "database or disk is full")
 _COMMITS = ("COMMIT", "END", "RELEASE")
 _SAVEPOINT = "fencepost_block"
 _SERIALS = itertools.count()
@@ -473,6 +475,8 @@ class Connection(Guard):
             self._confirm()
             raise _refusal() from None
         except sqlite3.DatabaseError as error:
+            if statement.verb == "RELEASE":
+                self._end_failed_release(error)
             has_ended = statement.verb in _COMMITS and had_transaction and not self.in_transaction
             if has_ended and not isinstance(error, sqlite3.IntegrityError):
                 self._failed_commit, self._failed_script = error, None
@@ -486,6 +490,12 @@ class Connection(Guard):
                     self._hold()
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=bool(self._blocks))
+
+    def _end_failed_release(self, error: sqlite3.DatabaseError) -> None:
+        """If its commit fails, SQLite rolls back, but stays in a transaction that nobody ends."""
+        can_repeat = getattr(error, "sqlite_errorcode", None) == _BUSY
+        if str(error).startswith(_COMMIT_FAILURES) and not can_repeat and self.in_transaction:
+            self._run("ROLLBACK")
 
     def _explain(self, error: sqlite3.DatabaseError) -> None:
         """SQLite passes on only the code of the extension's failure, and not its reason."""
