@@ -218,6 +218,13 @@ def test_a_rebuild_in_several_requests_drops_no_sale(sales, sale):
     sales.run(PUSH[2])
 
 
+def test_nor_a_change_of_digits_in_a_text(sales):
+    for sql in "UPDATE sales SET item = '77'", *PUSH[:2], "UPDATE sales SET item = '077'":
+        sales.run(sql)
+    with pytest.raises(SqlError, match="differs from its copy"):
+        sales.run(PUSH[2])
+
+
 def test_it_passes_if_none_came_in_between(sales):
     for sql in PUSH:
         sales.run(sql)

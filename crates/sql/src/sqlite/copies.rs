@@ -3,6 +3,9 @@
 //! It sends each statement in a request of its own: it copies the table to `__new_NAME`, drops the
 //! table, and renames the copy. So the copy must still have the table's rows at that `DROP`.
 
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use fencepost_dbfile::words::quoted;
 
 use super::{Connection, scrub::text};
@@ -27,27 +30,45 @@ impl Connection {
             return Ok(());
         }
         let (old, new) = (quoted(table), quoted(&copy));
-        let kept = self.column_names(&new)?;
-        let mut terms = vec!["1".to_owned()];
-        for name in self.column_names(&old)?.iter().filter(|name| kept.contains(name)) {
+        let kept = self.column_types(&new)?;
+        let mut terms = vec!["x''".to_owned()];
+        for (name, old_type) in self.column_types(&old)? {
+            let Some(new_type) = kept.get(&name) else { continue };
+            let mut value = quoted(&name);
             // A change of the column's type may have converted between numbers and text.
-            let (column, number) = (quoted(name), format!("CAST({} AS NUMERIC)", quoted(name)));
-            terms.push(format!("CASE WHEN {number} = {column} THEN {number} ELSE {column} END"));
+            if *new_type != old_type {
+                value = format!(
+                    "iif(CAST({value} AS NUMERIC) = {value}, CAST({value} AS REAL), {value})"
+                );
+            }
+            terms.push(format!("CAST(quote({value}) AS BLOB)"));
         }
-        let terms = terms.join(", ");
-        let differs = format!(
-            "SELECT 1 WHERE (SELECT count(*) FROM main.{old}) != (SELECT count(*) FROM main.{new})
-            OR EXISTS (SELECT {terms} FROM main.{old} EXCEPT SELECT {terms} FROM main.{new})"
-        );
-        match self.first_value(&differs)? {
-            Some(_) => Err(Failure::copy_differs(table, &copy).into()),
-            None => Ok(()),
+        let [old, new] = [old, new].map(|it| format!("SELECT {} FROM main.{it}", terms.join(", ")));
+        if self.digest(&old)? != self.digest(&new)? {
+            return Err(Failure::copy_differs(table, &copy).into());
         }
+        Ok(())
     }
 
-    fn column_names(&mut self, quoted_table: &str) -> Result<Vec<String>, Stop> {
-        let columns: Vec<[Value; 2]> =
+    /// Of a query's rows of blobs, in any order. Sorting a large table would pass a request's memory.
+    fn digest(&mut self, query: &str) -> Result<u64, Stop> {
+        let (Some(mut query), mut sum) = (self.prepare(query)?.0, 0u64) else { return Ok(0) };
+        while self.step(&mut query)? {
+            let mut row = DefaultHasher::new();
+            for column in 0..query.column_count() {
+                if let Value::Blob { value } = query.value(column)? {
+                    value.hash(&mut row);
+                }
+            }
+            sum = sum.wrapping_add(row.finish());
+        }
+        Ok(sum)
+    }
+
+    fn column_types(&mut self, quoted_table: &str) -> Result<BTreeMap<String, String>, Stop> {
+        let columns: Vec<[Value; 3]> =
             self.rows(&format!("PRAGMA main.table_info({quoted_table})"))?;
-        Ok(columns.iter().map(|[_, name]| text(name).to_ascii_lowercase()).collect())
+        let plain = |value| text(value).to_ascii_lowercase();
+        Ok(columns.iter().map(|[_, name, kind]| (plain(name), plain(kind))).collect())
     }
 }
