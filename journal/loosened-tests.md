@@ -83,3 +83,13 @@ A third reader, a model, compared the names of all Rust and Python tests of b64e
 The sixteen expected failures that went before 0.5 were each looked up once more. Fifteen are there under their old names, as the first section says. That of `wal_checkpoint` is now `test_a_note_keeps_a_checkpoint_from_running_as_a_write_to_a_file_does`.
 
 That reader also [took fixes out](fixes-taken-out.md), to see their tests fail.
+
+## Tests that changed with the last fixes
+
+A second reader, a model, compared every test before and after those fixes. None was removed. These three changed what they expect, and the rest are as strict or stricter.
+
+| test | change | why |
+|---|---|---|
+| `a_node_keeps_its_last_list_except_around_a_pause_or_an_outage` | Reversed for a node that hears nothing at all: it now refuses tokens. | The old expectation let a revoked token's commits be saved when an outage ended. |
+| `a_damaged_lane_keeps_no_revocation_out_of_the_backup` | `--revoke` must now fail. The backup is checked as before. | The command cannot show that a damaged lane will save nothing more. |
+| `test_nor_by_a_put_that_the_bucket_has_held_back` | The reader found it narrower. With the first fault it demands only that the command fail. A new case, in which only the node's puts hang, demands success and no saved sale. That waits 1 s, and no longer for the late put. | If nobody can write the slot, nobody can fence it. Where the command has fenced it, the late put changes no key that the test could wait for. |

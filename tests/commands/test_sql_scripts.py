@@ -118,11 +118,17 @@ NOTE = "CREATE TABLE notes(n); INSERT INTO notes SELECT count(*) FROM prices;"
         (COPY, f"BEGIN; {NOTE} {SWAP} COMMIT;"),
         (ANEW + COPY, SWAP),
         ("CREATE TABLE new AS SELECT p.* FROM (SELECT 1) AS one, main.prices p;", SWAP),
+        ("CREATE TABLE new AS SELECT * FROM prices;", f"{NOTE} {SWAP}"),
+        (COPY, f"BEGIN; INSERT INTO new SELECT * FROM prices WHERE rowid > 1; {SWAP} COMMIT;"),
+        (
+            "INSERT INTO staged SELECT * FROM prices;",
+            "ALTER TABLE prices RENAME TO old; ALTER TABLE staged RENAME TO prices;",
+        ),
     ],
-    ids=["renamed", "read again", "made anew", "joined"],
+    ids=["renamed", "read again", "made anew", "joined", "counted", "batches", "staged"],
 )
 def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
-    commands.values(SHOP)
+    commands.values(f"{SHOP}; CREATE TABLE staged(cents)")
     code, errors = sell_during_a_pause(commands, copy, swap)
     assert commands.values(CENTS) == [101]
     assert code == 1 and "BEGIN" in errors
@@ -156,9 +162,9 @@ def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
         "<pause> INSERT INTO prices SELECT * FROM old; <pause> DROP TABLE old;",
         "INSERT INTO kept SELECT 1 FROM prices AS p WHERE cents; <pause> DROP TABLE cents;",
         "INSERT INTO kept SELECT * FROM spare; <pause> ALTER TABLE spare RENAME TO last_year;",
-        f"{NOTE} <pause> DROP TABLE notes; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
+        f"{NOTE} <pause> BEGIN; {COPY} {SWAP} COMMIT;",
     ],
-    ids=["one transaction", "spare copy", "unknown to tills", "column", "renamed", "scratch copy"],
+    ids=["one transaction", "spare copy", "unknown to tills", "column", "renamed", "backfill"],
 )
 def test_a_rebuild_that_can_lose_no_sale_may_pause(commands, script):
     commands.values(SHOP + "".join(f"; CREATE TABLE {it}(n)" for it in ("kept", "spare", "cents")))

@@ -1,13 +1,16 @@
 //! Keeps sales out of a table's rebuild that is not one transaction, as Prisma's and EF Core's.
 //!
 //! A sale between the copy and the `DROP` would be lost, and none comes in the middle of a request.
-//! So a rebuild goes in one. Where it cannot, as its rest is too late or too long, the `DROP` is refused.
+//! So a `DROP` goes in one with the last statement that read its table, and a copy that takes that
+//! table's name with all that filled it. Where the rest is too late or too long, the `DROP` is refused.
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 use fencepost_sql::{Nesting, alters, table_after};
+
+use super::script::Statement;
 
 const CHANGES_ROWS: [&str; 5] = ["DELETE", "INSERT", "REPLACE", "UPDATE", "WITH"];
 const OTHER_CLAUSES: [&str; 7] =
@@ -29,46 +32,49 @@ pub struct Rebuilds {
     own: HashSet<String>,
     /// The names that it has taken from the tills, who write to any new table of such a name.
     taken: HashSet<String>,
-    /// For tables that are not its own, the copy that is likeliest to take their place.
-    copies: HashMap<String, Copy>,
+    /// What it has read from tables that are not its own.
+    copies: HashMap<String, Copies>,
+    /// The same for tables that it has dropped or renamed, with the statement that did so.
+    gone: HashMap<String, (usize, Copies)>,
 }
 
-#[derive(Clone)]
-struct Copy {
-    statement: usize,
-    target: String,
-    kind: Kind,
-}
-
-/// How much a copy looks like the start of a rebuild.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Kind {
-    IntoOlderTable,
-    CreateAs,
-    IntoNewTable,
+#[derive(Clone, Default)]
+struct Copies {
+    /// For each table that it has filled from this one, the first statement that did.
+    first: HashMap<String, usize>,
+    last: usize,
 }
 
 impl Rebuilds {
-    /// Says how many statements before this one must share its request.
-    pub fn follow(&mut self, sql: &str) -> Result<usize> {
+    /// Says how many of the `unsent` statements must share this one's request. If it fails, it takes
+    /// those away that would lose sales.
+    pub fn follow(&mut self, sql: &str, unsent: &mut Vec<Statement>) -> Result<usize> {
         self.nesting.follow(sql);
         self.last += 1;
         let changes_rows = CHANGES_ROWS.iter().any(|verb| starts_with(sql, &[verb]));
-        let mut tied = 0;
-        if let Some(target) = changes_rows.then(|| table_after("INTO", sql)).flatten() {
-            let is_new = self.created.contains(&target);
-            self.copy(sql, target, if is_new { Kind::IntoNewTable } else { Kind::IntoOlderTable });
-        } else if let Some(table) =
-            may_start_rebuild(sql).then(|| table_after("TABLE", sql)).flatten()
-        {
-            if starts_with(sql, &["CREATE"]) {
-                self.create(sql, table);
-            } else if starts_with(sql, &["DROP"]) {
-                self.copies.retain(|_, copy| copy.target != table);
-                tied = self.take_away(&table)?;
-            } else if let Some(new) = new_name(sql) {
-                tied = self.rename(&table, new)?;
+        let defined = may_start_rebuild(sql).then(|| table_after("TABLE", sql)).flatten();
+        let mut copy = None;
+        match defined {
+            Some(table) if starts_with(sql, &["CREATE"]) => self.create(sql, table),
+            Some(table) if starts_with(sql, &["DROP"]) => {
+                copy = self.take_away(&table).map(|it| (it.last, self.last, table));
             }
+            Some(table) => copy = new_name(sql).and_then(|new| self.rename(&table, new)),
+            None if changes_rows => {
+                table_after("INTO", sql).inspect(|target| self.copy(sql, target));
+            }
+            None => {}
+        }
+        let mut tied = 0;
+        if let Some((copied_by, taken_by, table)) = copy {
+            if copied_by <= self.sent {
+                unsent.truncate(unsent.len().saturating_sub(self.last - taken_by));
+                bail!(
+                    "table {table:?} stays, as it may have changed since the script copied it; put \
+                     the whole rebuild between one BEGIN and COMMIT"
+                );
+            }
+            tied = self.last - copied_by;
         }
         if !self.nesting.is_open() {
             self.ended = self.last;
@@ -76,56 +82,60 @@ impl Rebuilds {
         // Other rows need not share a request with a definition.
         self.may_go_on |= may_start_rebuild(sql);
         if self.may_go_on && (self.nesting.is_open() || changes_rows) {
-            let waits = |it: &Copy| it.kind > Kind::IntoOlderTable && it.statement > self.sent;
-            self.may_go_on = self.copies.values().any(waits);
+            self.may_go_on = self.is_under_way();
         }
         Ok(tied)
+    }
+
+    /// Whether it has not yet sent a copy whose `DROP` may come, or a `DROP` whose `RENAME` may.
+    pub fn is_under_way(&self) -> bool {
+        let mut copies = self.copies.values().flat_map(|it| &it.first);
+        copies.any(|(target, at)| *at > self.sent && self.created.contains(target))
+            || self.gone.values().any(|(at, _)| *at > self.sent)
     }
 
     fn create(&mut self, sql: &str, table: String) {
         if !starts_with(sql, &["CREATE", "TABLE", "IF"]) && !self.taken.contains(&table) {
             self.own.insert(table.clone());
         }
-        self.created.insert(table.clone());
-        self.copy(sql, table, Kind::CreateAs);
+        self.copy(sql, &table);
+        self.created.insert(table);
     }
 
-    fn copy(&mut self, sql: &str, target: String, kind: Kind) {
-        let copy = Copy { statement: self.last, target, kind };
-        for source in sources(sql).filter(|it| !self.own.contains(it) && *it != copy.target) {
-            let known = self.copies.get(&source);
-            if known.is_none_or(|it| it.kind < kind || it.target == copy.target) {
-                self.copies.insert(source, copy.clone());
-            }
+    fn copy(&mut self, sql: &str, target: &str) {
+        for source in sources(sql).filter(|it| !self.own.contains(it) && it != target) {
+            let copies = self.copies.entry(source).or_default();
+            copies.first.entry(target.into()).or_insert(self.last);
+            copies.last = self.last;
         }
     }
 
-    fn rename(&mut self, old: &str, new: String) -> Result<usize> {
-        // No new table is about to take its place, so only its `DROP` could lose sales.
-        if self.copies.get(old).is_some_and(|copy| copy.kind == Kind::IntoOlderTable) {
-            let copy = self.copies.remove(old);
-            self.copies.extend(copy.map(|copy| (new.clone(), copy)));
-        }
+    /// If a copy takes its original's name, gives the statements that began it and took that away.
+    fn rename(&mut self, old: &str, new: String) -> Option<(usize, usize, String)> {
         if !self.created.contains(old) && !self.taken.contains(&new) {
-            self.own.insert(new);
+            self.own.insert(new.clone());
         }
-        self.take_away(old)
+        let replaced = self.gone.remove(&new).filter(|(taken_by, _)| *taken_by > self.sent);
+        // Its sales go with it, until it is dropped.
+        if let Some(copies) = self.take_away(old) {
+            self.copies.insert(new.clone(), copies);
+        }
+        let (taken_by, copies) = replaced?;
+        Some((*copies.first.get(old)?, taken_by, new))
     }
 
-    /// Drops or renames a table. Sales that it has taken since its copy would be missing there.
-    fn take_away(&mut self, table: &str) -> Result<usize> {
+    fn take_away(&mut self, table: &str) -> Option<Copies> {
         if !self.own.remove(table) {
             self.taken.insert(table.into());
         }
-        let Some(Copy { statement, .. }) = self.copies.remove(table) else { return Ok(0) };
-        ensure!(
-            statement > self.sent,
-            "table {table:?} stays, as it may have changed since the script copied it; put the whole \
-             rebuild between one BEGIN and COMMIT"
-        );
-        // The other tables of that statement were only looked up.
-        self.copies.retain(|_, copy| copy.statement != statement);
-        Ok(self.last - statement)
+        // What it was filled from is of no more concern.
+        self.copies.retain(|_, copies| {
+            copies.first.remove(table);
+            !copies.first.is_empty()
+        });
+        let copies = self.copies.remove(table)?;
+        self.gone.insert(table.into(), (self.last, copies.clone()));
+        Some(copies)
     }
 
     /// The statements so far are sent.

@@ -166,6 +166,11 @@ impl Script {
     }
 }
 
+/// A note goes with the commit of its request.
+pub fn is_note(sql: &str) -> bool {
+    starts_with(sql, &["SELECT", "fencepost_note"])
+}
+
 /// After how many statements a request may end, and whether the last leaves a transaction open.
 fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
     let (mut cuts, mut first_of_schema, mut has_altered) = (Vec::new(), None, false);
@@ -174,8 +179,7 @@ fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
         while cuts.pop_if(|cut| *cut + tied > at).is_some() {
             has_altered = true;
         }
-        // A note goes with the commit of its request.
-        if nesting.is_open() || starts_with(sql, &["SELECT", "fencepost_note"]) {
+        if nesting.is_open() || is_note(sql) {
             continue;
         }
         has_altered |= alters(sql);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
 
 use super::rebuilds::Rebuilds;
-use super::script::{ABORTED, Script, Statement};
+use super::script::{ABORTED, Script, Statement, is_note};
 use super::stream::Stream;
 use super::text::{Splitter, is_needless_in_a_dump};
 use crate::commands::connect::{OUTPUT_LOST, Refusal};
@@ -91,9 +91,7 @@ impl Shell {
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
             let most = if self.rebuilds.may_go_on { REBUILD_BYTES_MAX } else { PIECE_BYTES };
-            // A script's last statement may lack its semicolon, and belong with those before it.
-            let may_end = self.is_interactive || self.partial.is_idle();
-            if (input.buffer().is_empty() && may_end) || bytes > most {
+            if (input.buffer().is_empty() && !self.awaits_statement()) || bytes > most {
                 self.rebuilds.end_piece();
                 return Ok(true);
             }
@@ -103,6 +101,14 @@ impl Shell {
             .into_iter()
             .try_for_each(|sql| self.add(sql))?;
         Ok(false)
+    }
+
+    /// A script's last statement may lack its semicolon, and belong with a rebuild or a note.
+    fn awaits_statement(&self) -> bool {
+        let has_note = self.whole.last().is_some_and(|last| is_note(&last.sql));
+        !self.is_interactive
+            && !self.partial.is_idle()
+            && (has_note || self.rebuilds.is_under_way())
     }
 
     /// Takes a statement that ends in the last line.
@@ -118,7 +124,7 @@ impl Shell {
                 "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
                  load the dump into a file, and use `fencepost import`"
             );
-            tied = self.rebuilds.follow(&sql)?;
+            tied = self.rebuilds.follow(&sql, &mut self.whole)?;
         }
         let start =
             tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
