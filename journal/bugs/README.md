@@ -15,6 +15,7 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 - [A write's count, its row's id and a refusal could rest on a commit that was then lost](count-rests-on-an-unsaved-commit.md)
 - [Django dropped the news that a transaction's reads were lost](django-drops-a-failed-rollback.md)
 - [The error that Django got for lost reads was its own cause](django-error-was-its-own-cause.md)
+- [Writes after a failed `RELEASE` were not saved (partly open)](failed-release-leaves-a-transaction.md)
 - [Rows of a lost commit stayed readable](lost-rows-stay-readable.md)
 - [An open cursor hid that a transaction's reads were lost](open-cursor-hides-a-lost-commit.md)
 - [Under `unsaved/`, a refusal could rest on a commit that was then lost](refusal-rests-on-an-unsaved-commit.md)

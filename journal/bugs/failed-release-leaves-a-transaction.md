@@ -6,4 +6,17 @@
 - **Fix:** `fencepost.connect` rolls back after a `RELEASE`, or a script with one, that fails as a commit does. A plain `SQLITE_BUSY` can still be tried again.
 - **Test:** `test_a_write_after_a_failed_release_is_saved` in `python/tests/test_connect_dropped_errors.py`.
 - **Cost:** Such a script is also rolled back if another of its statements has that error. Python 3.10 tells no code, so there `SQLITE_BUSY` rolls back too.
-- **Open:** Plain drivers must run `ROLLBACK` after that error. No fix in the extension has been tried. The test's case `plain` is expected to fail.
+
+## In the extension
+
+- **Fix:** The first write to a volume in that transaction gets `SQLITE_IOERR`, at which SQLite ends it. Later lone writes are saved.
+  A program that has ended it, or has gone back to its savepoint with `ROLLBACK TO`, gets no error. No volume hears those statements, so the extension's authorizer does, as for [a lock that is left over](failed-write-keeps-a-read-lock.md).
+- **Not chosen:** The refusal for [`autocommit=False`](autocommit-off-ends-with-a-lost-commit.md) lasts while no transaction is open, which each lock can see. It cannot tell this transaction from the one after `ROLLBACK; BEGIN`.
+- **Attempt:** My first version also refused with `autocommit=False`, where the program takes that transaction for its next one. `test_nor_does_one_that_has_outgrown_the_cache` failed.
+  So that mode is left alone, and with it a Python whose mode the extension cannot read.
+- **Test:** `crates/sqlite/tests/test_sqlite_releases.py`, and `test_sqlite_changesets.py` beside it. Both failed before. The case `plain` of the test above now expects the one error.
+- **Open:** In a plain driver a second `RELEASE`, or a `COMMIT`, ends the empty transaction and succeeds, although the first one's writes are gone. SQLite calls no volume for it.
+  The authorizer could refuse it, but programs end the transaction that way. That was not built. Expected to fail: `test_a_second_release_does_not_succeed_with_nothing_saved`.
+- **Limits, by reading:** The authorizer hears a statement as it is prepared. So a `COMMIT` or `ROLLBACK` that is prepared after the failure, and not run, lifts the guard.
+  A program that sets an authorizer between the failure and its rollback can get the error once, at the first write of its next transaction. Writes to other databases than volumes are not guarded.
+- **Cost:** After such a failure, all of the connection's statements are prepared again. A program that went on writing in that transaction, and committed it, now gets one error.

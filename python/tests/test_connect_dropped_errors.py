@@ -75,10 +75,7 @@ def plain(cluster, volume):
     return closing(sqlite3.connect(uri, uri=True, isolation_level=None))
 
 
-BY_SQLITE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite stays in it")
-
-
-@pytest.mark.parametrize("way", ["execute", "script", pytest.param("plain", marks=BY_SQLITE)])
+@pytest.mark.parametrize("way", ["execute", "script", "plain"])
 def test_a_write_after_a_failed_release_is_saved(connect, overtake, cluster, volume, way):
     steps = ["SAVEPOINT sale", "INSERT INTO sales VALUES (1)", "SELECT overtake()", "RELEASE sale"]
     with plain(cluster, volume) if way == "plain" else connect(isolation_level=None) as db:
@@ -89,6 +86,9 @@ def test_a_write_after_a_failed_release_is_saved(connect, overtake, cluster, vol
             else:
                 for step in steps:
                     db.execute(step).fetchall()
+        if way == "plain":
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                db.execute("INSERT INTO sales VALUES (3)")
         db.execute("INSERT INTO sales VALUES (2)")
     with connect() as db:
         assert db.execute("SELECT item FROM sales").fetchall() == [(2,)]

@@ -13,6 +13,7 @@ pub enum Kind {
     Vacuum,
     /// `COMMIT` or `END`.
     Commit,
+    Release,
     /// It may lock while SQLite says that no transaction is open.
     Begin,
     /// `PRAGMA integrity_check` or `quick_check`, or a query of one as a table.
@@ -33,6 +34,7 @@ pub fn kind(sql: &str) -> Kind {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
         Some(verb) if is(verb, "begin") => Kind::Begin,
         Some(verb) if is(verb, "commit") || is(verb, "end") => Kind::Commit,
+        Some(verb) if is(verb, "release") => Kind::Release,
         _ if sql.starts_with("PRAGMA \"") && sql.ends_with("\".page_count") => Kind::Serialize,
         Some(verb) if is(verb, "select") || is(verb, "with") => {
             let sql = sql.to_ascii_lowercase();

@@ -23,6 +23,11 @@ def test_an_unknown_outcome_keeps_its_code(extension, start_cluster):
         code = library.sqlite3changeset_apply(db, len(CHANGESET), CHANGESET, None, None, None)
         assert code == sqlite3.SQLITE_IOERR_COMMIT_ATOMIC
         cluster.set_store_faults()
+        # Some releases of SQLite are in a transaction again after that.
+        if not library.sqlite3_get_autocommit(db):
+            sale = b"INSERT INTO sales VALUES (8)"
+            assert library.sqlite3_exec(db, sale, None, None, None) == sqlite3.SQLITE_IOERR
+            assert library.sqlite3_get_autocommit(db)
         # It has not asked for extended codes.
         clash = b"INSERT INTO sales VALUES (1), (1)"
         assert library.sqlite3_exec(db, clash, None, None, None) == sqlite3.SQLITE_CONSTRAINT

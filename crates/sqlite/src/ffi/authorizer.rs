@@ -9,7 +9,8 @@
 //! own only as a connection opens, when it cannot displace the application's. Where the pragma
 //! gets past, `database/uncached.rs` refuses the next read.
 //!
-//! It is also the first to hear of the statement after a [lock that is left over](super::leftover).
+//! It is also the first to hear of the statement after a [lock that is left over](super::leftover),
+//! and the only one to hear what follows a [failed `RELEASE`](super::released).
 
 use std::ffi::{c_char, c_int, c_void};
 
@@ -35,6 +36,10 @@ pub(super) unsafe extern "C" fn authorize(
     // A pragma may be the extension's own, in the middle of a call to a volume.
     if action != sys::SQLITE_PRAGMA {
         Connection::of(&db).end_leftover_lock();
+    }
+    if [sys::SQLITE_TRANSACTION, sys::SQLITE_SAVEPOINT].contains(&action) {
+        let verb = unsafe { text(name) }.unwrap_or_default();
+        Connection::of(&db).hear_control(&verb, action == sys::SQLITE_SAVEPOINT);
     }
     if action == sys::SQLITE_PRAGMA
         && schema.is_null()

@@ -57,6 +57,7 @@ unsafe extern "C" fn opening(
     _: *const sys::sqlite3_api_routines,
 ) -> c_int {
     python::note_opening(db);
+    Connection::of(&db).take_failed_release();
     unsafe {
         learn_encoding(db);
         authorizer::install(db);

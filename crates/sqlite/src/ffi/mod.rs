@@ -15,6 +15,7 @@ pub mod javascript;
 mod leftover;
 mod methods;
 mod python;
+mod released;
 mod routines;
 mod schema;
 pub mod signals;
