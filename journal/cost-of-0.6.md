@@ -99,3 +99,22 @@ The simulator does not show the loss: offered about three times their capacity, 
 | Reads of the bucket a second | 105, 100, 102 | 130, 115, 114 |
 
 The fixes took about 4% more CPU in the last two pairs. None of their runs had a quiet host, so the longer p99 is not settled.
+
+## The peak on the final nodes
+
+The same command ran on 0.5 and on `1a2f697d`, both as released. Later changes touch only a node's `DROP TABLE`, the shell and the SQLite clients. No answer was wrong.
+
+| | 0.5 | 0.6 |
+|---|---|---|
+| CPU that the host withheld, % | 0.0, 0.0, 1.7 | 0.1, 0.4, 0.0 |
+| Failed sales | 0, 0, 0 | 0, 0, 0 |
+| The same with the warm-up | 0, 0, 1,505 | 0, 0, 0 |
+| The nodes' CPU for a commit, µs | 184, 178, 207 | 194, 203, 184 |
+| p99 of a commit, ms | 80.3, 81.2, 93.3 | 82.8, 84.0, 80.4 |
+| p99 of a contended commit, ms | 90.8, 89.2, 183 | 101, 111, 89.5 |
+| Median read of a head, ms | 1.5, 1.3, 2.8 | 1.9, 2.4, 1.7 |
+| Reads of the bucket a second | 113, 105, 108 | 115, 121, 121 |
+
+Of the runs on a quiet host, 0.6's took about 4% more CPU, and made a tenth more reads. Its p99 was up to 2 ms longer, and up to 12 ms for contended commits. Two runs each do not settle that.
+
+An earlier set, with `d13a2172`, had a host that withheld 49-53% of the CPU. There 0.5 failed 461,118, 555,037 and 496,962 sales, and 0.6 failed 493,961, 475,555 and 498,560. No answer was wrong.

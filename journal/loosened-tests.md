@@ -93,3 +93,12 @@ A second reader, a model, compared every test before and after those fixes. None
 | `a_node_keeps_its_last_list_except_around_a_pause_or_an_outage` | Reversed for a node that hears nothing at all: it now refuses tokens. | The old expectation let a revoked token's commits be saved when an outage ended. |
 | `a_damaged_lane_keeps_no_revocation_out_of_the_backup` | `--revoke` must now fail. The backup is checked as before. | The command cannot show that a damaged lane will save nothing more. |
 | `test_nor_by_a_put_that_the_bucket_has_held_back` | The reader found it narrower. With the first fault it demands only that the command fail. A new case, in which only the node's puts hang, demands success and no saved sale. That waits 1 s, and no longer for the late put. | If nobody can write the slot, nobody can fence it. Where the command has fenced it, the late put changes no key that the test could wait for. |
+
+A later reader, also a model, judged the mends that followed.
+
+| test | change | why |
+|---|---|---|
+| `test_a_wrapper_that_is_cut_short_loses_no_later_sale` | It had been replaced with one that accepts a loud loss. | The reader called that looser, so the old one is back beside it, and expected to fail. |
+| Three tests of generators, all new in this release | They demanded a save, and now demand a loud rollback. | Both fixes that saved [let half a block through](bugs/generator-undoes-finished-blocks.md). |
+
+No second reader has seen the change to `test_sqlite_changesets.py`, also new in this release. It now expects one error after the failed changeset, before its check of a constraint.

@@ -10,8 +10,9 @@
   A copy into an older table, and a swap by renaming, had the same gap. Now every `DROP TABLE` or `RENAME TO` is tied to the statement that copied from that table, in a transaction or not, and no request ends between them. If the node refuses that request, the script stops, and the message says to use one transaction.
   My first version refused only the last `DROP` of a swap, which left the sales in the renamed table. `migrate`'s advice to make two scripts now says to keep the copy and the `DROP` in one. It cannot check that, as a folder may hold a copy and, weeks later, its `DROP`.
 - **A review of that,** by another model, lost sales where a later `INSERT` read the table again, and where the script had made the table anew before. It also found scripts refused in which only a column had the dropped name, or a table was only renamed. I then guessed at the `DROP` which copy was the real one, and the next review showed that guess wrong both ways. Now the shell keeps all copies from the tables of a `FROM` clause, and waits for the `RENAME` to tell. It then takes back the `DROP`, which is not sent yet.
+  A fourth review found that it forgot a copy which was renamed or copied on, and parted a last `DROP` without a semicolon from its copy. Both are mended. If a script copies a table, pauses, renames it away and fills a new one of that name from the copy, only its last `DROP` is refused, and the pause's sales are left in the renamed table. Each of these reviews found a new shape, as the shell goes by the words of statements, so others may remain. A rebuild in one transaction needs none of this.
   By reading, a pause between the `DROP` and the `RENAME` outside a transaction leaves only the first check, that the table's last read was in the same request.
-  A table that is named in `CREATE TABLE IF NOT EXISTS`, copied and dropped still needs one transaction, as tills may be writing to it.
+  A table that is named in `CREATE TABLE IF NOT EXISTS` or `DROP TABLE IF EXISTS`, copied and dropped still needs one transaction, as tills may be writing to it.
 - **A last statement without a semicolon** went in a request of its own, which a test of the clients found. It now stays with a rebuild or a note before it. Joining every such statement changed the LSNs of the README's example, as CI showed.
 - **Rejected:** Waiting for the end of the input would hang a program that reads each answer before it writes on. A `BEGIN` of the shell's own would turn the script's `PRAGMA foreign_keys` into nothing.
 - **Tests:** `test_nor_where_a_long_script_is_cut`, `test_a_sale_during_a_pause_in_a_rebuild_is_not_lost`, `test_nor_in_other_shapes_of_a_rebuild`, `test_nor_is_a_copy_parted_from_its_drop_after_a_refusal` and `test_a_last_statement_without_a_semicolon_shares_the_request`.

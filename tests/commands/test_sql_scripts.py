@@ -119,13 +119,18 @@ NOTE = "CREATE TABLE notes(n); INSERT INTO notes SELECT count(*) FROM prices;"
         (ANEW + COPY, SWAP),
         ("CREATE TABLE new AS SELECT p.* FROM (SELECT 1) AS one, main.prices p;", SWAP),
         ("CREATE TABLE new AS SELECT * FROM prices;", f"{NOTE} {SWAP}"),
+        (f"{COPY} ALTER TABLE new RENAME TO next;", "DROP TABLE prices;"),
+        (
+            "CREATE TABLE kept AS SELECT * FROM prices;",
+            f"BEGIN; {COPY.replace('prices', 'kept')} DROP TABLE kept; {SWAP} COMMIT;",
+        ),
         (COPY, f"BEGIN; INSERT INTO new SELECT * FROM prices WHERE rowid > 1; {SWAP} COMMIT;"),
         (
             "INSERT INTO staged SELECT * FROM prices;",
             "ALTER TABLE prices RENAME TO old; ALTER TABLE staged RENAME TO prices;",
         ),
     ],
-    ids=["renamed", "read again", "made anew", "joined", "counted", "batches", "staged"],
+    ids=["renamed", "read again", "made anew", "joined", "as", "moved", "via", "batches", "staged"],
 )
 def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     commands.values(f"{SHOP}; CREATE TABLE staged(cents)")
@@ -162,9 +167,18 @@ def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
         "<pause> INSERT INTO prices SELECT * FROM old; <pause> DROP TABLE old;",
         "INSERT INTO kept SELECT 1 FROM prices AS p WHERE cents; <pause> DROP TABLE cents;",
         "INSERT INTO kept SELECT * FROM spare; <pause> ALTER TABLE spare RENAME TO last_year;",
+        f"{NOTE} <pause> DROP TABLE notes; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
         f"{NOTE} <pause> BEGIN; {COPY} {SWAP} COMMIT;",
     ],
-    ids=["one transaction", "spare copy", "unknown to tills", "column", "renamed", "backfill"],
+    ids=[
+        "one transaction",
+        "spare copy",
+        "unknown to tills",
+        "column",
+        "renamed",
+        "scratch",
+        "fill",
+    ],
 )
 def test_a_rebuild_that_can_lose_no_sale_may_pause(commands, script):
     commands.values(SHOP + "".join(f"; CREATE TABLE {it}(n)" for it in ("kept", "spare", "cents")))
@@ -184,6 +198,13 @@ def test_a_last_statement_without_a_semicolon_shares_the_request(commands, scrip
     commands.values(f"{SHOP};")
     assert run_file(commands, script.removesuffix(";\n").encode())[0] == 0
     assert len(commands.run("log", commands.volume, "--json")[1].splitlines()) == 2
+
+
+def test_so_does_a_last_drop_of_a_table_that_was_copied(commands):
+    commands.values(f"{SHOP}; CREATE TABLE kept(cents);")
+    code, errors = run_file(commands, b"INSERT INTO kept SELECT * FROM prices; DROP TABLE prices")
+    assert code == 1 and "nothing was saved" in errors
+    assert commands.values("SELECT count(*) FROM kept") == [0]
 
 
 def test_the_prompt_knows_that_a_release_has_committed(commands):

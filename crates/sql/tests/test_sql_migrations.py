@@ -225,7 +225,16 @@ def test_nor_a_change_of_digits_in_a_text(sales):
         sales.run(PUSH[2])
 
 
+def test_nor_if_its_type_is_only_spelt_otherwise(sales):
+    copy = PUSH[0].replace("pence REAL", "pence VARCHAR(20)")
+    for sql in copy, PUSH[1], "UPDATE sales SET pence = '+250' WHERE id = 1":
+        sales.run(sql)
+    with pytest.raises(SqlError, match="differs from its copy"):
+        sales.run(PUSH[2])
+
+
 def test_it_passes_if_none_came_in_between(sales):
+    sales.run("UPDATE sales SET item = zeroblob(5000000) WHERE id = 2")
     for sql in PUSH:
         sales.run(sql)
     assert sales.run("SELECT pence, till FROM sales") == [[(250.0, 1), (None, 1)]]

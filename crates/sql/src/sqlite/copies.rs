@@ -36,12 +36,12 @@ impl Connection {
             let Some(new_type) = kept.get(&name) else { continue };
             let mut value = quoted(&name);
             // A change of the column's type may have converted between numbers and text.
-            if *new_type != old_type {
+            if affinity(new_type) != affinity(&old_type) {
                 value = format!(
                     "iif(CAST({value} AS NUMERIC) = {value}, CAST({value} AS REAL), {value})"
                 );
             }
-            terms.push(format!("CAST(quote({value}) AS BLOB)"));
+            terms.push(format!("CAST({value} AS BLOB)"));
         }
         let [old, new] = [old, new].map(|it| format!("SELECT {} FROM main.{it}", terms.join(", ")));
         if self.digest(&old)? != self.digest(&new)? {
@@ -56,9 +56,11 @@ impl Connection {
         while self.step(&mut query)? {
             let mut row = DefaultHasher::new();
             for column in 0..query.column_count() {
-                if let Value::Blob { value } = query.value(column)? {
-                    value.hash(&mut row);
+                match query.value(column)? {
+                    Value::Blob { value } => Some(value),
+                    _ => None,
                 }
+                .hash(&mut row);
             }
             sum = sum.wrapping_add(row.finish());
         }
@@ -70,5 +72,17 @@ impl Connection {
             self.rows(&format!("PRAGMA main.table_info({quoted_table})"))?;
         let plain = |value| text(value).to_ascii_lowercase();
         Ok(columns.iter().map(|[_, name, kind]| (plain(name), plain(kind))).collect())
+    }
+}
+
+/// How SQLite converts what is stored in a column of this type, given in lower case.
+fn affinity(declared: &str) -> &'static str {
+    let has = |parts: &[&str]| parts.iter().any(|part| declared.contains(part));
+    match () {
+        () if has(&["int"]) => "numeric",
+        () if has(&["char", "clob", "text"]) => "text",
+        () if has(&["blob"]) || declared.is_empty() => "none",
+        () if has(&["real", "floa", "doub"]) => "real",
+        () => "numeric",
     }
 }

@@ -94,6 +94,12 @@ impl Rebuilds {
             || self.gone.values().any(|(at, _)| *at > self.sent)
     }
 
+    /// Whether this is the `DROP` of a table that an unsent statement has copied.
+    pub fn would_tie(&self, sql: &str) -> bool {
+        let dropped = starts_with(sql, &["DROP"]).then(|| table_after("TABLE", sql)).flatten();
+        dropped.and_then(|table| self.copies.get(&table)).is_some_and(|it| it.last > self.sent)
+    }
+
     fn create(&mut self, sql: &str, table: String) {
         if !starts_with(sql, &["CREATE", "TABLE", "IF"]) && !self.taken.contains(&table) {
             self.own.insert(table.clone());
@@ -116,6 +122,10 @@ impl Rebuilds {
             self.own.insert(new.clone());
         }
         let replaced = self.gone.remove(&new).filter(|(taken_by, _)| *taken_by > self.sent);
+        for copies in self.copies.values_mut() {
+            let first = copies.first.remove(old);
+            copies.first.extend(first.map(|at| (new.clone(), at)));
+        }
         // Its sales go with it, until it is dropped.
         if let Some(copies) = self.take_away(old) {
             self.copies.insert(new.clone(), copies);
@@ -128,11 +138,7 @@ impl Rebuilds {
         if !self.own.remove(table) {
             self.taken.insert(table.into());
         }
-        // What it was filled from is of no more concern.
-        self.copies.retain(|_, copies| {
-            copies.first.remove(table);
-            !copies.first.is_empty()
-        });
+        self.copies.values_mut().for_each(|copies| _ = copies.first.remove(table));
         let copies = self.copies.remove(table)?;
         self.gone.insert(table.into(), (self.last, copies.clone()));
         Some(copies)

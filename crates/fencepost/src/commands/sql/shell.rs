@@ -106,9 +106,9 @@ impl Shell {
     /// A script's last statement may lack its semicolon, and belong with a rebuild or a note.
     fn awaits_statement(&self) -> bool {
         let has_note = self.whole.last().is_some_and(|last| is_note(&last.sql));
-        !self.is_interactive
-            && !self.partial.is_idle()
-            && (has_note || self.rebuilds.is_under_way())
+        let rebuilds =
+            self.rebuilds.is_under_way() || self.rebuilds.would_tie(self.partial.start());
+        !self.is_interactive && !self.partial.is_idle() && (has_note || rebuilds)
     }
 
     /// Takes a statement that ends in the last line.

@@ -50,6 +50,11 @@ impl Splitter {
         is_complete(&Vec::from_iter(tokens(&self.partial)).join(" "))
     }
 
+    /// The statement that is under way.
+    pub fn start(&self) -> &str {
+        &self.partial
+    }
+
     /// Whether no statement and no comment is under way.
     pub fn is_idle(&self) -> bool {
         !self.has_words && self.unclosed.is_none()
