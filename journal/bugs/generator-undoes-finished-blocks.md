@@ -11,7 +11,15 @@
   A fixture or a framework's dependency waits in just the same way, and must keep its inner blocks. A plain loop also gave up its turn, and then failed on a busy volume.
 - **Second attempt, undone:** `GeneratorExit` committed a block whose writes were all in finished inner blocks, and a block that ended out of order waited for the later ones. Another review showed that this too saved half blocks in silence.
   A generator's own inner blocks look like the loop's, and a block that waited lost what it had written after the generator's start.
+- **Mends after a third review, by a model:** Each has a test in that file, which failed before.
+  The error that said "rolled back" left later writes pending, for the next commit to save as half a sale. It now rolls them back, and a repeated `commit` raises too.
+  An exception that left the outermost block closed the loop's generator first, and so failed the next sale. It would have undone everything anyway, so nothing is told later. The error of a later block still does not count as that.
+  Reading generators that ended out of order failed a block that had written before they began. Now only writes since their start count, and the spare savepoint is released.
 - **Cost:** A loop that writes and then leaves its generator's block gets an error and saves nothing, where a file saves its finished blocks. After a generator is dropped with writes of its own, one later block or commit is refused.
   Once the transaction is rolled back, writes are refused until the waiting generators have ended.
 - **Open:** While the generator waits, the loop's blocks are not saved, so a crash or an error of the generator undoes them. Expected to fail: `test_a_block_is_saved_while_a_generator_waits_in_another`.
   If that error is caught inside an outer block, that block loses what it wrote during the wait, and saves the rest. It looks just like a wrapper's savepoint: `test_a_caught_error_of_a_generator_undoes_no_write_of_the_loop`.
+  A wrapper that a signal cut short waits in the same way, and later sales are lost with an error: `test_a_wrapper_that_is_cut_short_loses_no_later_sale`.
+  A `PRAGMA` that assigns counts as a write, so leaving the generator then fails the next block. With `autocommit=False`, so does one from before the block in its transaction.
+  Some pragmas do belong to the transaction, and no small mend plainly tells them apart, so none was built: `test_a_setting_in_a_generator_that_is_left_fails_nothing`.
+  By reading: a script or a `COMMIT` statement does not tell of undone blocks, so it can save later writes before the error comes.

@@ -86,12 +86,25 @@ def test_a_write_after_a_failed_release_is_saved(connect, overtake, cluster, vol
             else:
                 for step in steps:
                     db.execute(step).fetchall()
-        if way == "plain":
+        if way != "execute":
             with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
                 db.execute("INSERT INTO sales VALUES (3)")
         db.execute("INSERT INTO sales VALUES (2)")
     with connect() as db:
         assert db.execute("SELECT item FROM sales").fetchall() == [(2,)]
+
+
+def test_a_script_is_not_undone_for_a_release_that_never_ran(connect, overtake):
+    with connect() as db:
+        db.execute("PRAGMA max_page_count = 10")
+        with pytest.raises(sqlite3.OperationalError, match="full"):
+            db.executescript(
+                "BEGIN; INSERT INTO sales VALUES (1); SAVEPOINT large;"
+                "INSERT INTO sales SELECT zeroblob(1000000) FROM labels; RELEASE large"
+            )
+        db.execute("ROLLBACK TO large")
+        db.commit()
+        assert db.execute("SELECT item FROM sales").fetchall() == [(1,)]
 
 
 def test_a_mistaken_release_undoes_nothing(connect, overtake):

@@ -195,6 +195,54 @@ def test_an_error_that_is_thrown_into_it_undoes_inner_blocks(db, saved):
     assert saved() == []
 
 
+@pytest.mark.parametrize("then", ["commit", "__enter__"])
+def test_the_error_that_says_rolled_back_leaves_no_later_write_pending(db, saved, then):
+    write(db, next(items := stock(db)))
+    with rolled_back():
+        items.close()
+    if not db.in_transaction:
+        db.execute("BEGIN")
+    write(db, "credit")
+    with rolled_back():
+        getattr(db, then)()
+    with rolled_back():
+        db.commit()
+    order(db, "again")
+    assert saved() == ["again"]
+
+
+def test_a_declined_sale_does_not_fail_the_next(db, saved):
+    with suppress(KeyError), db:
+        for item in stock(db):
+            write(db, item)
+            raise KeyError
+    order(db, "next")
+    assert saved() == ["next"]
+
+
+def test_but_the_error_of_a_later_block_does_not_speak_for_finished_ones(db, saved):
+    order(db, next(items := stock(db)))
+    with suppress(KeyError), db:
+        items.close()
+        raise KeyError
+    with rolled_back():
+        db.commit()
+    assert saved() == []
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_they_end_in_any_order_in_a_block_that_wrote_before_they_began(db, saved, fails):
+    with db:
+        write(db, "first")
+        with suppress(KeyError), db:
+            write(db, "debit")
+            assert len(list(zip(stock(db), stock(db), strict=False))) == 3
+            write(db, "credit")
+            if fails:
+                raise KeyError
+    assert saved() == ["first"] + ["debit", "credit"] * (not fails)
+
+
 def play(db, chance, name):
     """Opens blocks, writes in any, and ends them in any order and way.
 
@@ -281,3 +329,12 @@ def test_a_block_is_saved_while_a_generator_waits_in_another(db, saved):
     meanwhile = saved()
     list(items)
     assert meanwhile == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError, reason="it counts as a write")
+def test_a_setting_in_a_generator_that_is_left_fails_nothing(db, saved):
+    next(items := stock(db))
+    db.execute("PRAGMA cache_size = 100")
+    items.close()
+    order(db, 1)
+    assert saved() == [1]

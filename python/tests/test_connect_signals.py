@@ -14,9 +14,11 @@ MODES = [None, False] if sys.version_info >= (3, 12) else [None]
 
 
 @pytest.fixture
-def connect(extension, start_cluster):
+def connect(request, extension, start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
-    with ExitStack() as stack:
+    # `close` tells of the loss that an expected failure shows.
+    told = [sqlite3.OperationalError] if request.node.get_closest_marker("xfail") else []
+    with suppress(*told), ExitStack() as stack:
 
         def connect(autocommit=None):
             db = fencepost.connect("shop", cluster.urls, check_same_thread=False)
@@ -145,4 +147,19 @@ def test_a_wrapper_that_is_cut_short_loses_no_later_sale_in_silence(connect):
     with pytest.raises(sqlite3.OperationalError, match="rolled back"):
         sell(db)
     sell(db)
+    assert books(connect()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its generator is still in the block")
+def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
+    @contextmanager
+    def transaction():
+        with db:
+            yield
+
+    db, wrapper = connect(), transaction()
+    # As when a handler raises before the first line of its `__exit__`, and a traceback keeps it.
+    wrapper.__enter__()
+    sell(db)
+    del wrapper
     assert books(connect()) == 1

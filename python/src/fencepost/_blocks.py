@@ -40,7 +40,7 @@ class Block:
     def __init__(self, *, is_stacked: bool = False) -> None:
         self.caller = _caller()
         self._is_stacked = is_stacked
-        self.has_begun = self.is_cut_short = False
+        self.has_begun = self.is_cut_short = self.is_outermost = False
         self.statement: weakref.ref[object] | None = None
         self.running = threading.Lock()
         self.running.acquire()

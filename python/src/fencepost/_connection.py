@@ -95,6 +95,7 @@ class Connection(Guard):
         self._tell()
         try:
             self._owner.enter(block)
+            block.is_outermost = not self._blocks
             self._begin_block()
             block.has_begun = True
         except sqlite3.Error:
@@ -262,7 +263,7 @@ class Connection(Guard):
         """
         later = self._owner.count_inside(block)
         depth, is_unseen = len(self._blocks) - later, isinstance(failure, GeneratorExit)
-        is_savepoint = not later and self._blocks[-1]
+        is_savepoint = self._blocks[depth - 1]
         has_writes = self.in_transaction and self._writes.has_any(depth if is_savepoint else 0)
         spoils = has_writes and (later > 0 or is_unseen)
         if spoils or (later and self._was_undone()):
@@ -273,6 +274,8 @@ class Connection(Guard):
         elif later:
             return self._hand_over(depth, failure)
         is_told = failure is None or getattr(failure, "sqlite_errorcode", 0) == _ABORT_ROLLBACK
+        # An exception that leaves the outermost block would have undone everything anyway.
+        is_told |= block.is_outermost and not later and not is_unseen
         if self._was_undone() and is_told:
             self._is_untold = False
         self._writes.end(len(self._blocks), is_kept=failure is None)
@@ -281,16 +284,25 @@ class Connection(Guard):
             raise _abandoned()
 
     def _hand_over(self, depth: int, failure: BaseException | None) -> None:
-        """With no write, all savepoints are alike, and a spare one does no harm."""
-        del self._blocks[depth - 1]
+        """With no write since the block began, its savepoint and the later ones are alike."""
+        if self._blocks.pop(depth - 1):
+            self._end_savepoint(undo=False)
         self._blocks[0] = False
         if not isinstance(failure, INTERRUPTS):
             self._confirm()
 
     def _tell(self) -> None:
-        is_untold, self._is_untold = self._is_untold, False
-        if is_untold:
-            raise _abandoned()
+        """Writes that came after the undone ones may belong with them, so they go too."""
+        if not self._is_untold:
+            return
+        with self._lock:
+            if self.in_transaction:
+                self._run("ROLLBACK")
+                self._end_reads(goes_on=bool(self._blocks))
+                self._writes = Writes()
+            self._failed_commit, self._failed_script = _abandoned(), None
+            self._is_untold = False
+        raise _abandoned()
 
     def _end_block(self, failure: BaseException | None, why: Callable[[], sqlite3.Error]) -> None:
         is_undone, is_inner = self._was_undone(), self._blocks.pop()

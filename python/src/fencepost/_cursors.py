@@ -9,7 +9,6 @@ from typing import Any, cast
 
 from ._asking import Statement
 from ._fetching import Replayed, Rows, own_fetches
-from ._statements import split, verb
 
 
 class Statements(sqlite3.Cursor):
@@ -46,15 +45,9 @@ class Statements(sqlite3.Cursor):
         db, run = self._start()._db, super().executescript
 
         def work() -> Any:
-            is_checked = db._start_script(script)
-            try:
-                if not is_checked:
-                    return run(script)
-                db._run_checked(script)
-            except sqlite3.DatabaseError as error:
-                if "RELEASE" in map(verb, split(script)):
-                    db._end_failed_release(error)
-                raise
+            if not db._start_script(script):
+                return run(script)
+            db._run_checked(script)
             return self
 
         with db._lock:
