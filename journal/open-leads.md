@@ -42,7 +42,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - The simulator's `frozen_store` [stalls a lane](bugs/frozen-keys-stop-a-lane.md) on about one seed in 100, so any change of random numbers can fail it. `rush_on_thin_hubs` has missed its bound so, and seed 5 of `a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` its 10 s.
 - One run with nodes of 0.5, and errors in listings, lost a fork's parent state and history that a consumer held. That fits 0.5's own bugs, which was not proved. Runs with new nodes alone passed.
 - By reading, two objects that hang can fill the room for cold reads, and a hub that takes the lanes of several full hubs can pass its memory. About 200 live feeds on connections that once sent 240 kB can get a request cut.
-- A sequencer that woke inside a merge logged damage in a whole bucket three times. No client got the error, and a script did not repeat it.
 - After heavy writes to one shard, `erase` had not dropped its history in 7 minutes, and under frequent takeovers it rarely ended in 4. A commit that 0.5 dated in the future cannot be erased before that time.
 - After a failed write to an R-tree, `PRAGMA integrity_check` gave `interrupted` in 3 of 500 programs. `drizzle-kit push` stops half applied if another table refers to the one that it rebuilds.
 - On a full machine, up to 199 of the Rust client's sales got `overloaded` within 2 s of the bucket's return. `an_edge_loses_every_peer` took 2.06 s of its 2 at a load of 50.

@@ -4,7 +4,7 @@ use fencepost_core::{Changes, Error, Lane, Lsn, Proposal, Write};
 use fencepost_log::Manifest;
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{Fate, Kind, dice, ms, spawn, trace};
-use fencepost_sim::{Clients, Setup, compact_briskly, sale, script};
+use fencepost_sim::{Clients, Setup, compact_briskly, outcomes, sale, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -99,6 +99,41 @@ fn a_compactor_that_wakes_after_its_segment_was_collected_cannot_publish() {
             cluster.restart_cold().await;
         },
     );
+}
+
+/// See `journal/bugs/woken-sequencer-logs-damage.md`.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn a_sequencer_that_wakes_inside_a_merge_logs_no_damage() {
+    let uncached = || {
+        Setup::nodes(2).configured(|_, config| {
+            compact_briskly(config);
+            config.cache_bytes = 0;
+        })
+    };
+    let alarms = outcomes(uncached, async |clients| {
+        let (cluster, (old, others)) = (&clients.cluster, open_shop(&clients).await);
+        let read = Trap::freeze(cluster, old, |request| touches_a_segment(Kind::Get, request));
+        sell_until(&clients, others[0], "a merge begins", || !read.keys().is_empty()).await;
+        let input = read.sprung().await;
+        let is_gone = || cluster.store.read(&input).is_none();
+        sell_until(&clients, others[0], "the successor deletes its input", is_gone).await;
+
+        // The merge gets its answer before the old sequencer hears of the new one.
+        let news = Trap::hold(cluster, move |request| {
+            request.node == old && !touches_a_segment(Kind::Get, request)
+        });
+        read.release().await;
+        cluster.process(old).resume();
+        sleep(ms(1000)).await;
+        news.release().await;
+        sleep(ms(5000)).await;
+
+        assert_eq!(sequencer(cluster).await, others[0]);
+        verify(cluster).await;
+        trace::counts().into_keys().find(|line| line.contains("is damaged"))
+    });
+    assert!(alarms.iter().all(Option::is_none), "a false alarm: {alarms:#?}");
 }
 
 #[test]
