@@ -101,4 +101,4 @@ A later reader, also a model, judged the mends that followed.
 | `test_a_wrapper_that_is_cut_short_loses_no_later_sale` | It had been replaced with one that accepts a loud loss. | The reader called that looser, so the old one is back beside it, and expected to fail. |
 | Three tests of generators, all new in this release | They demanded a save, and now demand a loud rollback. | Both fixes that saved [let half a block through](bugs/generator-undoes-finished-blocks.md). |
 
-No second reader has seen the change to `test_sqlite_changesets.py`, also new in this release. It now expects one error after the failed changeset, before its check of a constraint.
+A third reader confirmed three changes to tests that are new in this release. `test_sqlite_changesets.py` and `test_a_write_after_a_failed_release_is_saved` expect one error after the failure, and are as strict about a silent loss. The fixture of `test_connect_signals.py` bears an error at `close`, but only for the expected failure.

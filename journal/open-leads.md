@@ -44,5 +44,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - By reading, two objects that hang can fill the room for cold reads, and a hub that takes the lanes of several full hubs can pass its memory. About 200 live feeds on connections that once sent 240 kB can get a request cut.
 - After heavy writes to one shard, `erase` had not dropped its history in 7 minutes, and under frequent takeovers it rarely ended in 4. A commit that 0.5 dated in the future cannot be erased before that time.
 - After a failed write to an R-tree, `PRAGMA integrity_check` gave `interrupted` in 3 of 500 programs. `drizzle-kit push` stops half applied if another table refers to the one that it rebuilds.
+- On a busy machine, a burst of 96 MB in commits of 400 kB got `overloaded` in 1 of 25 runs, and in none of 25 on 0.5.
 - On a full machine, up to 199 of the Rust client's sales got `overloaded` within 2 s of the bucket's return. `an_edge_loses_every_peer` took 2.06 s of its 2 at a load of 50.
 - On Python 3.15, `test_a_block_is_whole_or_absent_and_the_next_is_saved` leaves the connection's lock held. Its injected exception probably falls between that lock's `__enter__` and its block.

@@ -149,7 +149,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [What a driver loses on a volume as on a file (open)](traps-of-a-file.md)
 - [A `with` block ignored `PRAGMA foreign_keys`, and a rebuild deleted child rows](block-ignores-foreign-keys-pragma.md)
 - [libSQL's clients closed a stream whose transaction was to go on](driver-closes-an-open-transaction.md)
-- [`fencepost sql` lost a sale in the middle of a table's rebuild](rebuild-is-sent-in-pieces.md)
+- [`fencepost sql` lost a sale in the middle of a table's rebuild (partly open)](rebuild-is-sent-in-pieces.md)
 
 ## Two versions that disagree
 

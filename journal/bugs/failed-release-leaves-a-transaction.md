@@ -22,3 +22,4 @@
 - **Limits, by reading:** The authorizer hears a statement as it is prepared. So a `COMMIT` or `ROLLBACK` that is prepared after the failure, and not run, lifts the guard.
   A program that sets an authorizer between the failure and its rollback can get the error once, at the first write of its next transaction. Writes to other databases than volumes are not guarded.
 - **Cost:** After such a failure, all of the connection's statements are prepared again. A program that went on writing in that transaction, and committed it, now gets one error.
+- **A review of the fixes,** by another model, saw no silent loss, and three loud costs after such a failure. They stay, as each takes the place of a silent loss. In `fencepost.connect`, `ROLLBACK TO` and SQL's `ROLLBACK` now raise, as the transaction has ended. In plain `sqlite3`, the next block is refused once. An open query with a subquery ends with "abort due to ROLLBACK".

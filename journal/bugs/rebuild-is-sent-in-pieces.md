@@ -1,4 +1,4 @@
-# `fencepost sql` lost a sale in the middle of a table's rebuild
+# `fencepost sql` lost a sale in the middle of a table's rebuild (partly open)
 
 - **Found by:** a review of the shell, by a model, by reading. Release 0.5 cuts its input in the same way.
 - **How it showed:** A piped script copied a table, paused, and then dropped it, with no `BEGIN`. A sale in the pause was acknowledged and then lost. In a long file the same rebuild took up to four commits, or was refused halfway.
@@ -10,7 +10,7 @@
   A copy into an older table, and a swap by renaming, had the same gap. Now every `DROP TABLE` or `RENAME TO` is tied to the statement that copied from that table, in a transaction or not, and no request ends between them. If the node refuses that request, the script stops, and the message says to use one transaction.
   My first version refused only the last `DROP` of a swap, which left the sales in the renamed table. `migrate`'s advice to make two scripts now says to keep the copy and the `DROP` in one. It cannot check that, as a folder may hold a copy and, weeks later, its `DROP`.
 - **A review of that,** by another model, lost sales where a later `INSERT` read the table again, and where the script had made the table anew before. It also found scripts refused in which only a column had the dropped name, or a table was only renamed. I then guessed at the `DROP` which copy was the real one, and the next review showed that guess wrong both ways. Now the shell keeps all copies from the tables of a `FROM` clause, and waits for the `RENAME` to tell. It then takes back the `DROP`, which is not sent yet.
-  A fourth review found that it forgot a copy which was renamed or copied on, and parted a last `DROP` without a semicolon from its copy. Both are mended. If a script copies a table, pauses, renames it away and fills a new one of that name from the copy, only its last `DROP` is refused, and the pause's sales are left in the renamed table. Each of these reviews found a new shape, as the shell goes by the words of statements, so others may remain. A rebuild in one transaction needs none of this.
+  A fourth review found that it forgot a copy which was renamed or copied on, and parted a last `DROP` without a semicolon from its copy. Both are mended. If a script copies a table, pauses, renames it away and fills a new one of that name from the copy, only its last `DROP` is refused, and the pause's sales are left in the renamed table. A fifth found a whole rebuild refused after an earlier read, if it began by renaming. That is mended too. Each of these reviews found a new shape, as the shell goes by the words of statements, so others may remain. A rebuild in one transaction needs none of this.
   By reading, a pause between the `DROP` and the `RENAME` outside a transaction leaves only the first check, that the table's last read was in the same request.
   A table that is named in `CREATE TABLE IF NOT EXISTS` or `DROP TABLE IF EXISTS`, copied and dropped still needs one transaction, as tills may be writing to it.
 - **A last statement without a semicolon** went in a request of its own, which a test of the clients found. It now stays with a rebuild or a note before it. Joining every such statement changed the LSNs of the README's example, as CI showed.

@@ -139,6 +139,15 @@ def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     assert code == 1 and "BEGIN" in errors
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its last DROP is refused")
+def test_a_table_that_is_made_anew_from_a_stale_copy_keeps_its_sales(commands):
+    commands.values(SHOP)
+    swap = """ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);
+        INSERT INTO prices SELECT * FROM new; DROP TABLE old;"""
+    sell_during_a_pause(commands, COPY, swap)
+    assert commands.values(CENTS) == [101]
+
+
 @pytest.mark.parametrize(
     "rebuild",
     [
@@ -168,6 +177,7 @@ def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
         "INSERT INTO kept SELECT 1 FROM prices AS p WHERE cents; <pause> DROP TABLE cents;",
         "INSERT INTO kept SELECT * FROM spare; <pause> ALTER TABLE spare RENAME TO last_year;",
         f"{NOTE} <pause> DROP TABLE notes; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
+        f"{NOTE} <pause> {ANEW}",
         f"{NOTE} <pause> BEGIN; {COPY} {SWAP} COMMIT;",
     ],
     ids=[
@@ -177,6 +187,7 @@ def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
         "column",
         "renamed",
         "scratch",
+        "anew",
         "fill",
     ],
 )

@@ -109,7 +109,12 @@ impl Rebuilds {
     }
 
     fn copy(&mut self, sql: &str, target: &str) {
-        for source in sources(sql).filter(|it| !self.own.contains(it) && it != target) {
+        for source in sources(sql).filter(|it| it != target) {
+            // No sale can follow this copy, even if the table had the tills' name at an earlier one.
+            if self.own.contains(&source) {
+                self.copies.remove(&source);
+                continue;
+            }
             let copies = self.copies.entry(source).or_default();
             copies.first.entry(target.into()).or_insert(self.last);
             copies.last = self.last;
