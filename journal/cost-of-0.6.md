@@ -102,7 +102,7 @@ The fixes took about 4% more CPU in the last two pairs. None of their runs had a
 
 ## The peak on the final nodes
 
-The same command ran on 0.5 and on `1a2f697d`, both as released. Later changes touch only a node's `DROP TABLE`, the shell and the SQLite clients. No answer was wrong.
+The same command ran on 0.5 and on `1a2f697d`, both as released. Later changes touch only a node's `DROP TABLE`, a worker's first feed, the shell and the SQLite clients. No answer was wrong.
 
 | | 0.5 | 0.6 |
 |---|---|---|

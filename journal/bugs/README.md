@@ -511,7 +511,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 - [The sink and `follow` gave rows twice after a trouble](commands-repeat-parts-after-a-trouble.md)
 - [One volume's commit came between the parts of another's](commit-between-the-parts-of-another.md)
 - [`follow --exec` did not wait for its command without a consumer](exec-is-not-waited-for.md)
-- [A new consumer whose first feed failed stayed, and held history](failed-first-feed-leaves-its-consumer.md)
+- [A new consumer whose first feed failed stayed, and held history (partly open)](failed-first-feed-leaves-its-consumer.md)
 - [`follow --consumer` did not save when its feed failed](follow-does-not-save-on-failure.md)
 - [A reader of `follow` counted a large commit's first rows twice](follow-numbers-no-parts.md)
 - [A program behind `follow --consumer` missed commits after a crash](follow-pipe-loses-commits.md)

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_consumers::{
-    Backlog, CURSORS_MAX, CheckedCursors, CopyId, Cursors, FixedSnapshots, Heartbeat, Roll,
-    Standing,
+    Backlog, CheckedCursors, CopyId, Cursors, FixedSnapshots, Heartbeat, Roll, Standing,
 };
 use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
@@ -300,22 +299,25 @@ impl Caller {
     ///
     /// A volume with nothing saved starts at 0. Its head would skip what came between two runs.
     ///
-    /// Tells whether the caller is about to make the consumer. Its prefix is then yet to be stored.
-    pub(super) async fn resume(&self, consumer: Option<&str>, follow: &mut Follow) -> Result<bool> {
+    /// Gives the prefix of a new consumer, to [store](Caller::begin_prefix) once the feed has started.
+    pub(super) async fn resume(
+        &self,
+        consumer: Option<&str>,
+        follow: &mut Follow,
+    ) -> Result<Option<String>> {
         let name = match consumer {
             Some(name) => name,
             None if follow.start_at_head => {
                 return Err(Error::Invalid("`start_at_head` is for a named consumer".into()));
             }
-            None => return Ok(false),
+            None => return Ok(None),
         };
         // A token that only watches the consumer changes nothing of it.
-        let may_steer = self.grant().may_steer(name).is_ok();
-        let prefix = follow.prefix.as_deref().filter(|_| may_steer);
-        let (mut saved, is_new) = match self.cursors(name, prefix).await? {
-            Some(saved) => (saved, false),
-            None if follow.start_at_head => (self.begin_at_heads(name, follow).await?, false),
-            None => (CheckedCursors::new(), may_steer),
+        let prefix = follow.prefix.as_deref().filter(|_| self.grant().may_steer(name).is_ok());
+        let (mut saved, new_prefix) = match self.cursors(name, prefix).await? {
+            Some(saved) => (saved, None),
+            None if follow.start_at_head => (self.begin_at_heads(name, follow).await?, None),
+            None => (CheckedCursors::new(), prefix.map(String::from)),
         };
         let mut awaited = BTreeSet::from_iter(at_their_starts(&saved));
         for (volume, after) in &mut follow.cursors {
@@ -328,28 +330,25 @@ impl Caller {
         saved.retain(|_, after| follow.prefix.is_none() || after.lsn > Lsn::EMPTY);
         follow.cursors.extend(saved.into_iter().map(|(volume, after)| (volume, Some(after))));
         follow.awaited.extend(follow.cursors.iter().filter_map(|(it, _)| awaited.take(it)));
-        Ok(is_new)
+        Ok(new_prefix)
     }
 
-    /// Refuses a new consumer's feed that is bound to end at one of these cursors. The consumer
-    /// would be left behind, and hold retention back.
-    pub(super) async fn check_unexpired(&self, starts: CheckedCursors) -> Result<()> {
-        match self.node().consumers.check_unexpired(starts).await {
+    /// Makes a consumer of a prefix, unless its feed is bound to end at one of the cursors `needed`.
+    /// It would be left behind, and hold retention back.
+    pub(super) async fn begin_prefix(
+        &self,
+        name: &str,
+        prefix: &str,
+        needed: CheckedCursors,
+    ) -> Result<()> {
+        let consumers = &self.node().consumers;
+        match consumers.check_unexpired(needed).await {
             // A feed may go on beside a damaged shard.
-            Err(Error::Damaged { .. }) => Ok(()),
-            checked => checked,
+            Ok(()) | Err(Error::Damaged { .. }) => {
+                consumers.resume(name, Some(prefix)).await.map(drop)
+            }
+            refusal => refusal,
         }
-    }
-
-    /// Where a new consumer's workers would start. The first of them has no volume when it joins.
-    pub(super) async fn starts_of_all_shares(&self, follow: &Follow) -> Result<CheckedCursors> {
-        let listed = match &follow.prefix {
-            Some(prefix) => self.service().list_partly(prefix, "", CURSORS_MAX, true).await?.0,
-            None => Vec::new(),
-        };
-        let others = listed.into_iter().map(|(volume, _)| (volume, None));
-        let all = others.chain(follow.cursors.iter().cloned());
-        Ok(all.map(|(volume, cursor)| (volume, cursor.unwrap_or_default())).collect())
     }
 
     /// Makes a consumer where a feed from now would start, and gives its cursors. They are saved

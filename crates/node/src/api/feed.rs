@@ -180,21 +180,16 @@ impl Caller {
                 Some(rows) => self.fixed_snapshots(consumer, &request, rows).await?,
                 None => None,
             };
-            let is_new = self.resume(consumer, &mut request).await?;
-            // A feed of rows reports an expired volume, and any other ends at it.
-            let (ends_at_expiry, is_worker) = (rows.is_none(), request.share.is_some());
-            if is_new && ends_at_expiry && is_worker {
-                self.check_unexpired(self.starts_of_all_shares(&request).await?).await?;
-            }
-            let new_prefix = request.prefix.clone().filter(|_| is_new);
+            let new_prefix = self.resume(consumer, &mut request).await?;
+            // A worker reports an expired volume, as a feed of rows does.
+            let ends_at_expiry = rows.is_none() && request.share.is_none();
             let begin = async |first: Option<&FeedItem>| {
                 let Some((name, prefix)) = consumer.zip(new_prefix) else { return Ok(()) };
-                if let Some(FeedItem::Started(cursors)) =
-                    first.filter(|_| ends_at_expiry && !is_worker)
-                {
-                    self.check_unexpired(cursors.iter().cloned().collect()).await?;
-                }
-                self.node().consumers.resume(name, Some(&prefix)).await.map(drop)
+                let needed = match first {
+                    Some(FeedItem::Started(cursors)) if ends_at_expiry => cursors.clone(),
+                    _ => Vec::new(),
+                };
+                self.begin_prefix(name, &prefix, needed.into_iter().collect()).await
             };
             // A worker resumes with the cursors of its share alone, which may have none.
             if !(request.share.is_some() && consumer.is_none() && request.cursors.is_empty()) {
