@@ -6,8 +6,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_account::{Allowance, Refusal, unmetered, within};
 use fencepost_core::rows::{Column, Record, Value};
+use fencepost_sqlite_build::{Allowance, Refusal, unmetered, within};
 use rusqlite::{Connection, Result, functions::FunctionFlags, types::ValueRef};
 use tokio::time::Instant;
 

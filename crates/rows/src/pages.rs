@@ -27,7 +27,7 @@ pub trait Source: Send + Sync {
     async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<Page>>;
 
     /// Runs `work`, which gives a user's text to SQLite. A node does that on another thread, which
-    /// has [`STACK_BYTES`](fencepost_account::STACK_BYTES).
+    /// has [`STACK_BYTES`](fencepost_sqlite_build::STACK_BYTES).
     async fn run_sqlite(&self, work: Box<dyn FnOnce() + Send>) {
         work();
     }

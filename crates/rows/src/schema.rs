@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_account::Refusal;
 use fencepost_core::limits::ROW_BYTES_MAX;
 use fencepost_core::rows::Value;
 use fencepost_core::{Error, Lsn, Page, PageNo, Result};
 use fencepost_dbfile::header::{self, HEADER_BYTES};
+use fencepost_sqlite_build::Refusal;
 use rustc_hash::FxHashSet;
 
 use crate::layout::{Layout, Order, Unparsed};

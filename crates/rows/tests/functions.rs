@@ -4,7 +4,7 @@ use fencepost_dbfile::functions::BUILT_IN;
 
 #[test]
 fn the_list_has_just_the_functions_that_an_index_can_call() {
-    fencepost_account::install();
+    fencepost_sqlite_build::install();
     let db = rusqlite::Connection::open_in_memory().unwrap();
     let query = "SELECT group_concat(name, ' ' ORDER BY name) FROM (
         SELECT DISTINCT name FROM pragma_function_list

@@ -11,8 +11,8 @@ use fencepost_core::rows::Rows;
 use fencepost_core::{Error, Result};
 
 fn first_commit(sql: &str) -> Result<Vec<Rows>> {
-    fencepost_account::install();
-    fencepost_account::set_memory(96 << 20);
+    fencepost_sqlite_build::install();
+    fencepost_sqlite_build::set_memory(96 << 20);
     let mut rig = rig::Rig::new("");
     let commit = rig.commit(sql);
     drop(std::mem::replace(&mut rig.db, rusqlite::Connection::open_in_memory().unwrap()));

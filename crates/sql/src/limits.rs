@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-pub(crate) use fencepost_account::node_bytes_max;
-pub use fencepost_account::{connection_bytes_max, set_memory};
+pub(crate) use fencepost_sqlite_build::node_bytes_max;
+pub use fencepost_sqlite_build::{connection_bytes_max, set_memory};
 
 /// How long a request's SQL may run, and how long a transaction may keep other writers waiting.
 pub const RUN_TIME_MAX: Duration = Duration::from_secs(5);

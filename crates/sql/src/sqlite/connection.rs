@@ -34,7 +34,7 @@ const KEPT_TEXT_BYTES_MAX: usize = 4096;
 const RESTING_PAGES: c_int = 64;
 
 unsafe extern "C" {
-    /// Frees all but the last used `pages`. `account` adds this to SQLite.
+    /// Frees all but the last used `pages`. `sqlite-build` adds this to SQLite.
     fn fencepost_trim_cache(db: *mut sys::sqlite3, pages: c_int);
     /// So it does this.
     fn fencepost_set_changes(db: *mut sys::sqlite3, last: i64, total: i64);

@@ -24,7 +24,7 @@ use std::ffi::{CStr, CString, c_char};
 use std::sync::Once;
 
 pub use connection::{Connection, out_of_memory};
-pub use fencepost_account as memory;
+pub use fencepost_sqlite_build as memory;
 pub use intent::{Judge, judging};
 use libsqlite3_sys as sys;
 pub use statement::Statement;

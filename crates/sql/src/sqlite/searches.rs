@@ -27,7 +27,7 @@ const SEARCHES: [(&CStr, c_int, u64); 6] = [
 ];
 
 unsafe extern "C" {
-    /// Calls the built-in function that the running one hides. `account` adds this to SQLite.
+    /// Calls the built-in function that the running one hides. `sqlite-build` adds this to SQLite.
     fn fencepost_call_built_in(
         context: *mut sys::sqlite3_context,
         count: c_int,

@@ -2,7 +2,7 @@
 //!
 //! SQLite looks for an interruption only when it jumps, as from one row to the next, and one row may
 //! have thousands of steps that take seconds each. So at the deadline the watchdog sets the limit on
-//! patterns to 0. The node's SQLite, which `account` builds, looks at that before each instruction
+//! patterns to 0. The node's SQLite, which `sqlite-build` builds, looks at that before each instruction
 //! and throughout a match of LIKE or GLOB.
 
 use std::ffi::c_int;

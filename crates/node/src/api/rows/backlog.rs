@@ -18,7 +18,7 @@ impl Default for Backlog {
             Builder::new_multi_thread()
                 .worker_threads(threads)
                 .max_blocking_threads(threads + 1)
-                .thread_stack_size(fencepost_account::STACK_BYTES)
+                .thread_stack_size(fencepost_sqlite_build::STACK_BYTES)
                 .thread_name("row-backlog")
                 .enable_time(),
         );
