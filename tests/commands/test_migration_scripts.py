@@ -234,3 +234,33 @@ def test_a_shop_whose_schema_is_malformed_stops_no_other(shop, tmp_path):
     code, printed = shop.migrate({"1.sql": RAISE}, "--volume", f"{shop.volume}-bad")
     assert (code, shop.values(CENTS)) == (1, [105]), printed
     assert "-bad  failed: malformed" in printed
+
+
+def migrate_with(shop, other):
+    for name in "1.sql", other:
+        (file := shop.folder / "scripts" / name).parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(RAISE)
+    return shop.run("migrate", shop.folder / "scripts", "--volume", shop.volume)
+
+
+@pytest.mark.parametrize(
+    "other", ["2027/2.sql", "a/b/UP.SQL", "2.sql.txt", "raise.sql ", "raise.psql", "V2__a.py", "2"]
+)
+def test_a_folder_is_refused_if_one_of_its_migrations_would_not_run(shop, other):
+    code, printed = migrate_with(shop, other)
+    assert code == 1 and other in printed and "would not run" in printed
+    assert shop.values(CENTS) == [100]
+
+
+@pytest.mark.parametrize("other", ["README.md", "meta/0001_snapshot.json", "1.sql~", "1.json"])
+def test_whatever_else_is_left_out_of_a_folder_is_named(shop, other):
+    code, printed = migrate_with(shop, other)
+    assert code == 0 and f"{other.split('/')[0]} is no .sql file" in printed
+    assert shop.values(CENTS) == [105]
+
+
+@pytest.mark.parametrize("other", ["..data/1.sql", ".gitkeep"])
+def test_hidden_entries_of_a_folder_are_passed_over(shop, other):
+    code, printed = migrate_with(shop, other)
+    assert code == 0 and "Warning" not in printed
+    assert shop.values(CENTS) == [105]

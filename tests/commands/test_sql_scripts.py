@@ -129,8 +129,19 @@ NOTE = "CREATE TABLE notes(n); INSERT INTO notes SELECT count(*) FROM prices;"
             "INSERT INTO staged SELECT * FROM prices;",
             "ALTER TABLE prices RENAME TO old; ALTER TABLE staged RENAME TO prices;",
         ),
+        (f"BEGIN; {COPY} DROP TABLE staged; COMMIT;", SWAP),
+        (
+            "BEGIN; CREATE TABLE new AS SELECT prices.* FROM staged, prices;"
+            "DROP TABLE staged; COMMIT;",
+            SWAP,
+        ),
+        ("UPDATE staged SET cents = (SELECT cents FROM prices);", "DROP TABLE prices;"),
+        ("CREATE VIEW v AS SELECT * FROM prices; CREATE TABLE new AS SELECT * FROM v;", SWAP),
     ],
-    ids=["renamed", "read again", "made anew", "joined", "as", "moved", "via", "batches", "staged"],
+    ids=[
+        *["renamed", "read again", "made anew", "joined", "as", "moved", "via", "batches"],
+        *["staged", "another dropped", "one of two dropped", "updated", "view"],
+    ],
 )
 def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     commands.values(f"{SHOP}; CREATE TABLE staged(cents)")
@@ -139,7 +150,6 @@ def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     assert code == 1 and "BEGIN" in errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its last DROP is refused")
 def test_a_table_that_is_made_anew_from_a_stale_copy_keeps_its_sales(commands):
     commands.values(SHOP)
     swap = """ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);
@@ -167,31 +177,7 @@ def test_nor_is_a_copy_parted_from_its_drop_after_a_refusal(commands, rebuild):
     assert code == 0 or "BEGIN" in errors
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        f"BEGIN; {COPY} <pause> {SWAP} COMMIT;",
-        f"CREATE TABLE copy AS SELECT * FROM prices; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
-        "ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);"
-        "<pause> INSERT INTO prices SELECT * FROM old; <pause> DROP TABLE old;",
-        "INSERT INTO kept SELECT 1 FROM prices AS p WHERE cents; <pause> DROP TABLE cents;",
-        "INSERT INTO kept SELECT * FROM spare; <pause> ALTER TABLE spare RENAME TO last_year;",
-        f"{NOTE} <pause> DROP TABLE notes; <pause> BEGIN; {COPY} {SWAP} COMMIT;",
-        f"{NOTE} <pause> {ANEW}",
-        f"{NOTE} <pause> BEGIN; {COPY} {SWAP} COMMIT;",
-    ],
-    ids=[
-        "one transaction",
-        "spare copy",
-        "unknown to tills",
-        "column",
-        "renamed",
-        "scratch",
-        "anew",
-        "fill",
-    ],
-)
-def test_a_rebuild_that_can_lose_no_sale_may_pause(commands, script):
+def run_with_pauses(commands, script):
     commands.values(SHOP + "".join(f"; CREATE TABLE {it}(n)" for it in ("kept", "spare", "cents")))
     *starts, end = script.split("<pause>")
     with commands.start("sql", commands.volume, "--json") as shell:
@@ -199,7 +185,42 @@ def test_a_rebuild_that_can_lose_no_sale_may_pause(commands, script):
             print(start, "SELECT 'paused';", file=shell.stdin, flush=True)
             assert any("paused" in line for line in shell.stdout)
         _, errors = shell.communicate(end, timeout=60)
-    assert (shell.returncode, commands.values(CENTS)) == (0, [100]), errors
+    assert commands.values(CENTS) == [100]
+    return shell.returncode, errors
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"BEGIN; {COPY} <pause> {SWAP} COMMIT;",
+        f"BEGIN; {COPY} {SWAP} COMMIT; <pause> {ANEW}",
+        "ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);"
+        "<pause> BEGIN; INSERT INTO prices SELECT * FROM old; DROP TABLE old; COMMIT;",
+        "INSERT INTO kept VALUES (1); DELETE FROM kept; <pause> DROP TABLE kept;",
+        f"{NOTE} <pause> ALTER TABLE kept RENAME n TO m; ALTER TABLE kept ADD vat;",
+    ],
+    ids=["one transaction", "twice", "copied last", "no copy", "columns"],
+)
+def test_a_script_may_pause_unless_a_copy_awaits_its_drop(commands, script):
+    assert run_with_pauses(commands, script) == (0, "")
+
+
+@pytest.mark.parametrize("is_one_transaction", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"CREATE TABLE copy AS SELECT * FROM prices; <pause> {COPY} {SWAP}",
+        "INSERT INTO kept SELECT 1 FROM prices AS p WHERE cents; <pause> DROP TABLE cents;",
+        "INSERT INTO kept SELECT * FROM spare; <pause> ALTER TABLE spare RENAME TO last_year;",
+        f"{NOTE} <pause> DROP TABLE notes;",
+    ],
+    ids=["spare copy", "column", "renamed", "scratch"],
+)
+def test_after_any_copy_a_drop_needs_one_transaction(commands, script, is_one_transaction):
+    code, errors = run_with_pauses(
+        commands, f"BEGIN; {script} COMMIT;" if is_one_transaction else script
+    )
+    assert (code, "BEGIN" in errors) == ((0, False) if is_one_transaction else (1, True)), errors
 
 
 @pytest.mark.parametrize(

@@ -3,19 +3,75 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use icu_normalizer::ComposingNormalizerBorrowed;
+use walkdir::{DirEntry, WalkDir};
 
-/// The folder's `.sql` files, in the order in which they run.
-pub fn files(folder: &Path) -> Result<Vec<PathBuf>> {
-    let mut files: Vec<_> =
-        folder.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
-    files.retain(|file| file.extension().is_some_and(|end| end.eq_ignore_ascii_case("sql")));
+/// What lies in a folder, but for hidden entries that are no scripts.
+#[derive(Default)]
+pub struct Contents {
+    /// Its `.sql` files, in the order in which they run.
+    pub scripts: Vec<PathBuf>,
+    /// The files and subfolders that do not run.
+    pub others: Vec<PathBuf>,
+}
+
+/// Fails if the folder has what is plainly meant to run, and would not.
+pub fn contents(folder: &Path) -> Result<Contents> {
+    let mut contents = Contents::default();
+    // Kubernetes mounts a folder's files as links into hidden subfolders.
+    let is_hidden = |it: &DirEntry| it.depth() > 0 && file_name(it.path()).starts_with('.');
+    let entries = WalkDir::new(folder).min_depth(1).follow_links(true).sort_by_file_name();
+    for entry in entries.into_iter().filter_entry(|it| !is_hidden(it) || is_script(it.path())) {
+        let entry = match entry {
+            // A hidden link to nothing, such as an editor's lock.
+            Err(error) if error.path().is_some_and(|it| file_name(it).starts_with('.')) => continue,
+            entry => entry?,
+        };
+        match (entry.depth(), is_script(entry.path())) {
+            (1, true) => contents.scripts.push(entry.into_path()),
+            (1, false) => contents.others.push(entry.into_path()),
+            (_, true) => bail!(
+                "{} lies in a subfolder, and would not run; move it into the folder or out of it, \
+                 or name each script",
+                entry.path().display()
+            ),
+            (_, false) => {}
+        }
+    }
+    ensure!(!contents.scripts.is_empty(), "the folder has no .sql file");
+    if let Some(other) = contents.others.iter().find(|it| is_misnamed(it, &contents.scripts)) {
+        bail!(
+            "{} is named like a migration, and would not run, as only .sql files do; rename it or \
+             move it away, or name each script",
+            other.display()
+        );
+    }
+    contents.scripts.sort_by_cached_key(|file| (rank(&name_of(file)), name_of(file)));
+    Ok(contents)
+}
+
+fn is_script(file: &Path) -> bool {
     // Archives from macOS have a file's attributes beside it, under such a name.
-    files.retain(|file| !name_of(file).starts_with("._"));
-    ensure!(!files.is_empty(), "the folder has no .sql file");
-    files.sort_by_cached_key(|file| (rank(&name_of(file)), name_of(file)));
-    Ok(files)
+    file.extension().is_some_and(|end| end.eq_ignore_ascii_case("sql"))
+        && !file_name(file).starts_with("._")
+}
+
+/// Such as `2.sql.txt` or `V2__raise.py`. A script's own backup or settings, as `1.sql~`, is not.
+fn is_misnamed(other: &Path, scripts: &[PathBuf]) -> bool {
+    let name = file_name(other);
+    let is_numbered = name.starts_with(|c: char| c.is_ascii_digit())
+        || flyway_version(&name, "v").is_some()
+        || name.starts_with("r__");
+    let says_sql = name.split('.').skip(1).any(|part| part.trim().ends_with("sql"));
+    let is_of_a_script = scripts.iter().any(|it| {
+        name.starts_with(&file_name(it)) || (!says_sql && name_of(other) == name_of(it))
+    });
+    other.is_file() && (is_numbered || says_sql) && !is_of_a_script
+}
+
+fn file_name(file: &Path) -> String {
+    folded(&file.file_name().unwrap_or_default().to_string_lossy())
 }
 
 /// The names of all that lies in the file's folder.

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use fencepost_dbfile::index;
 use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 
-use super::{folder, transactions::Transactions, undoing};
+use super::folder::{self, Contents};
+use super::{transactions::Transactions, undoing};
 use crate::commands::output::printable;
 use crate::commands::sql::text::{Splitter, is_needless_in_a_dump};
 
@@ -31,8 +32,15 @@ pub struct Script {
 pub fn load(paths: &[PathBuf]) -> Result<Vec<Script>> {
     let (mut scripts, mut names) = (Vec::new(), HashSet::new());
     for path in paths {
-        let files = if path.is_dir() { folder::files(path) } else { Ok(vec![path.clone()]) };
-        for file in files.with_context(|| format!("cannot read {}", path.display()))? {
+        let Contents { scripts: files, others } = match path.is_dir() {
+            true => folder::contents(path).with_context(|| path.display().to_string())?,
+            false => Contents { scripts: vec![path.clone()], others: Vec::new() },
+        };
+        for other in others {
+            let shown = printable(&other.display().to_string());
+            _ = writeln!(io::stderr(), "Warning: {shown} is no .sql file, and is left out");
+        }
+        for file in files {
             let shown = file.display().to_string();
             let script = Script::read(&file).with_context(|| shown.clone())?;
             ensure!(names.insert(script.name.clone()), "two scripts are named {}", script.name);

@@ -90,7 +90,7 @@ impl Shell {
                 Some(_) if self.is_interactive => remark(HELP),
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
-            let most = if self.rebuilds.may_go_on { REBUILD_BYTES_MAX } else { PIECE_BYTES };
+            let most = if self.rebuilds.may_go_on() { REBUILD_BYTES_MAX } else { PIECE_BYTES };
             if (input.buffer().is_empty() && !self.awaits_statement()) || bytes > most {
                 self.rebuilds.end_piece();
                 return Ok(true);
@@ -106,8 +106,7 @@ impl Shell {
     /// A script's last statement may lack its semicolon, and belong with a rebuild or a note.
     fn awaits_statement(&self) -> bool {
         let has_note = self.whole.last().is_some_and(|last| is_note(&last.sql));
-        let rebuilds =
-            self.rebuilds.is_under_way() || self.rebuilds.would_tie(self.partial.start());
+        let rebuilds = self.rebuilds.would_tie(self.partial.start());
         !self.is_interactive && !self.partial.is_idle() && (has_note || rebuilds)
     }
 
@@ -124,7 +123,7 @@ impl Shell {
                 "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
                  load the dump into a file, and use `fencepost import`"
             );
-            tied = self.rebuilds.follow(&sql, &mut self.whole)?;
+            tied = self.rebuilds.follow(&sql)?;
         }
         let start =
             tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
