@@ -149,7 +149,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [What a driver loses on a volume as on a file (open)](traps-of-a-file.md)
 - [A `with` block ignored `PRAGMA foreign_keys`, and a rebuild deleted child rows](block-ignores-foreign-keys-pragma.md)
 - [libSQL's clients closed a stream whose transaction was to go on](driver-closes-an-open-transaction.md)
-- [`fencepost sql` lost a sale in the middle of a table's rebuild (partly open)](rebuild-is-sent-in-pieces.md)
+- [`fencepost sql` lost a sale in the middle of a table's rebuild](rebuild-is-sent-in-pieces.md)
 
 ## Two versions that disagree
 
@@ -287,6 +287,8 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A replica never passed a stray write that had been mended](replica-stuck-before-a-mended-commit.md)
 - [A sale that was sent again after its commit had expired stopped its shop](resent-old-id-stops-the-shop.md)
 - [A sink that retried a row never noticed its skip](retrying-sink-misses-a-skip.md)
+- [The Kafka sink believed a broker that was cut off](sink-believes-a-cut-off-broker.md)
+- [The Kafka sink tried only the first address of a name](sink-tries-a-names-first-address.md)
 - [The Kafka sink stalled while the brokers of its URL were down](sink-stops-with-its-first-broker.md)
 - [A skipped volume that was no database failed every `sink --once`](skipped-volume-fails-a-backfill.md)
 - [A cursor for a shop that was yet to be made stopped its consumer's feed](future-shop-stops-a-consumers-feed.md)
@@ -556,6 +558,8 @@ SQLite allows more names, types and schema changes than any other format, so com
 - [A column that was cut from a statement comes back unseen](shortened-statement-spoils-a-copy.md)
 - [A column named `""` broke the manual's query](sink-column-without-a-name.md)
 - [A wider column rounded the integers of older files](sink-rounds-old-integers.md)
+- [A compacted topic kept a replaced sink's old row for good](compacted-topic-keeps-an-old-row.md)
+- [Readers dropped rows after a topic gained partitions](added-partitions-move-a-shop.md)
 - [The sink gave each spelling of a table its own folder](sink-splits-a-table.md)
 - [The sink's totals left fractions and numeric text out](sink-sums-miss-fractions.md)
 - [The sink wrote whole columns of nulls](sink-writes-a-column-of-nulls.md)
@@ -596,6 +600,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [`Content-MD5` was outside the signature](md5-header-is-not-signed.md)
 - [The new guards of `migrate` had gaps, and two broke sound scripts](migrate-guards-had-gaps.md)
 - [`migrate` ran a migration's way down](migrate-runs-the-way-down.md)
+- [`migrate` passed over subfolders, and said that a shop was current](migrate-skips-subfolders.md)
 - [`migrate` turned foreign keys on where SQLite does not](migrate-turns-foreign-keys-on.md)
 - [A script could drop the record of migrations](migration-drops-its-own-record.md)
 - [A mistake in a later index stranded large shops](misspelt-index-strands-a-shop.md)
@@ -614,6 +619,10 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A proxy's limit on bodies stopped merges and retention](proxy-limit-stops-merges.md)
 - [Python's import failed without `dd` on the path](python-import-needs-dd-on-the-path.md)
 - [A restore to a deletion made an empty volume](restore-of-a-deletion.md)
+- [The sink ignored a web hook's `Retry-After`](hook-ignores-retry-after.md)
+- [The Kafka sink had only Zstandard](kafka-sink-has-one-codec.md)
+- [After an idle connection, the Kafka sink advised skipping a sound row](idle-connection-blames-a-row.md)
+- [Without a login, the Kafka sink waited for ever](kafka-sink-lacks-a-login.md)
 - [A sink gave wrong advice, or none, to get past a hook](sink-gives-no-way-in.md)
 - [A target that was moved to a folder could not start](sink-trial-in-a-moved-target.md)
 - [`skip --sink` printed a web hook's password](skip-prints-a-password.md)

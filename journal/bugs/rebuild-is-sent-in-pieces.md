@@ -1,4 +1,4 @@
-# `fencepost sql` lost a sale in the middle of a table's rebuild (partly open)
+# `fencepost sql` lost a sale in the middle of a table's rebuild
 
 - **Found by:** a review of the shell, by a model, by reading. Release 0.5 cuts its input in the same way.
 - **How it showed:** A piped script copied a table, paused, and then dropped it, with no `BEGIN`. A sale in the pause was acknowledged and then lost. In a long file the same rebuild took up to four commits, or was refused halfway.
@@ -14,6 +14,9 @@
   By reading, a pause between the `DROP` and the `RENAME` outside a transaction leaves only the first check, that the table's last read was in the same request.
   A table that is named in `CREATE TABLE IF NOT EXISTS` or `DROP TABLE IF EXISTS`, copied and dropped still needs one transaction, as tills may be writing to it.
 - **A last statement without a semicolon** went in a request of its own, which a test of the clients found. It now stays with a rebuild or a note before it. Joining every such statement changed the LSNs of the README's example, as CI showed.
+- **In 0.7 one rule replaced the tracing,** and closed that last shape: a `DROP TABLE` or `RENAME TO` shares its request with every earlier copy of rows, or is refused. It does not matter which tables they name.
+  The first proposal was a flag that any `DROP` clears. That loses sales if a script drops a scratch table after its copy, so a copy stops counting only when the one table that it plainly read is dropped.
+  Copies by `UPDATE` and through a view, which the tracing missed, now count too. The price is that harmless scripts are refused, such as one that fills a table of totals, pauses, and drops another. Seven such cases of `test_a_rebuild_that_can_lose_no_sale_may_pause` lost their point, and `test_after_any_copy_a_drop_needs_one_transaction` shows that `BEGIN` mends their kind.
 - **Rejected:** Waiting for the end of the input would hang a program that reads each answer before it writes on. A `BEGIN` of the shell's own would turn the script's `PRAGMA foreign_keys` into nothing.
-- **Tests:** `test_nor_where_a_long_script_is_cut`, `test_a_sale_during_a_pause_in_a_rebuild_is_not_lost`, `test_nor_in_other_shapes_of_a_rebuild`, `test_nor_is_a_copy_parted_from_its_drop_after_a_refusal` and `test_a_last_statement_without_a_semicolon_shares_the_request`.
+- **Tests:** `test_a_table_that_is_made_anew_from_a_stale_copy_keeps_its_sales`, `test_nor_where_a_long_script_is_cut`, `test_a_sale_during_a_pause_in_a_rebuild_is_not_lost`, `test_nor_in_other_shapes_of_a_rebuild`, `test_nor_is_a_copy_parted_from_its_drop_after_a_refusal` and `test_a_last_statement_without_a_semicolon_shares_the_request`.
 - **Cost:** A script that pauses, or has over 1 MiB, between copying a table and dropping it needs a `BEGIN`, and EF Core's need one around the whole rebuild. The prompt is as before.

@@ -25,6 +25,7 @@ from independent.targets import (
 )
 
 SALT, ROUNDS = b"salt", 4096
+DESCRIBE_CONFIGS = 32
 
 
 def string(text: str) -> bytes:
@@ -61,9 +62,23 @@ class Broker(ThreadingTCPServer):
         self.wrong_password_code = 0
         # It hangs up on a larger request, as Kafka does past `socket.request.max.bytes`.
         self.request_bytes_max = 100 << 20
+        self.cluster_id, self.leader_epoch = "", 0
+        # The topic's `cleanup.policy`, and the code with which it refuses to tell that.
+        self.policy, self.policy_code = "delete", 0
+        # It hangs up on a client that has not logged in, as Kafka does.
+        self.demands_login = False
+        self.open: set[socket.socket] = set()
+        # Those of the batches that it has taken.
+        self.codecs: set[int] = set()
         self.records = Counter[int]()
         self.produced_at: list[float] = []
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
+
+    def hang_up(self) -> None:
+        """As Kafka does on connections that are idle."""
+        while self.open:
+            with suppress(OSError):
+                self.open.pop().shutdown(socket.SHUT_RDWR)
 
 
 class Connection(BaseRequestHandler):
@@ -71,7 +86,9 @@ class Connection(BaseRequestHandler):
 
     def handle(self) -> None:
         self.server.connections += 1
+        self.server.open.add(self.request)
         answers = {
+            DESCRIBE_CONFIGS: self.configs,
             API_VERSIONS: self.versions,
             METADATA: self.metadata,
             PRODUCE: self.produce,
@@ -87,12 +104,15 @@ class Connection(BaseRequestHandler):
                     if len(request.getvalue()) > self.server.request_bytes_max:
                         return
                     kind, _, number = request.number(2), request.number(2), request.read(4)
+                    if self.server.demands_login and kind == METADATA:
+                        return
                     request.sized(2)
                     answer = number + answers[kind](request)
                     line.sendall(struct.pack(">i", len(answer)) + answer)
 
     def versions(self, _: Fields) -> bytes:
-        known = {PRODUCE: 7, METADATA: 4, API_VERSIONS: 3, SASL_HANDSHAKE: 1, SASL_AUTHENTICATE: 0}
+        known = {PRODUCE: 7, METADATA: 7, API_VERSIONS: 3, SASL_HANDSHAKE: 1, SASL_AUTHENTICATE: 0}
+        known[DESCRIBE_CONFIGS] = 1
         ranges = b"".join(struct.pack(">hhhx", kind, it, it) for kind, it in known.items())
         return bytes([0, 0, len(known) + 1]) + ranges + bytes(5)
 
@@ -102,11 +122,20 @@ class Connection(BaseRequestHandler):
             struct.pack(">i", number) + string(broker.host) + struct.pack(">i", port) + string("")
             for number, port in enumerate(broker.ports)
         ]
-        partitions = [struct.pack(">hi", 0, it) + bytes(12) for it in range(broker.partitions)]
+        partitions = [
+            struct.pack(">hiii", 0, it, 0, broker.leader_epoch) + bytes(12)
+            for it in range(broker.partitions)
+        ]
         topics = [bytes(2) + string("rows") + bytes(1) + array(partitions)]
         if broker.empty_listings:
             broker.empty_listings, topics = broker.empty_listings - 1, []
-        return bytes(4) + array(listed) + string("") + bytes(4) + array(topics)
+        return bytes(4) + array(listed) + string(broker.cluster_id) + bytes(4) + array(topics)
+
+    def configs(self, request: Fields) -> bytes:
+        assert (request.number(4), request.number(1), request.sized(2)) == (1, 2, b"rows")
+        setting = string("cleanup.policy") + string(self.server.policy) + bytes(7)
+        head = struct.pack(">hhb", self.server.policy_code, -1, 2) + string("rows")
+        return bytes(4) + array([head + array([] if self.server.policy_code else [setting])])
 
     def produce(self, request: Fields) -> bytes:
         broker, verdicts = self.server, []
@@ -116,6 +145,7 @@ class Connection(BaseRequestHandler):
         for _ in range(request.number(4)):
             partition, batch = request.number(4), request.sized(4)
             if not (code := broker.refusals.pop(0) if broker.refusals else 0):
+                broker.codecs.add(batch[22] & 7)
                 broker.records[partition] += Fields(batch[57:]).number(4)
             verdicts.append(struct.pack(">ih", partition, code) + bytes(24))
         return array([string("rows") + array(verdicts)]) + struct.pack(">i", broker.throttle_ms)

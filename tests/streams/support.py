@@ -39,6 +39,8 @@ class Request(BaseHTTPRequestHandler):
                 self.server.messages += self.messages
             if status:
                 self.send_response_only(status)
+                for name, value in self.server.headers.items():
+                    self.send_header(name, value)
                 self.end_headers()
 
 
@@ -47,6 +49,7 @@ class ScriptedHook(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Request)
         self.url = f"http://127.0.0.1:{self.server_port}/"
         self.messages: list[Message] = []
+        self.headers: dict[str, str] = {}
         # Gives a request's status, or None to hang up.
         self.answer: Callable[[Request], int | None] = lambda _: 204
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()

@@ -3,6 +3,7 @@
 import socket
 import ssl
 import subprocess
+import time
 from itertools import pairwise
 
 import pytest
@@ -12,6 +13,7 @@ from .broker import Broker
 from .support import ends, numbers, until
 
 NOT_LEADER, CLUSTER_AUTHORIZATION_FAILED = 6, 31
+TOPIC_AUTHORIZATION_FAILED, UNSUPPORTED_FOR_MESSAGE_FORMAT = 29, 43
 
 
 @pytest.fixture
@@ -80,6 +82,102 @@ def test_a_row_at_which_a_broker_hangs_up_is_named(cluster, broker, sink, volume
     broker.request_bytes_max = 100_000
     cluster.run("sql", volume, "INSERT INTO t VALUES (randomblob(200000))")
     assert any(f"a row of {volume} at LSN 2" in line for line in sink("--once").stderr)
+
+
+@pytest.mark.parametrize("policy", ["compact", "delete,compact"])
+def test_a_compacted_topic_is_refused(cluster, broker, sink, volume, policy):
+    broker.policy = policy
+    assert "cleanup.policy" in ends(sink("--once"), 1)
+    assert not broker.records and volume not in cluster.run("consumers")
+
+
+def test_so_is_one_that_becomes_compacted(cluster, broker, sink, volume):
+    process = sink()
+    until(lambda: broker.records)
+    broker.policy = "compact"
+    # The sink trusts the broker's last word for a second.
+    time.sleep(1.1)
+    cluster.run("sql", volume, "INSERT INTO t VALUES (1)")
+    until(lambda: process.poll() is not None or broker.records[0] > 1)
+    assert broker.records[0] == 1 and "compacted" in ends(process, 1)
+    broker.policy = "delete"
+    ends(sink("--once"))
+    assert broker.records[0] > 1
+
+
+def test_so_is_one_whose_policy_the_user_may_not_see(broker, sink):
+    broker.policy_code = TOPIC_AUTHORIZATION_FAILED
+    assert "DescribeConfigs" in ends(sink("--once"), 1)
+
+
+def test_a_shop_keeps_its_partition_when_the_topic_gains_more(cluster, broker, sink, volume):
+    shops = [volume, *(f"{volume}-{number}" for number in range(11))]
+    cluster.run("fork", *shops)
+
+    def sell():
+        for shop in shops:
+            cluster.run("sql", shop, "INSERT INTO t VALUES (1)")
+
+    broker.partitions, process = 3, sink()
+    until(lambda: broker.records.total() == 12)
+    first = broker.records.copy()
+    broker.partitions, broker.refusals = 16, [NOT_LEADER]
+    sell()
+    until(lambda: broker.records.total() == 24)
+    process.terminate()
+    ends(process)
+    sell()
+    said = ends(sink("--once"))
+    assert broker.records == first + first + first and "keeps to the first 3" in said
+    cluster.run("consumers", volume, "--remove")
+    ends(sink("--once"))
+    assert max(broker.records) >= 3
+
+
+def test_a_topic_with_fewer_partitions_than_before_gets_no_row(cluster, broker, sink, volume):
+    broker.partitions = 3
+    ends(sink("--once"))
+    broker.partitions = 2
+    cluster.run("sql", volume, "INSERT INTO t VALUES (1)")
+    assert "has only 2" in ends(sink("--once"), 1)
+    assert broker.records.total() == 1
+
+
+@pytest.mark.parametrize("is_same_cluster", [True, False])
+def test_the_highest_epoch_in_the_cluster_names_the_leader(broker, sink, is_same_cluster):
+    with Broker() as other:
+        broker.ports.append(other.port)
+        other.leader_epoch, other.cluster_id = 1, "" if is_same_cluster else "another"
+        # A busy machine may delay the other broker's answer, so the old leader takes no row.
+        broker.refusals = [NOT_LEADER] * 100 * is_same_cluster
+        ends(sink("--once"))
+        other.shutdown()
+    assert (broker.records[0], other.records[0]) == ((0, 1) if is_same_cluster else (1, 0))
+
+
+def test_a_connection_that_was_closed_while_idle_blames_no_row(cluster, broker, sink, volume):
+    process = sink()
+    until(lambda: broker.records)
+    until(lambda: '"after":1' in cluster.run("consumers", volume, "--json"))
+    broker.hang_up()
+    cluster.run("sql", volume, "INSERT INTO t VALUES (randomblob(5000))")
+    until(lambda: broker.records[0] == 2)
+    process.terminate()
+    assert ends(process) == ""
+
+
+def test_a_broker_that_demands_a_login_ends_a_sink_without_one(broker, sink):
+    broker.demands_login = True
+    errors = ends(sink("--once"), 1)
+    assert "give --sasl" in errors and "still trying" not in errors
+
+
+@pytest.mark.parametrize(("codec", "number"), [("none", 0), ("gzip", 1), ("zstd", 4)])
+def test_a_refused_codec_names_the_option_for_another(broker, sink, codec, number):
+    broker.refusals = [UNSUPPORTED_FOR_MESSAGE_FORMAT]
+    assert "--compression" in ends(sink("--once"), 1)
+    ends(sink("--once", "--compression", codec))
+    assert broker.codecs == {number}
 
 
 def test_a_lasting_refusal_ends_the_sink(broker, sink):

@@ -1,5 +1,8 @@
 """The size and the form of a web hook's requests."""
 
+import time
+from email.utils import formatdate
+
 import pytest
 from independent.targets import Hook
 
@@ -53,3 +56,17 @@ def test_a_hook_that_asks_to_wait_gets_no_smaller_request(hook, post, status):
     hook.answer = lambda it: sizes.append(len(it.body)) or (status if len(sizes) < 4 else 204)
     ends(post("--once"))
     assert sizes[:4] == sizes[:1] * 4
+
+
+@pytest.mark.parametrize(("status", "is_date"), [(429, False), (503, True)])
+def test_no_request_comes_before_a_hooks_retry_after(hook, post, status, is_date):
+    times = []
+
+    def answer(_):
+        times.append(time.time())
+        hook.headers["Retry-After"] = formatdate(times[0] + 3, usegmt=True) if is_date else "2"
+        return status if len(times) == 1 else 204
+
+    hook.answer = answer
+    ends(post("--once"))
+    assert len(hook.messages) == ROWS and times[1] - times[0] >= 2

@@ -74,6 +74,16 @@ impl Client {
         saved.await.map(drop)
     }
 
+    /// Stores how many partitions a consumer spreads its volumes over, unless it has a count already,
+    /// and gives the one that counts. A sink to Kafka keeps each volume in its partition by that.
+    pub async fn fix_partitions(&self, consumer: &str, count: u32) -> Result<u32> {
+        let request = &proto::Partitions { consumer: consumer.into(), count };
+        let fixed = self.nodes.ask(|this| {
+            this.node.call(this.by, async |mut rpc| rpc.fix_partitions(request.clone()).await)
+        });
+        Ok(fixed.await?.count)
+    }
+
     /// Every named consumer.
     pub async fn consumers(&self) -> Result<Vec<Consumer>> {
         self.find_consumers(&ConsumersRequest::default()).await

@@ -1,7 +1,7 @@
 //! Saving, loading and removing named consumers.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::{Listed, Store, Urgency};
@@ -162,6 +162,18 @@ impl Consumers {
     pub async fn fix_snapshots(&self, name: &str, offered: FixedSnapshots) -> Result<()> {
         let cursors = offered.lsns.keys().map(|it| (it.clone(), Cursor::default())).collect();
         self.write(name, cursors, Occasion::Snapshots(offered)).await.map(drop)
+    }
+
+    /// Stores a sink's count of partitions unless the consumer has one, and gives the one that counts.
+    pub async fn fix_partitions(&self, name: &str, offered: NonZeroU32) -> Result<NonZeroU32> {
+        in_time(async {
+            let mut cell = self.read(name).await?;
+            match cell.value().partitions {
+                Some(stored) => Ok(stored),
+                None => cell.update(|record| *record.partitions.get_or_insert(offered)).await,
+            }
+        })
+        .await
     }
 
     /// The LSNs of the snapshots that are due. `None` unless all these volumes' starts are decided.

@@ -1,6 +1,7 @@
 //! What the bucket holds for one consumer, and the changes to it. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use fencepost_bucket::envelope::Stored;
@@ -46,6 +47,9 @@ pub struct Record {
     /// Stored apart: see [`RecordWithSnapshots`].
     #[serde(skip)]
     snapshots: FixedSnapshots,
+    /// How many of a topic's partitions its sinks spread the volumes over. Stored apart too.
+    #[serde(skip)]
+    pub partitions: Option<NonZeroU32>,
 }
 
 /// Where a consumer is, for its lag and for retention.
@@ -97,7 +101,7 @@ pub enum Occasion {
 
 impl Record {
     pub fn exists(&self) -> bool {
-        self.has_position() || !self.prefixes.is_empty()
+        self.has_position() || !self.prefixes.is_empty() || self.partitions.is_some()
     }
 
     /// Until it has one, it may still start at the heads.
@@ -241,9 +245,10 @@ impl Stored for Record {
     const KIND: [u8; 4] = *b"FPCP";
 }
 
-/// A node of 0.5 reads only the first part, and drops the second when it saves.
+/// A node of 0.5 reads only the first part, and drops the others when it saves. One of 0.6 drops
+/// the third.
 #[derive(Serialize, Deserialize)]
-struct RecordWithSnapshots(Stamped<Record>, Added<FixedSnapshots>);
+struct RecordWithSnapshots(Stamped<Record>, Added<FixedSnapshots>, Added<Option<NonZeroU32>>);
 
 impl Stored for RecordWithSnapshots {
     const KIND: [u8; 4] = Record::KIND;
@@ -303,10 +308,11 @@ impl Value for Record {
     }
 
     fn seal_stamped(stamped: &Stamped<Self>) -> Bytes {
-        match &stamped.value.snapshots {
-            none if *none == FixedSnapshots::default() => stamped.seal(),
-            some => RecordWithSnapshots(stamped.clone(), Added(some.clone())).seal(),
+        let Self { snapshots, partitions, .. } = &stamped.value;
+        if *snapshots == FixedSnapshots::default() && partitions.is_none() {
+            return stamped.seal();
         }
+        RecordWithSnapshots(stamped.clone(), Added(snapshots.clone()), Added(*partitions)).seal()
     }
 
     fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
@@ -329,8 +335,9 @@ impl Value for Record {
             return Ok(Stamped::open(key, bytes)?.map(upgrade));
         }
         if !bytes.starts_with(&BareRecord::KIND) {
-            let RecordWithSnapshots(stamped, Added(snapshots)) = Stored::open(key, bytes)?;
-            return Ok(stamped.map(|record| Self { snapshots, ..record }));
+            let RecordWithSnapshots(stamped, Added(snapshots), Added(partitions)) =
+                Stored::open(key, bytes)?;
+            return Ok(stamped.map(|record| Self { snapshots, partitions, ..record }));
         }
         Ok(Stamped::open(key, bytes)?.map(|BareRecord { removals, cursors }| Self {
             removals,

@@ -73,6 +73,7 @@ pub enum Command {
     /// In a folder, names that start with a number come first, and those that start with R__ last.
     /// A script is known by its name, without the extension and in any letter case. A volume fails
     /// if it has had a folder's script under a name that is gone from that folder.
+    /// Scripts in a subfolder are refused.
     ///
     /// A script is refused if it leaves a transaction open, or changes rows with foreign keys both
     /// on and off. Deferred keys are checked at its end. A file with only comments is left out.

@@ -164,6 +164,7 @@ async fn grpc_codes(mut rpc: FencepostClient<Channel>, token: &str) -> Vec<Optio
             let gap = proto::Gap { volume: "v".into(), first: 2, last: 2, ..Default::default() };
             proto::SkipRequest { consumer: "c".into(), gap: Some(gap) }
         }),
+        code!(fix_partitions, proto::Partitions { consumer: "c".into(), count: 3 }),
         code!(confirm_consumers, proto::ConsumersRequest::default()),
         code!(remove_consumer, proto::ConsumersRequest { consumer: "c".into() }),
     ]
@@ -177,7 +178,7 @@ async fn every_grpc_call_checks_its_token() {
     let mut rpc = FencepostClient::connect(site.cluster.node(0).url()).await.unwrap();
     let commit = proto::CommitRequest { volume: "v".into(), base: 1, ..Default::default() };
     for (token, status, code) in bad_tokens(&site).await {
-        assert_eq!(grpc_codes(rpc.clone(), &token).await, [Some(code); 15]);
+        assert_eq!(grpc_codes(rpc.clone(), &token).await, [Some(code); 16]);
         if status == 401 {
             let status = rpc.session(bearing(&token, stream::empty())).await.unwrap_err();
             assert_eq!(status.code(), tonic::Code::Unauthenticated);
@@ -196,8 +197,8 @@ async fn every_grpc_call_checks_its_token() {
     session.call(begin("v", 0)).await.unwrap();
     assert_eq!(session.finish(commit).await.unwrap_err().code(), "forbidden");
     let reading = grpc_codes(rpc.clone(), &reader).await;
-    assert_eq!(reading, [&[None; 8][..], &[Some("forbidden"); 7]].concat());
-    assert_eq!(grpc_codes(rpc, &writer).await, [None; 15]);
+    assert_eq!(reading, [&[None; 8][..], &[Some("forbidden"); 8]].concat());
+    assert_eq!(grpc_codes(rpc, &writer).await, [None; 16]);
 }
 
 #[tokio::test]

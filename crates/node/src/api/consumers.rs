@@ -286,6 +286,15 @@ impl Caller {
         self.change(Instant::now(), remove).await
     }
 
+    /// Stores a sink's count of partitions unless the consumer has one, and gives the one that counts.
+    pub async fn fix_partitions(&self, name: &str, offered: u32) -> Result<u32> {
+        self.grant().may_steer(name)?;
+        let offered = offered.try_into();
+        let offered =
+            offered.map_err(|_| Error::Invalid("a topic has a partition or more".into()))?;
+        Ok(self.answer(0, self.node().consumers.fix_partitions(name, offered)).await?.get())
+    }
+
     /// Lets the consumer with this name go on in a bucket that is a copy. Without a name, all may.
     pub async fn confirm_consumers(&self, name: Option<&str>) -> Result<()> {
         name.map_or(self.grant().may_steer_all(), |name| self.grant().may_steer(name))?;

@@ -308,6 +308,17 @@ impl Fencepost for Face {
         .await
     }
 
+    async fn fix_partitions(
+        &self,
+        request: Request<proto::Partitions>,
+    ) -> Reply<proto::Partitions> {
+        serve(request, async |caller, proto::Partitions { consumer, count }| {
+            let count = caller.fix_partitions(&consumer, count).await?;
+            Ok(proto::Partitions { consumer, count })
+        })
+        .await
+    }
+
     async fn confirm_consumers(
         &self,
         request: Request<proto::ConsumersRequest>,

@@ -714,6 +714,14 @@ class SkipRequest(_message.Message):
     gap: Gap
     def __init__(self, consumer: _Optional[str] = ..., gap: _Optional[_Union[Gap, _Mapping]] = ...) -> None: ...
 
+class Partitions(_message.Message):
+    __slots__ = ("consumer", "count")
+    CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    consumer: str
+    count: int
+    def __init__(self, consumer: _Optional[str] = ..., count: _Optional[int] = ...) -> None: ...
+
 class ConsumersRequest(_message.Message):
     __slots__ = ("consumer",)
     CONSUMER_FIELD_NUMBER: _ClassVar[int]

@@ -64,9 +64,9 @@ fn is_misnamed(other: &Path, scripts: &[PathBuf]) -> bool {
         || flyway_version(&name, "v").is_some()
         || name.starts_with("r__");
     let says_sql = name.split('.').skip(1).any(|part| part.trim().ends_with("sql"));
-    let is_of_a_script = scripts.iter().any(|it| {
-        name.starts_with(&file_name(it)) || (!says_sql && name_of(other) == name_of(it))
-    });
+    let is_of_a_script = scripts
+        .iter()
+        .any(|it| name.starts_with(&file_name(it)) || (!says_sql && name_of(other) == name_of(it)));
     other.is_file() && (is_numbered || says_sql) && !is_of_a_script
 }
 

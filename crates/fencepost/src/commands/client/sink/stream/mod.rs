@@ -11,6 +11,7 @@
 mod envelope;
 mod hook;
 mod kafka;
+mod partitions;
 mod sender;
 mod skips;
 
@@ -18,6 +19,7 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use fencepost::{Client, Cursor, Event, Follow, VolumeName, Worker};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::envelope::{Envelopes, Message};
@@ -43,6 +45,9 @@ pub struct Options {
     /// Its password. Prefer the variable, as an option shows in the process list.
     #[arg(long, env = "FENCEPOST_SASL_PASSWORD", hide_env_values = true, requires = "sasl")]
     sasl_password: Option<String>,
+    /// How rows for Kafka are compressed. By default, with Zstandard.
+    #[arg(long, env = "FENCEPOST_COMPRESSION", ignore_case = true, value_name = "CODEC")]
+    compression: Option<kafka::Codec>,
     /// The Authorization header for a web hook, such as "Bearer SECRET". Prefer the variable.
     #[arg(long, env = "FENCEPOST_AUTHORIZATION", value_name = "TEXT", hide_env_values = true)]
     authorization: Option<String>,
@@ -65,8 +70,12 @@ impl Target {
 
     /// Waits for as long as the target has asked.
     async fn rest(&self) {
-        if let Self::Kafka(kafka) = self {
-            kafka.rest().await;
+        let until = match self {
+            Self::Kafka(kafka) => kafka.rests_until,
+            Self::Hook(hook) => hook.rests_until,
+        };
+        if until > Instant::now() {
+            sleep_until(until).await;
         }
     }
 
@@ -115,7 +124,15 @@ pub async fn run(
             goal,
             envelopes: Envelopes::default(),
         };
-        let relayed = relay.run(&mut sender, &interrupted).await;
+        let relayed = async {
+            let (name, target) = (consumer.as_str(), &mut sender.target);
+            let count = partitions::fix(args, client, name, target, &interrupted).await?;
+            tokio::select! {
+                relayed = relay.run(&mut sender, &interrupted) => relayed,
+                never = partitions::keep_stored(client, name, count) => match never {},
+            }
+        };
+        let relayed = relayed.await;
         let left = relay.worker.leave().await;
         if let (End::Done, ()) = (relayed?, left?) {
             return Ok(());

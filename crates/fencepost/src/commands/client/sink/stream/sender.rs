@@ -34,7 +34,7 @@ pub enum Refusal {
 }
 
 pub struct Sender {
-    target: Target,
+    pub target: Target,
     /// Otherwise an outage is an error.
     waits: bool,
     interrupted: CancellationToken,

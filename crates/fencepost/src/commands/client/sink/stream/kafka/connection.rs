@@ -1,9 +1,10 @@
 //! One connection to a broker, with one request under way.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
+use futures::future::select_ok;
 use kafka_protocol::error::{ParseResponseErrorCode, ResponseError};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{
@@ -14,7 +15,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use rsasl::prelude::{Mechname, SASLClient, SASLConfig};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 
@@ -46,7 +47,9 @@ impl Connection {
         let unreached = |error: anyhow::Error| {
             Refusal::of_connection(error.context(format!("Kafka at {host}, port {port}")))
         };
-        let mut connection = Self::greet(address, access).await.map_err(unreached)?;
+        let sockets =
+            lookup_host((host.as_str(), *port)).await.map_err(|it| unreached(it.into()))?;
+        let mut connection = Self::greet_any(host, sockets, access).await.map_err(unreached)?;
         if let Some((mechanism, credentials)) = &access.sasl {
             connection.log_in(mechanism, credentials).await?;
         }
@@ -66,14 +69,46 @@ impl Connection {
         answer.map_err(|error| Refusal::ForNow(error.context("Kafka")))
     }
 
-    async fn greet((host, port): &Address, access: &Access) -> Result<Self> {
-        let plain = TcpStream::connect((host.as_str(), *port)).await?;
+    /// Whether the broker has this kind of request.
+    pub fn knows<R: Request>(&self) -> bool {
+        self.versions.iter().any(|it| it.api_key == R::KEY)
+    }
+
+    /// Sorts a hang-up at the first request after the greeting, which is how Kafka demands a login.
+    pub async fn explain_hang_up(
+        address: &Address,
+        access: &Access,
+        error: anyhow::Error,
+    ) -> Refusal {
+        let handshake = SaslHandshakeRequest::default().with_mechanism("PLAIN".into());
+        let answer = async { Self::open(address, access).await?.call(&handshake, 1).await };
+        let offered = answer.await.map(|it| it.mechanisms).unwrap_or_default();
+        match Vec::from_iter(offered.iter().map(|it| it.as_str())).join(" or ").as_str() {
+            "" => Refusal::ForNow(anyhow!("{error:#}; if it demands a login, give --sasl")),
+            all => Refusal::ForGood(anyhow!("Kafka demands a login by {all}; give --sasl")),
+        }
+    }
+
+    /// One name may stand for many brokers, and a frozen one still accepts connections. So all its
+    /// addresses are greeted, and the first that answers is kept.
+    async fn greet_any(
+        host: &str,
+        sockets: impl Iterator<Item = SocketAddr>,
+        access: &Access,
+    ) -> Result<Self> {
+        let greetings = Vec::from_iter(sockets.map(|it| Box::pin(Self::greet(host, it, access))));
+        ensure!(!greetings.is_empty(), "the name has no address");
+        Ok(select_ok(greetings).await?.0)
+    }
+
+    async fn greet(host: &str, socket: SocketAddr, access: &Access) -> Result<Self> {
+        let plain = TcpStream::connect(socket).await?;
         plain.set_nodelay(true)?;
         let stream = match &access.tls {
             None => Either::Left(plain),
-            Some(tls) => {
-                Either::Right(tls.connect(ServerName::try_from(host.clone())?, plain).await?.into())
-            }
+            Some(tls) => Either::Right(
+                tls.connect(ServerName::try_from(host.to_owned())?, plain).await?.into(),
+            ),
         };
         let mut connection = Self { stream, versions: Vec::new(), last_id: 0 };
         let request = ApiVersionsRequest::default()
@@ -143,6 +178,10 @@ impl Connection {
     }
 }
 
+pub fn bare(host: &str) -> String {
+    host.trim_matches(['[', ']']).into()
+}
+
 fn failed_login(error: impl std::fmt::Display) -> Refusal {
     Refusal::ForGood(anyhow!("Kafka: the login failed: {error}"))
 }
@@ -161,9 +200,36 @@ pub fn check(code: i16) -> Result<(), Refusal> {
         | ClusterAuthorizationFailed
         | InvalidTopicException
         | InvalidRecord
-        | UnsupportedCompressionType
-        | UnsupportedForMessageFormat
         | UnsupportedVersion => Refusal::ForGood(told),
+        UnsupportedCompressionType | UnsupportedForMessageFormat => Refusal::ForGood(anyhow!(
+            "{told}; it may need --compression gzip, or --compression none"
+        )),
         _ => Refusal::ForNow(told),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_frozen_first_address_of_a_name_is_passed_over() {
+        let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (frozen, awake) = (listen().await, listen().await);
+        let sockets = [&frozen, &awake].map(|it| it.local_addr().unwrap());
+        let answer = async {
+            let (mut client, _) = awake.accept().await.unwrap();
+            // The length, the request's number, and the error code for an unknown version.
+            client.write_all(&[0, 0, 0, 6, 0, 0, 0, 1, 0, 35]).await.unwrap();
+            client
+        };
+        let access = Access { tls: None, sasl: None };
+        let greeting = Connection::greet_any("brokers", sockets.into_iter(), &access);
+        let both = futures::future::join(greeting, answer);
+        let (greeted, _) =
+            tokio::time::timeout(std::time::Duration::from_secs(60), both).await.unwrap();
+        assert_eq!(greeted.unwrap().last_id, 1);
+    }
 }

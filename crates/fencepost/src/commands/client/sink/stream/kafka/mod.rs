@@ -1,35 +1,36 @@
 //! Produces rows to a Kafka topic.
 //!
 //! A volume has one partition, and a partition has one request under way. So a retry can repeat rows,
-//! but no row comes for the first time ahead of an earlier one.
+//! but no row comes for the first time ahead of an earlier one. The consumer stores the count of
+//! partitions, so a volume keeps its own when the topic gains more.
 
 mod connection;
+mod leaders;
+mod policy;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use kafka_protocol::error::ResponseError::UnknownTopicOrPartition;
-use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{MetadataRequest, ProduceRequest, TopicName};
+use kafka_protocol::messages::{ProduceRequest, ProduceResponse, TopicName};
 use kafka_protocol::records::{
     self, Compression, Record, RecordBatchEncoder, RecordEncodeOptions, TimestampType,
 };
 use rsasl::prelude::SASLConfig;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::connection::{Access, Address, Connection, check};
-use super::sender::{ANSWER_TIME_MAX, Refusal, count_within, in_time, time_for};
+use self::connection::{Access, Address, Connection, bare, check};
+use self::leaders::Brokers;
+use super::sender::{Refusal, count_within, in_time, time_for};
 use super::{Message, Options};
 
 const USUAL_PORT: u16 = 9092;
-/// The first that can forbid a broker to create the topic.
-const METADATA_VERSION: i16 = 4;
 /// The first that takes Zstandard.
 const PRODUCE_VERSION: i16 = 7;
 /// Asks for all replicas in sync.
@@ -38,6 +39,8 @@ const ACKS_ALL: i16 = -1;
 const REPLICAS_TIME_MS: i32 = 30_000;
 /// No broker is granted a longer rest.
 const REST_MAX: Duration = Duration::from_secs(300);
+/// Rows go to a broker only if it has said this recently that the topic is not compacted.
+const POLICY_AGE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Mechanism {
@@ -48,25 +51,39 @@ pub enum Mechanism {
     ScramSha512,
 }
 
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum Codec {
+    #[default]
+    Zstd,
+    Gzip,
+    None,
+}
+
+/// A connection to a leader.
+struct Route {
+    connection: Connection,
+    /// When the broker was last asked whether the topic is compacted.
+    checked_at: Option<Instant>,
+}
+
+impl Route {
+    async fn open(leader: &Address, access: &Access) -> Result<Self, Refusal> {
+        Ok(Self { connection: Connection::open(leader, access).await?, checked_at: None })
+    }
+}
+
 pub struct Kafka {
-    brokers: Vec<Address>,
-    /// The other brokers that the last of them has listed.
-    spares: Vec<Address>,
+    brokers: Brokers,
     topic: TopicName,
     access: Access,
     /// Each partition's leader, if it has one. Empty until a broker has told, and after any failure.
     leaders: Vec<Option<Address>>,
-    connections: BTreeMap<Address, Connection>,
-    /// From then on, a broker that lacks the topic is taken to be starting.
-    has_seen_topic: bool,
+    routes: BTreeMap<Address, Route>,
+    /// How many of the topic's first partitions the volumes are spread over. 0 until it is known.
+    partitions: u32,
+    compression: Compression,
     /// A broker whose quota is used up confirms a request, and reads no other until then.
-    rests_until: Instant,
-}
-
-/// What a broker tells of its cluster.
-struct Listing {
-    leaders: Vec<Option<Address>>,
-    spares: Vec<Address>,
+    pub(super) rests_until: Instant,
 }
 
 impl Kafka {
@@ -92,13 +109,17 @@ impl Kafka {
         });
         let tls = has_tls.then(|| tls(options)).transpose()?;
         Ok(Self {
-            brokers: brokers.split(',').map(address).collect::<Result<_>>()?,
+            brokers: Brokers::new(brokers.split(',').map(address).collect::<Result<_>>()?),
             topic: TopicName(topic.to_owned().into()),
             access: Access { tls, sasl: sasl.transpose()? },
-            spares: Vec::new(),
             leaders: Vec::new(),
-            connections: BTreeMap::new(),
-            has_seen_topic: false,
+            routes: BTreeMap::new(),
+            partitions: 0,
+            compression: match options.compression.unwrap_or_default() {
+                Codec::Zstd => Compression::Zstd,
+                Codec::Gzip => Compression::Gzip,
+                Codec::None => Compression::None,
+            },
             rests_until: Instant::now(),
         })
     }
@@ -110,13 +131,19 @@ impl Kafka {
         bytes_max: usize,
     ) -> Result<(), Refusal> {
         if self.leaders.is_empty() {
-            Listing { leaders: self.leaders, spares: self.spares } = self.find_leaders().await?;
-            self.has_seen_topic = true;
+            self.find_leaders().await?;
         }
-        let mut shares = BTreeMap::<_, (Option<Connection>, Vec<Message>)>::new();
+        if self.leaders.len() < self.partitions as usize {
+            let (has, needs) = (std::mem::take(&mut self.leaders).len(), self.partitions);
+            return Err(Refusal::ForNow(anyhow!(
+                "this consumer spreads its volumes over {needs} partitions, and the topic has \
+                 only {has}; add partitions, or start a new consumer"
+            )));
+        }
+        let mut shares = BTreeMap::<_, (Option<Route>, Vec<Message>)>::new();
         for message in messages.drain(..) {
             let leader = self.leaders[self.partition(&message) as usize].as_ref();
-            let kept = || (leader.and_then(|it| self.connections.remove(it)), Vec::new());
+            let kept = || (leader.and_then(|it| self.routes.remove(it)), Vec::new());
             shares.entry(leader).or_insert_with(kept).1.push(message);
         }
         let sends = shares.into_iter().map(async |(leader, (kept, mut share))| {
@@ -128,8 +155,8 @@ impl Kafka {
         for (sent, left) in outcomes {
             messages.extend(left);
             match sent {
-                Ok((leader, connection, rest)) => {
-                    self.connections.insert(leader, connection);
+                Ok((leader, route, rest)) => {
+                    self.routes.insert(leader, route);
                     self.rests_until = self.rests_until.max(Instant::now() + rest.min(REST_MAX));
                 }
                 Err(refused) => _ = refusal.get_or_insert(refused),
@@ -138,70 +165,26 @@ impl Kafka {
         refusal.map_or(Ok(()), Err).inspect_err(|_| self.leaders.clear())
     }
 
-    pub(super) async fn rest(&self) {
-        if self.rests_until > Instant::now() {
-            sleep_until(self.rests_until).await;
-        }
+    /// The topic's count at the first request, unless [`Kafka::keep_to`] has set another.
+    pub(super) fn partitions(&self) -> u32 {
+        self.partitions
+    }
+
+    pub(super) fn keep_to(&mut self, partitions: u32) {
+        assert!(partitions > 0, "a consumer stores no count of 0");
+        self.partitions = partitions;
     }
 
     fn partition(&self, message: &Message) -> i32 {
-        (xxh3_64(message.volume.as_str().as_bytes()) % self.leaders.len() as u64) as i32
+        (xxh3_64(message.volume.as_str().as_bytes()) % u64::from(self.partitions)) as i32
     }
 
-    /// The URL's brokers come first, as a spare may have left the cluster since it was listed.
-    async fn find_leaders(&self) -> Result<Listing, Refusal> {
-        match self.ask_all(&self.brokers).await {
-            Err(refusal @ (Refusal::ForNow(_) | Refusal::Unclear(_)))
-                if !self.spares.is_empty() =>
-            {
-                self.ask_all(&self.spares).await.or(Err(refusal))
-            }
-            answer => answer,
+    async fn find_leaders(&mut self) -> Result<(), Refusal> {
+        self.leaders = self.brokers.find_leaders(&self.topic, &self.access).await?;
+        if self.partitions == 0 {
+            self.partitions = self.leaders.len() as u32;
         }
-    }
-
-    /// Asks them at once, so that one which is silent delays nothing.
-    async fn ask_all(&self, brokers: &[Address]) -> Result<Listing, Refusal> {
-        let ask = |broker| in_time(ANSWER_TIME_MAX, self.ask_for_leaders(broker));
-        let (mut answers, mut refusal) =
-            (FuturesUnordered::from_iter(brokers.iter().map(ask)), None);
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(listing) => return Ok(listing),
-                Err(lasting @ Refusal::ForGood(_)) => refusal = Some(lasting),
-                Err(passing) => _ = refusal.get_or_insert(passing),
-            }
-        }
-        Err(refusal.expect("there is a broker to ask"))
-    }
-
-    async fn ask_for_leaders(&self, broker: &Address) -> Result<Listing, Refusal> {
-        let wanted = MetadataRequestTopic::default().with_name(Some(self.topic.clone()));
-        let request = MetadataRequest::default()
-            .with_topics(Some(vec![wanted]))
-            .with_allow_auto_topic_creation(false);
-        let mut connection = Connection::open(broker, &self.access).await?;
-        let answer = connection.call(&request, METADATA_VERSION).await?;
-        let topic = answer.topics.iter().find(|it| it.name.as_ref() == Some(&self.topic));
-        let Some(topic) = topic.filter(|it| it.error_code != UnknownTopicOrPartition.code()) else {
-            let topic = self.topic.as_str();
-            let error = anyhow!("Kafka has no topic {topic} that this user may see; create it");
-            return Err(if self.has_seen_topic { Refusal::ForNow } else { Refusal::ForGood }(
-                error,
-            ));
-        };
-        check(topic.error_code)?;
-        let mut leaders = vec![None; topic.partitions.len().max(1)];
-        for partition in &topic.partitions {
-            let leader = answer.brokers.iter().find(|it| it.node_id == partition.leader_id);
-            // With a partition missing, the count would send volumes to others than before.
-            let misfit =
-                || Refusal::ForNow(anyhow!("Kafka lists only some of the topic's partitions"));
-            let place = leaders.get_mut(partition.partition_index as usize).ok_or_else(misfit)?;
-            *place = leader.map(|it| (bare(&it.host), it.port as u16));
-        }
-        let listed = answer.brokers.iter().map(|it| (bare(&it.host), it.port as u16));
-        Ok(Listing { leaders, spares: listed.filter(|it| !self.brokers.contains(it)).collect() })
+        Ok(())
     }
 
     /// Sends a leader the first of its messages, and removes those that it confirms. Those of a
@@ -209,21 +192,23 @@ impl Kafka {
     async fn produce(
         &self,
         leader: Option<&Address>,
-        kept: Option<Connection>,
+        kept: Option<Route>,
         share: &mut Vec<Message>,
         bytes_max: usize,
-    ) -> Result<(Address, Connection, Duration), Refusal> {
+    ) -> Result<(Address, Route, Duration), Refusal> {
         let leader =
             leader.context("Kafka has a partition without a leader").map_err(Refusal::ForNow)?;
-        let mut connection = match kept {
-            Some(connection) => connection,
-            None => Connection::open(leader, &self.access).await?,
-        };
         let count = count_within(share, bytes_max);
         let request = self.request(&share[..count]).map_err(Refusal::ForGood)?;
-        let answer = match connection.call(&request, PRODUCE_VERSION).await {
-            Err(Refusal::ForNow(error)) => return Err(Refusal::HungUp(error)),
-            answer => answer?,
+        let (answer, route) = match kept {
+            Some(kept) => match self.ask(kept, &request).await {
+                // Kafka closes a connection that is idle, or whose login has aged.
+                Err(Refusal::ForNow(_) | Refusal::HungUp(_)) => {
+                    self.ask(Route::open(leader, &self.access).await?, &request).await?
+                }
+                answer => answer?,
+            },
+            None => self.ask(Route::open(leader, &self.access).await?, &request).await?,
         };
         let partitions = answer.responses.iter().flat_map(|it| &it.partition_responses);
         let codes = BTreeMap::from_iter(partitions.map(|it| (it.index, it.error_code)));
@@ -234,7 +219,22 @@ impl Kafka {
         let verdict = check(refused.first().map_or(0, code));
         share.splice(..0, refused);
         let rest = Duration::from_millis(answer.throttle_time_ms.try_into().unwrap_or(0));
-        verdict.map(|()| (leader.clone(), connection, rest))
+        verdict.map(|()| (leader.clone(), route, rest))
+    }
+
+    async fn ask(
+        &self,
+        mut route: Route,
+        request: &ProduceRequest,
+    ) -> Result<(ProduceResponse, Route), Refusal> {
+        if route.checked_at.is_none_or(|at| at.elapsed() > POLICY_AGE_MAX) {
+            policy::check_topic(&mut route.connection, &self.topic).await?;
+            route.checked_at = Some(Instant::now());
+        }
+        match route.connection.call(request, PRODUCE_VERSION).await {
+            Err(Refusal::ForNow(error)) => Err(Refusal::HungUp(error)),
+            answer => Ok((answer?, route)),
+        }
     }
 
     fn request(&self, messages: &[Message]) -> Result<ProduceRequest> {
@@ -247,7 +247,7 @@ impl Kafka {
         }
         let mut topic = TopicProduceData::default().with_name(self.topic.clone());
         for (index, batch) in batches {
-            let options = RecordEncodeOptions { version: 2, compression: Compression::Zstd };
+            let options = RecordEncodeOptions { version: 2, compression: self.compression };
             let mut bytes = Vec::new();
             RecordBatchEncoder::encode(&mut bytes, &batch, &options)?;
             let partition = PartitionProduceData::default().with_index(index);
@@ -285,10 +285,6 @@ fn address(broker: &str) -> Result<Address> {
         }
         _ => (bare(broker.trim()), USUAL_PORT),
     })
-}
-
-fn bare(host: &str) -> String {
-    host.trim_matches(['[', ']']).into()
 }
 
 fn tls(options: &Options) -> Result<TlsConnector> {
