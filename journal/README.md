@@ -93,6 +93,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Refusing indexes on rounded values](bugs/rounded-index-differs-between-sqlites.md). **Replaced** by the entry above.
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)
+- [Python's blocks do not nest](blocks-do-not-nest.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md). **Replaced in part:** a sale now runs [on its request's thread](sale-in-sql.md), and in a quiet shop [without a turn](no-turn.md).
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md). **Replaced in part:** only clients that [opt in](unsaved-commits.md#sql-over-http) get provisional results.

@@ -128,7 +128,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [Another thread's `commit()` saves half of a block, as on a file](commit-of-another-thread-saves-half-a-block.md)
 - [The guard broke sound programs](connect-breaks-sound-programs.md)
 - [A node that was cut off refused a statement, and the rest was saved](cut-off-node-leaves-a-transaction-open.md)
-- [Leaving a loop over a generator undid blocks that had ended well (partly open)](generator-undoes-finished-blocks.md)
+- [Leaving a loop over a generator undid blocks that had ended well](generator-undoes-finished-blocks.md)
 - [Go's client lost `PRAGMA foreign_keys = OFF`, and with it rows](go-client-loses-the-pragma.md)
 - [Before SQLite 3.39, a volume and a file could commit apart](half-a-commit-in-old-sqlite.md)
 - [A signal left a connection holding the turn](interrupted-block-keeps-the-turn.md)

@@ -1,4 +1,4 @@
-# Leaving a loop over a generator undid blocks that had ended well (partly open)
+# Leaving a loop over a generator undid blocks that had ended well
 
 - **Found by:** an independent test of the clients, by a model.
 - **How it showed:** A generator read inside `with db:`. The loop over it saved orders in blocks of its own, and left with `break`. Nothing raised, and no order was saved. After a loop over an async generator, later blocks were lost too.
@@ -23,3 +23,8 @@
   A `PRAGMA` that assigns counts as a write, so leaving the generator then fails the next block. With `autocommit=False`, so does one from before the block in its transaction.
   Some pragmas do belong to the transaction, and no small mend plainly tells them apart, so none was built: `test_a_setting_in_a_generator_that_is_left_fails_nothing`.
   By reading: a script or a `COMMIT` statement does not tell of undone blocks, so it can save later writes before the error comes.
+
+## In 0.7: blocks do not nest
+
+All of the above came from making inner blocks savepoints. An inner block is now refused before it writes, so a block that ends well is in the bucket. See [the decision](../blocks-do-not-nest.md).
+The four expected failures are now `test_a_block_is_refused_while_a_generator_waits_in_another`, `test_so_is_a_generators_block_inside_another`, `test_a_wrapper_that_is_cut_short_loses_no_later_sale` and `test_a_setting_in_a_generator_that_is_left_fails_nothing`.

@@ -19,3 +19,7 @@
 - **Attempt, undone:** A block kept the frame whose `with` statement had entered the wrapper, and asked its table of exception handlers whether it was still in that statement. Twelve ways of cutting a wrapper then lost nothing.
   But a review, by another model, showed that the frames kept the wrapper alive. So one that held a lock kept it for good, where before it was freed with the traceback, as it is in most programs.
   A frame takes no weak reference, and one that is looked for on the stack may only be suspended.
+
+## In 0.7
+
+The weak reference is gone. A block that is cut short before the first line of `__exit__` stays open, and the next block is refused, since [blocks do not nest](../blocks-do-not-nest.md). `transact` has no such moment.

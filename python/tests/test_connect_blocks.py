@@ -5,8 +5,8 @@ import sqlite3
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing, nullcontext, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -64,15 +64,12 @@ FAILURES = {"clash": lambda db: db.execute(CLASH), "full": fill_up, "fetch": fai
 
 @pytest.mark.parametrize("mode", MODES, ids=str)
 @pytest.mark.parametrize("failure", FAILURES)
-@pytest.mark.parametrize("is_inner", [False, True])
-def test_a_block_saves_nothing_after_its_transaction_is_rolled_back(
-    connect, mode, failure, is_inner
-):
+def test_a_block_saves_nothing_after_its_transaction_is_rolled_back(connect, mode, failure):
     db = connect(**mode)
     db.create_function("scarce", 1, scarce)
     with undone(), db:
         book(db, "debit")
-        with pytest.raises((sqlite3.Error, MemoryError)), db if is_inner else nullcontext():
+        with pytest.raises((sqlite3.Error, MemoryError)):
             FAILURES[failure](db)
         for go_on in (
             lambda: book(db, "credit"),
@@ -80,7 +77,6 @@ def test_a_block_saves_nothing_after_its_transaction_is_rolled_back(
             lambda: db.executescript("INSERT INTO ledger VALUES ('credit')"),
             lambda: db.execute("DROP TABLE ledger"),
             lambda: db.blobopen("ledger", "side", 1),
-            db.__enter__,
             db.commit,
         ):
             with undone():
@@ -116,15 +112,18 @@ def test_nor_after_a_write_is_refused_for_a_stale_read(connect):
     assert sides(other) == []
 
 
-@pytest.mark.parametrize("undo", [lambda db: db.rollback(), lambda db: db.execute("ROLLBACK")])
-def test_nor_after_an_inner_block_has_rolled_it_back(connect, undo):
-    db = connect()
-    with undone(), db:
-        book(db, "debit")
-        with undone(), db:
-            undo(db)
-        book(db, "credit")
-    assert sides(connect()) == []
+@pytest.mark.parametrize("mode", MODES, ids=str)
+@pytest.mark.parametrize("first", ["SELECT 1", "COMMIT", "ROLLBACK", CLASH])
+def test_an_inner_block_is_refused_whatever_became_of_the_outer_one(connect, mode, first):
+    db = connect(**mode)
+    with pytest.raises(sqlite3.ProgrammingError, match="do not nest"), db:
+        with suppress(sqlite3.IntegrityError):
+            db.execute(first)
+        with db:
+            book(db, "inner")
+    with db:
+        book(db, "next")
+    assert sides(connect()) == ["next"]
 
 
 def test_nor_by_a_pragma_whose_value_is_in_parentheses(connect):
@@ -173,32 +172,108 @@ def test_nor_does_the_commit_of_a_script_beside_a_thread_that_reads(connect):
     assert sides(db) == list(range(50))
 
 
-def test_a_block_that_has_committed_outlives_the_failure_of_an_inner_one(connect):
-    with connect() as db:
+def test_what_a_block_has_committed_outlives_its_later_failure(connect):
+    with pytest.raises(sqlite3.IntegrityError), connect() as db:
         book(db, "debit")
         db.commit()
-        with suppress(sqlite3.IntegrityError), db:
-            book(db, "lost")
-            db.execute(CLASH)
-        book(db, "credit")
-    assert sides(connect()) == ["debit", "credit"]
+        book(db, "lost")
+        db.execute(CLASH)
+    assert sides(connect()) == ["debit"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="threads share the transaction")
-def test_the_commit_of_another_thread_saves_no_half_of_a_block(connect):
+ENDS = {
+    "commit": lambda db: db.commit(),
+    "rollback": lambda db: db.rollback(),
+    "END": lambda db: db.execute("/**/ end"),
+    "ROLLBACK": lambda db: db.execute("ROLLBACK TRANSACTION"),
+    "script": lambda db: db.executescript("COMMIT"),
+    "setting": lambda db: setattr(db, "isolation_level", None),
+}
+
+
+@pytest.mark.parametrize("end", ENDS)
+@pytest.mark.parametrize("fails", [False, True])
+def test_the_commit_of_another_thread_saves_no_half_of_a_block(connect, end, fails):
     db = connect()
     with ThreadPoolExecutor(1) as pool, suppress(KeyError), db:
         book(db, "debit")
-        wait([pool.submit(db.commit)], timeout=1)
-        raise KeyError
+        with pytest.raises(sqlite3.ProgrammingError, match="another thread"):
+            pool.submit(ENDS[end], db).result()
+        book(db, "credit")
+        if fails:
+            raise KeyError
+    assert sides(connect()) == ["debit", "credit"] * (not fails)
+
+
+@pytest.fixture
+def overtake(connect):
+    """Ends the turn of a connection with a short one."""
+    other = connect()
+
+    def overtake():
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(other.executescript, "INSERT INTO visits VALUES (1)").result()
+
+    return overtake
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_transact_runs_again_after_a_lost_turn(connect, overtake, mode):
+    def sell(db):
+        [(visits,)] = db.execute("SELECT count(*) FROM visits")
+        book(db, visits)
+        if visits < 2:
+            overtake()
+        return visits
+
+    assert connect(turn=0.01, **mode).transact(sell) == 2
+    assert sides(connect()) == [2]
+
+
+def test_transact_gives_up_after_ten_tries(connect, overtake):
+    db = connect(turn=0.01)
+    with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+        db.transact(lambda db: (book(db, "debit"), overtake()))
+    assert (sides(db), db.execute("SELECT count(*) FROM visits").fetchall()) == ([], [(10,)])
+
+
+@pytest.mark.parametrize("is_stale_at_first", [False, True])
+def test_transact_repeats_no_write_from_a_stale_read(connect, overtake, is_stale_at_first):
+    def sell(db):
+        book(db, visits)
+        overtake()
+
+    db = connect(turn=0.01)
+    [(visits,)] = db.execute("SELECT count(*) FROM visits")
+    if is_stale_at_first:
+        overtake()
+    with pytest.raises(sqlite3.OperationalError, match="changed since"):
+        db.transact(sell)
+    assert (sides(db), db.execute("SELECT count(*) FROM visits").fetchall()) == ([], [(1,)])
+
+
+@pytest.mark.parametrize("end", [*ENDS.values(), lambda db: db.transact(sides)], ids=[*ENDS, "in"])
+def test_the_function_of_transact_cannot_end_its_transaction(connect, end):
+    def sell(db):
+        for sql in "SAVEPOINT a", "ROLLBACK TRANSACTION TO a", "RELEASE a":
+            db.execute(sql)
+        book(db, "debit")
+        end(db)
+
+    with pytest.raises(sqlite3.ProgrammingError, match="`transact`"):
+        connect().transact(sell)
     assert sides(connect()) == []
 
 
-def test_a_block_may_wait_for_a_thread_that_commits(connect):
-    with ThreadPoolExecutor(1) as pool, connect() as db:
-        book(db, "debit")
-        pool.submit(db.commit).result()
-        assert sides(connect()) == ["debit"]
+def test_transact_refuses_a_generator_and_writes_from_before_it(connect):
+    db = connect()
+    with pytest.raises(TypeError, match="plain function"):
+        db.transact(lambda db: (yield book(db, "debit")))
+    book(db, "earlier")
+    with pytest.raises(sqlite3.ProgrammingError, match="commit or roll back first"):
+        db.transact(sides)
+    db.commit()
+    assert db.transact(sides) == ["earlier"]
 
 
 @pytest.mark.parametrize("begin", [lambda db: db.__enter__(), lambda db: book(db, "debit")])

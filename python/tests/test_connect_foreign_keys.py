@@ -36,12 +36,12 @@ def test_a_block_may_start_by_turning_keys_off(db, off, isolation_level):
 
 def test_or_on_and_is_still_a_transaction(db):
     db.execute(OFF)
+    with suppress(KeyError), db:
+        db.execute("PRAGMA foreign_keys = ON")
+        db.execute(DROP)
+        assert sales(db) == 0
+        raise KeyError
     with db:
-        with suppress(KeyError), db:
-            db.execute("PRAGMA foreign_keys = ON")
-            db.execute(DROP)
-            assert sales(db) == 0
-            raise KeyError
         db.execute(SALE)
     assert sales(db) == 2
 

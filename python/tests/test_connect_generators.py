@@ -56,9 +56,56 @@ def rolled_back():
     return pytest.raises(sqlite3.OperationalError, match="rolled back")
 
 
-@pytest.mark.parametrize("sell", [order, write])
-def test_a_break_undoes_nothing_in_silence(db, saved, sell):
-    sell(db, next(items := stock(db)))
+def refused():
+    return pytest.raises(sqlite3.ProgrammingError, match="do not nest")
+
+
+def throw(items):
+    with pytest.raises(KeyError):
+        items.throw(KeyError())
+
+
+ENDS = {"spent": list, "closed": lambda items: items.close(), "thrown into": throw}
+
+
+@pytest.mark.parametrize("end", ENDS)
+@pytest.mark.parametrize("sell", [order, lambda db, it: db.transact(lambda db: write(db, it))])
+def test_a_block_is_refused_while_a_generator_waits_in_another(db, saved, sell, end):
+    next(items := stock(db))
+    with refused():
+        sell(db, 1)
+    ENDS[end](items)
+    sell(db, 2)
+    assert saved() == [2]
+
+
+def test_so_is_a_generators_block_inside_another(db, saved):
+    with db:
+        write(db, "debit")
+        with refused():
+            next(transfer(db))
+        write(db, "credit")
+    assert saved() == ["debit", "credit"]
+
+
+def test_and_a_second_generators(db, saved):
+    first = stock(db)
+    with refused():
+        list(zip(first, stock(db), strict=False))
+    assert list(first) == [2, 3]
+    order(db, 1)
+    assert saved() == [1]
+
+
+def test_and_a_block_inside_a_wrappers(db, saved):
+    with refused(), contextmanager(transfer)(db):
+        order(db, "inner")
+    db.commit()
+    assert saved() == []
+
+
+def test_a_break_undoes_nothing_in_silence(db, saved):
+    write(db, next(items := stock(db)))
     with rolled_back():
         items.close()
     with rolled_back():
@@ -75,7 +122,7 @@ def test_nor_does_the_end_of_an_async_generator(db, saved):
     async def main():
         async for _ in items():
             break
-        order(db, 1)
+        write(db, 1)
 
     asyncio.run(main())
     with rolled_back():
@@ -83,72 +130,14 @@ def test_nor_does_the_end_of_an_async_generator(db, saved):
     assert saved() == []
 
 
-@pytest.mark.parametrize("is_wrapped", [False, True])
-def test_one_that_is_left_between_its_inner_blocks_saves_neither(db, saved, is_wrapped):
-    def steps():
-        with contextmanager(stock)(db) if is_wrapped else db:
-            order(db, "debit")
-            yield
-            order(db, "credit")
-
-    next(left := steps())
-    with rolled_back():
-        left.close()
-    with rolled_back():
-        db.commit()
-    assert saved() == []
-
-
-def test_blocks_that_only_read_end_in_any_order(db, saved):
-    assert list(zip(stock(db), stock(db), strict=False)) == [(1, 1), (2, 2), (3, 3)]
-    order(db, 1)
-    assert saved() == [1]
-
-
 @pytest.mark.parametrize("then", ["commit", "close", "__enter__"])
 def test_with_writes_of_its_own_it_saves_nothing_and_says_so(db, saved, then):
-    order(db, next(steps := transfer(db)))
+    next(steps := transfer(db))
     with rolled_back():
         steps.close()
     with rolled_back():
         getattr(db, then)()
     assert saved() == []
-
-
-@pytest.mark.parametrize("sell", [order, write])
-def test_the_block_around_it_then_fails(db, saved, sell):
-    with rolled_back(), db:
-        write(db, "first")
-        for item in transfer(db):
-            sell(db, item)
-            break
-    assert saved() == []
-
-
-@pytest.mark.parametrize("end", [list, lambda items: items.close()], ids=["spent", "closed"])
-@pytest.mark.parametrize("fails", [False, True])
-def test_its_end_splits_no_later_block(db, saved, end, fails):
-    next(items := stock(db))
-    with suppress(KeyError), db:
-        with suppress(KeyError), db:
-            end(items)
-            write(db, "coupon")
-            raise KeyError
-        write(db, "debit")
-        order(db, "credit")
-        if fails:
-            raise KeyError
-    assert saved() == ["debit", "credit"] * (not fails)
-
-
-def test_a_block_with_writes_that_ends_before_its_generator_fails_both(db, saved):
-    with rolled_back(), db:
-        next(steps := transfer(db))
-    db.rollback()
-    with rolled_back():
-        list(steps)
-    order(db, 1)
-    assert saved() == [1]
 
 
 def test_a_script_hides_no_write(db, saved):
@@ -161,36 +150,18 @@ def test_a_script_hides_no_write(db, saved):
         db.commit()
 
 
-def test_a_block_that_fails_before_its_generator_ends_saves_nothing(db, saved):
-    with suppress(KeyError), db:
-        write(db, "debit")
-        next(items := stock(db))
-        raise KeyError
-    with rolled_back():
-        list(items)
-    assert saved() == []
-
-
-def test_close_says_that_a_waiting_generator_has_kept_blocks_unsaved(db):
-    order(db, next(items := stock(db)))
+def test_close_says_that_a_waiting_generator_has_kept_writes_unsaved(db):
+    write(db, next(items := stock(db)))
     with rolled_back():
         db.close()
     with suppress(sqlite3.ProgrammingError):
         items.close()
 
 
-def test_but_not_that_it_undoes_a_block_that_a_fixture_began_by_hand(db, saved):
-    db.__enter__()
-    order(db, 1)
-    db.close()
-    assert saved() == []
-
-
-def test_an_error_that_is_thrown_into_it_undoes_inner_blocks(db, saved):
+def test_an_error_that_is_thrown_into_it_undoes_its_block(db, saved):
     """As a framework does with a fixture or a dependency."""
-    order(db, next(items := stock(db)))
-    with pytest.raises(KeyError):
-        items.throw(KeyError())
+    write(db, next(items := stock(db)))
+    throw(items)
     db.commit()
     assert saved() == []
 
@@ -211,130 +182,47 @@ def test_the_error_that_says_rolled_back_leaves_no_later_write_pending(db, saved
     assert saved() == ["again"]
 
 
-def test_a_declined_sale_does_not_fail_the_next(db, saved):
-    with suppress(KeyError), db:
-        for item in stock(db):
-            write(db, item)
-            raise KeyError
-    order(db, "next")
-    assert saved() == ["next"]
-
-
-def test_but_the_error_of_a_later_block_does_not_speak_for_finished_ones(db, saved):
-    order(db, next(items := stock(db)))
-    with suppress(KeyError), db:
-        items.close()
-        raise KeyError
-    with rolled_back():
-        db.commit()
-    assert saved() == []
-
-
-@pytest.mark.parametrize("fails", [False, True])
-def test_they_end_in_any_order_in_a_block_that_wrote_before_they_began(db, saved, fails):
-    with db:
-        write(db, "first")
-        with suppress(KeyError), db:
-            write(db, "debit")
-            assert len(list(zip(stock(db), stock(db), strict=False))) == 3
-            write(db, "credit")
-            if fails:
-                raise KeyError
-    assert saved() == ["first"] + ["debit", "credit"] * (not fails)
-
-
-def play(db, chance, name):
-    """Opens blocks, writes in any, and ends them in any order and way.
-
-    Returns the rows of blocks that ended well, those of the others, and whether an error came.
-    """
-
-    def block():
-        with db:
-            yield
-
-    waiting, well, badly, errors = [], [], set(), []
-
-    def end(place):
-        steps, rows = waiting.pop(place)
-        # An exception that the program sees is tested apart, as it may undo inner blocks.
-        can_fail = place < len(waiting) or rows == {it for it in written if it > born[steps]}
-        how = chance.choice(["well", "well", "close", "fail" if can_fail else "close"])
-        badly.update(rows)
-        if how == "well":
-            next(steps, None)
-            badly.difference_update(rows)
-            well.append(rows)
-        elif how == "close":
-            # Python drops this error if it is the one to close the generator.
-            with suppress(sqlite3.OperationalError):
-                steps.close()
-        else:
-            with suppress(KeyError):
-                steps.throw(KeyError())
-
-    born, written = {}, set()
-    writes, inner = chance.choice([0, 1, 3]), chance.choice([0.3, 0.9])
-    for step in range(name, name + 100):
-        acts = ["open"] * 3 + (["end"] * 2 + ["write"] * writes) * bool(waiting)
-        act = chance.choice(acts) if step < name + 12 else "end"
-        if act == "end" and not waiting:
-            break
-        place = len(waiting) - 1 if chance.random() < inner else chance.randrange(len(waiting) or 1)
-        try:
-            if act == "open":
-                next(steps := block())
-                waiting.append((steps, set()))
-                born[steps] = step
-            elif act == "write":
-                written.add(step)
-                waiting[place][1].add(step)
-                write(db, step)
-            else:
-                end(place)
-        except sqlite3.OperationalError as error:
-            errors.append(error)
-    try:
-        db.commit()
-    except sqlite3.OperationalError as error:
-        errors.append(error)
-    assert all("rolled back" in str(error) for error in errors)
-    assert written or not errors
-    return well, badly, bool(errors)
-
-
-def test_in_any_order_a_block_is_whole_or_absent_and_none_is_lost_in_silence(db, saved):
-    for seed in range(200):
-        well, badly, has_heard = play(db, random.Random(seed), name=100 * seed)
-        rows = set(saved())
-        assert not rows & badly, seed
-        for own in well:
-            assert own <= rows or (has_heard and not own & rows), seed
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wrapper's savepoint")
-def test_a_caught_error_of_a_generator_undoes_no_write_of_the_loop(db, saved):
-    with db:
-        next(items := stock(db))
-        write(db, "debit")
-        with suppress(KeyError):
-            items.throw(KeyError())
-        write(db, "credit")
-    assert saved() == ["debit", "credit"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is inside the generator's block")
-def test_a_block_is_saved_while_a_generator_waits_in_another(db, saved):
-    order(db, next(items := stock(db)))
-    meanwhile = saved()
-    list(items)
-    assert meanwhile == [1]
-
-
-@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError, reason="it counts as a write")
 def test_a_setting_in_a_generator_that_is_left_fails_nothing(db, saved):
     next(items := stock(db))
     db.execute("PRAGMA cache_size = 100")
     items.close()
     order(db, 1)
     assert saved() == [1]
+
+
+def play(db, chance, name):
+    """Opens blocks, writes in any, and ends them in any order and way.
+
+    Returns the rows of the blocks that ended well.
+    """
+
+    def block():
+        with db:
+            yield
+
+    waiting, well = [], set()
+    for step in range(name, name + 12):
+        act = chance.choice(["open"] + ["write", *ENDS] * bool(waiting))
+        place = chance.randrange(len(waiting) or 1)
+        with suppress(sqlite3.Error):
+            if act == "open":
+                next(steps := block())
+                waiting.append((steps, set()))
+            elif act == "write":
+                write(db, step)
+                waiting[place][1].add(step)
+            else:
+                steps, rows = waiting.pop(place)
+                ENDS[act](steps)
+                well |= rows if act == "spent" else set()
+    for steps, _ in waiting:
+        throw(steps)
+    return well
+
+
+def test_in_any_order_exactly_the_blocks_that_end_well_are_saved(db, saved):
+    well = set()
+    for seed in range(100):
+        well |= play(db, random.Random(seed), name=100 * seed)
+        assert set(saved()) == well, seed
+    assert well

@@ -56,19 +56,16 @@ def test_nothing_opens_a_database_that_is_no_volume(extension, cluster, name, mo
         fencepost.connect(name, cluster.urls, mode=mode)
 
 
-def test_an_inner_block_is_part_of_the_outer_one(connect):
+def test_an_inner_block_is_refused_and_a_savepoint_takes_its_place(connect):
     db, other = connect(), connect()
     with db:
-        with db:
-            db.execute("UPDATE stock SET count = 1")
-        with suppress(KeyError), db:
-            db.execute("UPDATE stock SET count = 2")
-            raise KeyError
+        db.execute("UPDATE stock SET count = 1")
+        with pytest.raises(sqlite3.ProgrammingError, match="do not nest"), db:
+            pytest.fail("the inner block has begun")
+        for sql in "SAVEPOINT a", "UPDATE stock SET count = 2", "ROLLBACK TO a", "RELEASE a":
+            db.execute(sql)
         assert (oil(db), oil(other)) == (1, 10)
-        with db:
-            db.commit()
-            db.execute("UPDATE stock SET count = 3")
-    assert oil(other) == 3
+    assert oil(other) == 1
 
 
 class OwnCursor(sqlite3.Cursor):

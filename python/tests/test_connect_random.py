@@ -7,7 +7,7 @@ wherever the manual says that is safe. So a lost update lowers `sold`.
 import random
 import sqlite3
 from collections import Counter
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 
 import pytest
 
@@ -21,49 +21,33 @@ INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0);
 CONTROLS = ["BEGIN", "BEGIN IMMEDIATE", "COMMIT", "ROLLBACK", "SAVEPOINT a", "RELEASE a"]
 CONTROLS += ["ROLLBACK TO a"]
 UNDONE = "the transaction of this `with connection:` block was rolled back"
+NESTED = "they do not nest"
 
 
 class File(sqlite3.Connection):
     """A local file with the manual's blocks."""
 
-    is_undone = False
-
-    def __init__(self, *arguments, **named):
-        super().__init__(*arguments, **named)
-        self.blocks = []
+    is_undone = is_in_block = False
 
     def __enter__(self):
-        self.blocks.append(bool(self.blocks) and self.in_transaction)
-        if self.blocks[-1]:
-            self.execute("SAVEPOINT block")
-        elif not self.in_transaction:
+        if not self.in_transaction:
             self.execute("BEGIN IMMEDIATE")
+        self.is_in_block = True
 
     def __exit__(self, kind, *_):
-        is_inner = self.blocks.pop()
-        if self.is_undone:
-            self.is_undone = is_inner
-            if not kind:
-                raise sqlite3.OperationalError(UNDONE)
-            return
-        if is_inner:
-            with suppress(sqlite3.OperationalError):
-                if kind:
-                    self.execute("ROLLBACK TO block")
-                self.execute("RELEASE block")
-                return
-        self.is_undone = is_inner
+        is_undone, self.is_undone, self.is_in_block = self.is_undone, False, False
         try:
+            if is_undone and not kind:
+                raise sqlite3.OperationalError(UNDONE)
             if not kind:
                 self.commit()
-                self.is_undone = False
         finally:
             self.rollback()
-        if not self.is_undone:
-            self.blocks = [False] * len(self.blocks)
 
     def take(self, what, action, *, is_script):
         """Does one step of the program, and gives its outcome."""
+        if what == "with" and self.is_in_block:
+            return NESTED
         if what.startswith("end of with"):
             return outcome(action, self)
         if self.is_undone and what != "rollback":
@@ -73,12 +57,9 @@ class File(sqlite3.Connection):
         had_transaction = self.in_transaction
         result = outcome(action, self)
         if result == "done" and what.lower() == "rollback":
-            self.is_undone = self.blocks[-1:] == [True]
-        elif had_transaction and not self.in_transaction:
-            if result == "done":
-                self.blocks = [False] * len(self.blocks)
-            else:
-                self.is_undone = bool(self.blocks)
+            self.is_undone = False
+        elif had_transaction and not self.in_transaction and result != "done":
+            self.is_undone = self.is_in_block
         return result
 
 
@@ -86,7 +67,7 @@ def outcome(action, db):
     try:
         action(db)
     except sqlite3.Error as error:
-        return UNDONE if UNDONE in str(error) else str(error)
+        return next((it for it in (UNDONE, NESTED) if it in str(error)), str(error))
     return "done"
 
 
@@ -123,7 +104,7 @@ class Program:
             assert self.may_be_refused
             if is_script:
                 self.model.take("commit", File.commit, is_script=False)
-            self.model.is_undone = bool(self.model.blocks) and self.model.in_transaction
+            self.model.is_undone = self.model.is_in_block and self.model.in_transaction
             self.model.rollback()
             self.held, result = None, "refused"
         else:
@@ -256,4 +237,5 @@ def test_no_write_and_no_update_is_lost(extension, cluster, volume, tmp_path, le
         program = Program(f"{level} {target} {seed}", *pair, rivals, target)
         for _ in range(500):
             program.step()
+        program.leave()
         assert program.outcomes.keys() >= {"done", "refused", "FOREIGN KEY constraint failed"}

@@ -1,9 +1,10 @@
 """An exception at any step of `fencepost.connect`'s own code leaves the connection sound."""
 
+import functools
 import sqlite3
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 from interrupts import Late, interrupts
@@ -14,11 +15,9 @@ MODES = [None, False] if sys.version_info >= (3, 12) else [None]
 
 
 @pytest.fixture
-def connect(request, extension, start_cluster):
+def connect(extension, start_cluster):
     cluster = start_cluster(nodes=1, latency="0")
-    # `close` tells of the loss that an expected failure shows.
-    told = [sqlite3.OperationalError] if request.node.get_closest_marker("xfail") else []
-    with suppress(*told), ExitStack() as stack:
+    with ExitStack() as stack:
 
         def connect(autocommit=None):
             db = fencepost.connect("shop", cluster.urls, check_same_thread=False)
@@ -37,20 +36,40 @@ def books(db):
     return debit
 
 
+def transfer(db):
+    db.execute("UPDATE ledger SET debit = debit + 1")
+    db.execute("UPDATE ledger SET credit = credit + 1")
+
+
 def sell(db):
     with db:
-        db.execute("UPDATE ledger SET debit = debit + 1")
-        with db:
-            db.execute("UPDATE ledger SET credit = credit + 1")
+        transfer(db)
+
+
+def refused():
+    return pytest.raises(sqlite3.ProgrammingError, match="do not nest")
+
+
+def came_before_the_end(error):
+    """Whether it was raised before the first line of `__exit__`, which no code can catch."""
+    code = fencepost.Connection.__exit__.__code__
+    return str(error) == f"at {code.co_filename}:{code.co_firstlineno}"
 
 
 @pytest.mark.parametrize("autocommit", MODES)
 @pytest.mark.parametrize("kind", [Late, KeyboardInterrupt])
-def test_a_block_is_whole_or_absent_and_the_next_is_saved(connect, kind, autocommit):
+@pytest.mark.parametrize("sale", [sell, lambda db: db.transact(transfer)], ids=["with", "transact"])
+def test_a_block_is_whole_or_absent_and_the_next_is_saved(connect, sale, kind, autocommit):
     db, other, sales = connect(autocommit), connect(), 0
     with ThreadPoolExecutor(1) as pool:
         for interrupt in interrupts(kind):
-            has_failed = interrupt(lambda: sell(db))
+            has_failed = interrupt(functools.partial(sale, db))
+            if came_before_the_end(interrupt.error):
+                with refused():
+                    sell(db)
+                with pytest.raises(sqlite3.OperationalError, match="left unfinished"):
+                    db.close()
+                db = connect(autocommit)
             assert autocommit is False or not db.in_transaction
             before, sales = sales, books(other) + 1
             assert sales - before in ((1, 2) if has_failed else (2,))
@@ -61,20 +80,16 @@ def test_a_block_is_whole_or_absent_and_the_next_is_saved(connect, kind, autocom
 
 def test_an_inner_block_that_is_cut_short_never_leaves_half_a_sale(connect):
     def inner():
-        with db:
-            db.execute("UPDATE ledger SET debit = debit + 10")
-            db.execute("UPDATE ledger SET credit = credit + 10")
+        with suppress(sqlite3.ProgrammingError):
+            sell(db)
 
     db, other = connect(), connect()
-    for interrupt in interrupts():
-        before, gains = books(other), (0,)
-        with suppress(sqlite3.OperationalError):
-            with db:
-                db.execute("UPDATE ledger SET debit = debit + 1")
-                has_failed = interrupt(inner)
-                db.execute("UPDATE ledger SET credit = credit + 1")
-            gains = (1, 11) if has_failed else (11,)
-        assert books(other) - before in gains and not db.in_transaction
+    for sales, interrupt in enumerate(interrupts(), 1):
+        with db:
+            db.execute("UPDATE ledger SET debit = debit + 1")
+            interrupt(inner)
+            db.execute("UPDATE ledger SET credit = credit + 1")
+        assert books(other) == sales and not db.in_transaction
 
 
 @pytest.mark.parametrize("kind", [Late, KeyboardInterrupt])
@@ -94,27 +109,23 @@ def test_a_block_may_be_entered_through_a_stack(connect):
     db = connect()
     with ExitStack() as stack:
         stack.enter_context(db)
-        sell(db)
+        transfer(db)
         assert books(connect()) == 0
     assert books(connect()) == 1
 
 
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_a_stack_that_is_dropped_loses_nothing_in_silence(connect, is_nested):
-    """It was either cut short, or has handed the block on. A later block cannot tell which."""
+def test_a_stack_that_is_dropped_loses_nothing_in_silence(connect):
     db = connect()
     with ExitStack() as stack:
         stack.enter_context(db)
         db.execute("UPDATE ledger SET debit = debit + 1")
         stack.pop_all()
-    if is_nested:
-        with pytest.raises(sqlite3.OperationalError, match="was dropped"):
-            sell(db)
+    with refused():
+        sell(db)
     db.execute("UPDATE ledger SET credit = credit + 1")
-    with pytest.raises(sqlite3.OperationalError) if is_nested else nullcontext():
-        db.__exit__(None, None, None)
+    db.__exit__(None, None, None)
     sell(db)
-    assert books(connect()) == (1 if is_nested else 2)
+    assert books(connect()) == 2
 
 
 def test_a_block_that_never_began_makes_the_guard_forget_no_read(connect):
@@ -132,25 +143,6 @@ def test_a_block_that_never_began_makes_the_guard_forget_no_read(connect):
                 sell(db)
 
 
-def test_a_wrapper_that_is_cut_short_loses_no_later_sale_in_silence(connect):
-    @contextmanager
-    def transaction():
-        with db:
-            yield
-
-    db, wrapper = connect(), transaction()
-    # As when a handler raises before the first line of its `__exit__`, and a traceback keeps it.
-    wrapper.__enter__()
-    sell(db)
-    with pytest.raises(sqlite3.OperationalError, match="rolled back"):
-        wrapper.gen.close()
-    with pytest.raises(sqlite3.OperationalError, match="rolled back"):
-        sell(db)
-    sell(db)
-    assert books(connect()) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its generator is still in the block")
 def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
     @contextmanager
     def transaction():
@@ -160,6 +152,8 @@ def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
     db, wrapper = connect(), transaction()
     # As when a handler raises before the first line of its `__exit__`, and a traceback keeps it.
     wrapper.__enter__()
-    sell(db)
+    with refused():
+        sell(db)
     del wrapper
+    sell(db)
     assert books(connect()) == 1

@@ -254,6 +254,8 @@ def test_nor_does_one_during_the_block_of_another_thread(tip, answer):
         tip.before(db.__enter__)
         with fails("SQLITE_BUSY_SNAPSHOT"):
             ANSWERS[answer][0](db)
+        with pytest.raises(sqlite3.OperationalError):
+            db.__exit__(None, None, None)
 
 
 def test_nor_does_a_write_that_changes_nothing_but_what_its_trigger_does(tip):

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeVar
 
-from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, assigns, quoted, verb
+from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, CONTROLS, assigns, quoted, verb
 
 _EFFECTS = "fencepost_effects"
 _TEMP = 1
@@ -63,6 +63,12 @@ class Statement:
     def defines(self) -> bool:
         """Whether it changes the schema, or one of the application's numbers in the header."""
         return self.verb in CHANGES_SCHEMA or (self.verb == "PRAGMA" and bool(self.effects.sets))
+
+    @property
+    def may_write(self) -> bool:
+        if self.verb == "PRAGMA":
+            return bool(self.effects.writes) or self.effects.writes_other
+        return self.verb not in (*ASKS, *CONTROLS)
 
     @property
     def asks(self) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import inspect
 import itertools
 import re
 import sqlite3
@@ -13,12 +14,12 @@ from weakref import WeakSet
 
 from ._asking import Statement
 from ._blobs import Blob, ReadBlob
-from ._blocks import Block, Blocks, Exit, Writes
+from ._blocks import Block, Blocks
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
 from ._guard import Guard, StaleError
-from ._statements import quoted, split
+from ._statements import ends_transaction, quoted, split
 
 _ABORT_ROLLBACK = 516
 _BUSY = 5
@@ -32,10 +33,10 @@ if sys.version_info >= (3, 12):
 _BEGIN_UNSAVED = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved"
 _COMMIT_FAILURES = ("disk I/O error", "database is locked", "database or disk is full")
 _COMMITS = ("COMMIT", "END", "RELEASE")
-_SAVEPOINT = "fencepost_block"
 _SERIALS = itertools.count()
 # No script makes a temporary table without this word.
 _TEMP = re.compile(r"\btemp(orary)?\b", re.I)
+_TRIES = 10
 
 T = TypeVar("T")
 
@@ -44,14 +45,15 @@ class Connection(Guard):
     """An `sqlite3` connection that does not lose another writer's update.
 
     `with connection:` is one transaction from its first line, which waits for its turn to write.
+    Blocks do not nest. `transact` is such a block around a function, which it can run again.
     Elsewhere a read sees the latest commits, and a write begins a transaction for `commit` to end.
     However a transaction begins, its first write fails if the volume has changed since a read that
     came between it and the last transaction. `CREATE TEMP TABLE ... AS`, `backup` and `serialize`
     count as such reads. A query of no table does not, and `PRAGMA user_version` or `application_id`
     counts only if that number changes. A change of those numbers or of the schema is a write.
 
-    `rollback` in an inner block fails the outer one. In the outermost, it starts afresh. With
-    `autocommit=False`, the end of a transaction fetches unfinished cursors and blobs into memory.
+    After `commit` or `rollback` in a block, the block starts afresh. With `autocommit=False`, the
+    end of a transaction fetches unfinished cursors and blobs into memory.
 
     If the URI has `unsaved=1`, a transaction may read commits that are not in the bucket yet. The
     end of a block, `commit`, `rollback` and `close` wait for them, and raise if they are lost.
@@ -62,19 +64,20 @@ class Connection(Guard):
 
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
-        self._owner = Blocks()
-        # For each open `with` block, whether it is a savepoint in the one around it.
-        self._blocks: list[bool] = []
-        # Whether the blocks have a transaction that the program has not ended.
+        self._blocks = Blocks()
+        # Whether the open block has begun, and has not reached its end.
+        self._is_in_block = False
+        # Whether it has a transaction that the program has not ended.
         self._is_held = False
-        # Whether it was rolled back under them. They then save nothing more.
+        # Whether that was rolled back under it. It then saves nothing more.
         self._is_undone = False
         # The error of a commit that ended its transaction, until the program starts afresh.
         self._failed_commit: sqlite3.Error | None = None
         # The script that began with that commit.
         self._failed_script: str | None = None
         self._keys = ForeignKeys()
-        self._writes = Writes()
+        # Whether the open transaction has run anything that may write.
+        self._has_written = False
         # Whether a generator has undone writes, and the program may not have heard of it.
         self._is_untold = False
         self._written_blobs: WeakSet[Blob] = WeakSet()
@@ -86,50 +89,47 @@ class Connection(Guard):
             self.commit()
             super().__setattr__(name, value)
             if not self.in_transaction:
-                self._let_go()
+                self._hold()
 
     def __enter__(self) -> "Connection":
-        block = Block.entering(self._end_left_blocks)
-        self._end_left_blocks()
-        self._refuse_in_dropped_block()
-        self._tell()
+        block = Block()
         try:
-            self._owner.enter(block)
-            block.is_outermost = not self._blocks
-            self._begin_block()
-            block.has_begun = True
-        except sqlite3.Error:
-            self._owner.leave(block)
-            raise
+            self._enter(block)
         except BaseException:
-            block.is_cut_short = True
-            self._end_left_blocks()
+            self._drop(block, keeps_reads=True)
             raise
         return self
 
-    @Exit
-    def __exit__(self, *exception: Any, own: Block) -> Literal[False]:
-        self._end_left_blocks()
-        block = self._owner.ending(own)
-        if block is None:
-            self._end("rollback")
-            raise _undone()
-        failure = exception[1]
-        # As it stops, asyncio cancels the task that was to close a generator.
-        if isinstance(failure, asyncio.CancelledError) and not self._owner.is_caller():
-            failure = GeneratorExit()
+    def __exit__(self, kind: object, failure: BaseException | None, _: object) -> Literal[False]:
+        # No call comes before the `try`, since a signal's handler may raise at any call.
+        block = self._blocks.line[0]
         try:
-            with self._lock:
-                self._leave_block(block, failure)
-        except sqlite3.Error:
-            self._owner.leave(block)
-            raise
+            # As it stops, asyncio cancels the task that was to close a generator.
+            if isinstance(failure, asyncio.CancelledError) and not self._blocks.is_caller():
+                failure = GeneratorExit()
+            self._exit(block, failure)
         except BaseException:
-            block.is_cut_short = True
-            self._end_left_blocks()
+            self._drop(block)
             raise
-        self._owner.leave(block)
         return False
+
+    def transact(self, function: Callable[["Connection"], T]) -> T:
+        """Runs `function(connection)` as one transaction, and gives its result once that is saved.
+
+        If the transaction loses its turn, nothing is saved, and the function runs again, up to 10
+        times in all. So it must have no other effects, and may not commit or roll back. Any other
+        error is raised. So is the refusal of a write after a stale read from before this call.
+        """
+        earlier_reads = set(self._unchecked)
+        for _ in range(_TRIES - 1):
+            try:
+                return self._try(function)
+            except sqlite3.OperationalError as error:
+                if not _is_lost_turn(error):
+                    raise
+            # The function may still use them.
+            self._unchecked |= earlier_reads
+        return self._try(function)
 
     def cursor(self, factory: Any = Cursor) -> Any:
         cursor = super().cursor(guarded(factory) if isinstance(factory, type) else factory)
@@ -192,22 +192,23 @@ class Connection(Guard):
 
     def commit(self) -> None:
         had_transaction = self.in_transaction
+        self._blocks.check_early_end()
         self._tell()
         self._refuse_repeat()
         self._call(self._commit, Statement(self, "COMMIT"))
         # With `autocommit=False`, the next one has begun already.
         if had_transaction:
-            self._end_reads(goes_on=bool(self._blocks))
+            self._end_reads(goes_on=self._is_in_block)
         else:
             self._confirm()
 
     def rollback(self) -> None:
-        self._end_left_blocks()
-        self._failed_commit = None
-        self._end_reads(goes_on=False)
-        if getattr(self, "autocommit", None) is not True or not self.in_transaction:
-            with self._lock:
-                self._give_up()
+        with self._lock:
+            self._blocks.check_early_end()
+            self._failed_commit = None
+            self._end_reads(goes_on=False)
+            if getattr(self, "autocommit", None) is not True or not self.in_transaction:
+                self._is_held = self._is_undone = False
                 self._end("rollback")
                 self._hold()
         self._confirm()
@@ -215,81 +216,105 @@ class Connection(Guard):
     def close(self) -> None:
         try:
             with suppress(sqlite3.Error):
+                self._is_untold |= self._is_in_block and self._has_writes()
                 super().rollback()
                 for blob in list(self._written_blobs):
                     blob._blob.close()
             self._confirm()
-            self._is_untold |= bool(self._writes.finished) and self._owner.has_statement()
-            self._writes = Writes()
             self._tell()
         finally:
             super().close()
 
     def _begin(self) -> None:
-        if not (self._blocks_read_unsaved and self._owner.is_caller()):
+        if not (self._blocks_read_unsaved and self._blocks.is_caller()):
             return super()._begin()
         self._catch_up()
         self._run(_BEGIN_UNSAVED)
 
-    def _begin_block(self) -> None:
-        if self._was_undone():
+    def _try(self, function: Callable[["Connection"], T]) -> T:
+        block, has_begun = Block(may_repeat=True), False
+        try:
+            self._enter(block)
+            try:
+                has_begun = True
+                result = function(self)
+                _refuse_unfinished(result)
+            except BaseException as failure:
+                self._exit(block, failure)
+                raise
+            self._exit(block, None)
+        except BaseException:
+            self._drop(block, keeps_reads=not has_begun)
+            raise
+        return result
+
+    def _enter(self, block: Block) -> None:
+        self._blocks.enter(block)
+        with self._lock:
+            self._tell()
+            if block.may_repeat and self._has_writes():
+                raise sqlite3.ProgrammingError(
+                    "`transact` could not repeat the writes of the transaction that is open; "
+                    "commit or roll back first"
+                )
+            try:
+                if not self.in_transaction:
+                    self._begin_early()
+                self._is_in_block = True
+                self._hold()
+            except BaseException:
+                self._is_in_block = self._is_held = False
+                if self.in_transaction and not self._has_written:
+                    self._end("rollback")
+                raise
+
+    def _exit(self, block: Block, failure: BaseException | None) -> None:
+        with self._lock:
+            # A generator is closed by an exception that nobody sees. A write that the program made
+            # while it waited looks like its own, so the program must hear that this is undone.
+            is_abandoned = isinstance(failure, GeneratorExit) and self._has_writes()
+            self._is_untold |= is_abandoned
+            if failure is None and not self._was_undone():
+                self._call(self._commit_block, Statement(self, "COMMIT"))
+                self._is_in_block = self._is_held = False
+                self._end_reads(goes_on=False)
+                return self._blocks.leave(block)
+            self._drop(block)
+            try:
+                self._confirm()
+            except sqlite3.OperationalError as loss:
+                if isinstance(failure, INTERRUPTS):
+                    raise failure from loss
+                raise
+        if is_abandoned:
+            raise _abandoned()
+        if failure is None:
             raise _undone()
-        is_inner = bool(self._blocks) and self.in_transaction
-        if is_inner:
-            self._run(f"SAVEPOINT {_SAVEPOINT}")
-        elif not self.in_transaction:
-            self._begin_early()
-        self._blocks.append(is_inner)
-        self._hold()
+
+    def _drop(self, block: Block, *, keeps_reads: bool = False) -> None:
+        """Rolls the block back and ends it, at whichever step an exception has left it."""
+        try:
+            if self._is_in_block and self._blocks.line[:1] == [block]:
+                with self._lock:
+                    self._end("rollback")
+                    self._end_reads(goes_on=keeps_reads)
+        finally:
+            if self._blocks.line[:1] == [block]:
+                self._is_in_block = self._is_held = self._is_undone = False
+            self._blocks.leave(block)
+
+    def _has_writes(self) -> bool:
+        return self._has_written and self.in_transaction
 
     def _begin_early(self) -> None:
         self._call(self._begin, Statement(self, "BEGIN"))
         self._keys.is_early = getattr(self, "autocommit", None) is not False
 
     def _run_between(self, pragma: str) -> None:
-        """Ends the blocks' transaction, which has written nothing, and begins it again."""
-        blocks = self._blocks[:]
+        """Ends the block's transaction, which has written nothing, and begins it again."""
         self._call(lambda: self._run("COMMIT"), Statement(self, "COMMIT"))
         self._run(pragma)
         self._begin_early()
-        for _ in filter(None, blocks):
-            self._run(f"SAVEPOINT {_SAVEPOINT}")
-        self._blocks[:] = blocks
-
-    def _leave_block(self, block: Block, failure: BaseException | None) -> None:
-        """A generator's block can end before later ones, or by an exception that nobody sees.
-
-        A write that was made while it waited looks like its own. So all are undone then, aloud.
-        """
-        later = self._owner.count_inside(block)
-        depth, is_unseen = len(self._blocks) - later, isinstance(failure, GeneratorExit)
-        is_savepoint = self._blocks[depth - 1]
-        has_writes = self.in_transaction and self._writes.has_any(depth if is_savepoint else 0)
-        spoils = has_writes and (later > 0 or is_unseen)
-        if spoils or (later and self._was_undone()):
-            self._is_untold |= spoils
-            self._is_undone = True
-            # Each must fail now, and none may start afresh.
-            self._blocks[:] = [True] * len(self._blocks)
-        elif later:
-            return self._hand_over(depth, failure)
-        is_told = failure is None or getattr(failure, "sqlite_errorcode", 0) == _ABORT_ROLLBACK
-        # An exception that leaves the outermost block would have undone everything anyway.
-        is_told |= block.is_outermost and not later and not is_unseen
-        if self._was_undone() and is_told:
-            self._is_untold = False
-        self._writes.end(len(self._blocks), is_kept=failure is None)
-        self._end_block(failure, _abandoned if spoils else _undone)
-        if spoils and is_unseen and not self._blocks:
-            raise _abandoned()
-
-    def _hand_over(self, depth: int, failure: BaseException | None) -> None:
-        """With no write since the block began, its savepoint and the later ones are alike."""
-        if self._blocks.pop(depth - 1):
-            self._end_savepoint(undo=False)
-        self._blocks[0] = False
-        if not isinstance(failure, INTERRUPTS):
-            self._confirm()
 
     def _tell(self) -> None:
         """Writes that came after the undone ones may belong with them, so they go too."""
@@ -298,75 +323,17 @@ class Connection(Guard):
         with self._lock:
             if self.in_transaction:
                 self._run("ROLLBACK")
-                self._end_reads(goes_on=bool(self._blocks))
-                self._writes = Writes()
+                self._end_reads(goes_on=False)
             self._failed_commit, self._failed_script = _abandoned(), None
             self._is_untold = False
         raise _abandoned()
-
-    def _end_block(self, failure: BaseException | None, why: Callable[[], sqlite3.Error]) -> None:
-        is_undone, is_inner = self._was_undone(), self._blocks.pop()
-        if is_inner and not is_undone and self._end_savepoint(undo=failure is not None):
-            return
-        self._end_reads(goes_on=bool(self._blocks))
-        self._is_held = self._is_undone = False
-        try:
-            if failure is None and not is_undone:
-                self._call(self._commit_block, Statement(self, "COMMIT"))
-                self._let_go()
-                is_inner = False
-                return
-            self._end("rollback")
-        finally:
-            # An inner block that found no savepoint has undone the outer one's work too.
-            self._is_undone = is_inner and bool(self._blocks)
-            self._hold()
-        try:
-            self._confirm()
-        except sqlite3.OperationalError as loss:
-            if isinstance(failure, INTERRUPTS):
-                raise failure from loss
-            raise
-        if failure is None:
-            raise why()
-
-    def _end_left_blocks(self) -> None:
-        """Rolls back if an exception has cut a block's start or end short, at whichever step."""
-        for block in self._owner.left():
-            with self._lock:
-                if (others := self._owner.open_beside(block)) is not None:
-                    self._end("rollback")
-                    self._end_reads(goes_on=others > 0 or not block.has_begun)
-                    del self._blocks[others:]
-                    self._is_held, self._is_undone = False, others > 0
-                self._owner.leave(block)
-
-    def _refuse_in_dropped_block(self) -> None:
-        if (dropped := self._owner.dropped()) and self._owner.is_caller():
-            for block in dropped:
-                block.is_cut_short = True
-            self._end_left_blocks()
-            raise _aborted(
-                "the ExitStack of an open `with connection:` block was dropped, so that block is "
-                "rolled back; keep what `pop_all()` returns until the block has ended"
-            )
 
     def _end_reads(self, *, goes_on: bool) -> None:
         super()._end_reads(goes_on=goes_on)
         self._keys = ForeignKeys(due=self._keys.due)
 
     def _hold(self) -> None:
-        self._is_held = bool(self._blocks) and self.in_transaction
-
-    def _let_go(self) -> None:
-        """The program has ended the transaction, and so the savepoints of all blocks."""
-        self._blocks[:] = [False] * len(self._blocks)
-        self._writes = Writes()
-        self._hold()
-
-    def _give_up(self) -> None:
-        """The program rolls back. An inner block does not speak for the one around it."""
-        self._is_held, self._is_undone = False, self._blocks[-1:] == [True]
+        self._is_held = self._is_in_block and self.in_transaction
 
     def _was_undone(self) -> bool:
         """Any call into SQLite may roll back, even the closing of a blob."""
@@ -377,22 +344,12 @@ class Connection(Guard):
 
     def _commit(self) -> None:
         with self._lock:
+            self._blocks.check_early_end()
             super().commit()
             self._renew("COMMIT")
             if getattr(self, "autocommit", None) is not True:
-                self._let_go()
-
-    def _end_savepoint(self, undo: bool) -> bool:
-        """Returns whether it was still there: the block may have ended the whole transaction."""
-        try:
-            if undo:
-                self._run(f"ROLLBACK TO {_SAVEPOINT}")
-            self._run(f"RELEASE {_SAVEPOINT}")
-        except sqlite3.OperationalError as error:
-            if "no such savepoint" not in str(error):
-                raise
-            return False
-        return True
+                self._has_written = False
+                self._hold()
 
     def _commit_block(self) -> None:
         if not self.in_transaction:
@@ -413,16 +370,17 @@ class Connection(Guard):
                 self._renew(how.upper())
         elif self.in_transaction:
             self._run(how.upper())
-        self._writes = Writes()
+        self._has_written = False
 
     def _refuse_repeat(self, script: str | None = None) -> None:
         """With no transaction left, a commit that has failed would succeed the second time."""
         is_repeat = script in (None, self._failed_script) and not self.in_transaction
-        if self._failed_commit and is_repeat and not self._blocks:
+        if self._failed_commit and is_repeat and not self._is_in_block:
             raise _not_again(self._failed_commit)
 
     def _start_script(self, script: str) -> bool:
         """Commits, if `executescript` would. Returns whether it has reads to check or remember."""
+        self._blocks.check_early_end()
         if getattr(self, "autocommit", None) is False:
             self._resume()
         else:
@@ -433,7 +391,7 @@ class Connection(Guard):
                     self._failed_commit, self._failed_script = error, script
                 raise
             self._end_reads(goes_on=True)
-            self._writes.own.add(len(self._blocks))
+        self._has_written = True
         self._catch_up()
         return bool(self._pending() or _TEMP.search(script))
 
@@ -450,9 +408,13 @@ class Connection(Guard):
         for sql in split(script):
             self._apply(Statement(self, sql), functools.partial(run, sql), in_script=True)
 
+    def _apply(self, statement: Statement, run: Callable[[], T], *, in_script: bool = False) -> T:
+        if ends_transaction(statement.sql):
+            self._blocks.check_early_end()
+        return super()._apply(statement, run, in_script=in_script)
+
     def _call(self, work: Callable[[], T], statement: Statement | None = None) -> T:
         """Does whatever may write or end a transaction."""
-        self._end_left_blocks()
         statement = statement or Statement(self, "")
         if self._was_undone() and not statement.asks:
             raise _undone()
@@ -461,22 +423,21 @@ class Connection(Guard):
             self._end_reads(goes_on=False)
         try:
             if not had_transaction:
-                self._writes = Writes()
+                self._has_written = False
                 self._keys.catch_up(self)
             elif self._keys.needs_new_transaction(self, statement):
                 self._run_between(statement.sql)
             if not statement.asks and statement.verb not in _COMMITS:
                 self._failed_commit = None
-                if statement.verb != "BEGIN":
-                    self._writes.own.add(len(self._blocks))
+                self._has_written |= statement.may_write
             result = work()
             if statement.changes_rows:
                 self._confirm_rows()
             if had_transaction and not self.in_transaction:
                 if statement.verb == "ROLLBACK":
-                    self._give_up()
+                    self._is_undone = False
                 if not self._is_undone and not statement.asks and not statement.changes_rows:
-                    self._let_go()
+                    self._hold()
                 if statement.verb == "ROLLBACK":
                     self._confirm()
             return result
@@ -498,10 +459,10 @@ class Connection(Guard):
             raise
         finally:
             with self._lock:
-                if self._blocks and not self._was_undone():
+                if self._is_in_block and not self._was_undone():
                     self._hold()
             if had_transaction and not self.in_transaction:
-                self._end_reads(goes_on=bool(self._blocks))
+                self._end_reads(goes_on=self._is_in_block)
 
     def _end_failed_release(self, error: sqlite3.DatabaseError) -> None:
         """If its commit fails, SQLite rolls back, but stays in a transaction that nobody ends."""
@@ -520,7 +481,7 @@ class Connection(Guard):
 
     def _confirm_rows(self) -> None:
         """Waits for what another thread's block sees, as its end tells the caller nothing."""
-        if self._blocks_read_unsaved and self.in_transaction and self._owner.is_another():
+        if self._blocks_read_unsaved and self.in_transaction and self._blocks.is_another():
             self._confirm()
 
     def _confirm(self) -> None:
@@ -552,15 +513,28 @@ def _aborted(message: str) -> sqlite3.OperationalError:
 def _undone() -> sqlite3.OperationalError:
     return _aborted(
         "the transaction of this `with connection:` block was rolled back, so the block saves "
-        "nothing more; run the outermost block again, or call `rollback()` in it to start afresh"
+        "nothing more; run the block again, or call `rollback()` in it to start afresh"
     )
 
 
 def _abandoned() -> sqlite3.OperationalError:
     return _aborted(
-        "a `with connection:` block was left unfinished or ended out of order, so the whole "
-        "transaction was rolled back, even blocks that had ended; do not `yield` inside a block"
+        "a `with connection:` block was left unfinished, so its transaction was rolled back, with "
+        "all that was written since it began; do not `yield` or `close()` inside a block"
     )
+
+
+def _is_lost_turn(error: sqlite3.OperationalError) -> bool:
+    # Python 3.10 tells no code.
+    is_snapshot = getattr(error, "sqlite_errorcode", _BUSY_SNAPSHOT) == _BUSY_SNAPSHOT
+    is_locked = str(error).startswith("database is locked")
+    return is_snapshot and is_locked and error.args != _refusal().args
+
+
+def _refuse_unfinished(result: object) -> None:
+    """The body of such a function would run after the commit."""
+    if inspect.isgenerator(result) or inspect.isawaitable(result) or inspect.isasyncgen(result):
+        raise TypeError("`transact` needs a plain function, and no generator or coroutine")
 
 
 def _not_again(failure: sqlite3.Error) -> sqlite3.Error:

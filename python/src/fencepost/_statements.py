@@ -13,6 +13,7 @@ _SEMICOLON = re.compile(rf"{_COMMENT}|{_QUOTED}|(;)", re.DOTALL)
 CHANGES_ROWS = ("INSERT", "UPDATE", "DELETE", "REPLACE")
 CHANGES_SCHEMA = ("CREATE", "DROP", "ALTER")
 ASKS = ("SELECT", "VALUES")
+CONTROLS = ("BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE")
 
 
 def verb(sql: str) -> str:
@@ -30,6 +31,11 @@ def verb(sql: str) -> str:
 
 def drops_table(sql: str) -> bool:
     return list(islice(_tokens(sql), 2)) == ["DROP", "TABLE"]
+
+
+def ends_transaction(sql: str) -> bool:
+    first, *rest = list(islice(_tokens(sql), 4)) or [""]
+    return first in ("COMMIT", "END") or (first == "ROLLBACK" and "TO" not in rest)
 
 
 def last_name(sql: str) -> str:
