@@ -1,10 +1,11 @@
 //! The options that every client command shares, and how such a command ends.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use clap::builder::BoolishValueParser;
 use fencepost::{Client, Options};
-use reqwest::{Certificate, header::AUTHORIZATION};
+use fencepost_sql_client::Nodes;
+pub use fencepost_sql_client::{Refusal, error_code};
 
 use super::output::{json_text, printable, remark, unless_pipe_closed};
 
@@ -13,17 +14,6 @@ const EXIT_UNKNOWN: i32 = 3;
 /// The error's name and the exit code if SQL has run to its end, and its results cannot be printed.
 pub const OUTPUT_LOST: &str = "output_lost";
 const EXIT_OUTPUT_LOST: i32 = 4;
-
-/// A machine that is off neither accepts a connection nor refuses it.
-pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
-
-/// An error of the HTTP face.
-#[derive(Debug, thiserror::Error)]
-#[error("{message}")]
-pub struct Refusal {
-    pub code: String,
-    pub message: String,
-}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -58,23 +48,22 @@ impl Connect {
     }
 
     pub fn client(&self) -> fencepost::Result<Client> {
-        let (token, ca_file) = (self.token.clone(), self.ca_file.clone());
-        let options = Options { token, ca_file, timeout: Duration::from_secs(self.timeout) };
-        Client::with_options(&self.urls()?.join(","), options).map(Client::waiting_for_start)
+        Client::with_options(&self.urls()?.join(","), self.options()).map(Client::waiting_for_start)
     }
 
     /// A client for the HTTP face, with the token and the certificates.
     pub fn http(&self, patience: Duration) -> anyhow::Result<reqwest::Client> {
-        let mut http = reqwest::Client::builder()
-            .no_proxy()
-            .timeout(patience)
-            .connect_timeout(CONNECT_TIME_MAX);
-        if let Some(path) = &self.ca_file {
-            http = http.tls_certs_only(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
-        }
-        let bearer = self.token.iter().map(|token| format!("Bearer {}", token.trim()).parse());
-        let headers = bearer.map(|bearer| bearer.map(|bearer| (AUTHORIZATION, bearer)));
-        Ok(http.default_headers(headers.collect::<Result<_, _>>()?).build()?)
+        fencepost_sql_client::http_client(&self.options(), patience)
+    }
+
+    /// The nodes, for SQL over HTTP.
+    pub fn nodes(&self) -> anyhow::Result<Arc<Nodes>> {
+        Nodes::new(&self.node.join(","), &self.options())
+    }
+
+    fn options(&self) -> Options {
+        let (token, ca_file) = (self.token.clone(), self.ca_file.clone());
+        Options { token, ca_file, timeout: Duration::from_secs(self.timeout) }
     }
 
     /// Runs a command. If it fails, this reports why and ends the process.
@@ -109,11 +98,4 @@ pub fn report(error: &anyhow::Error, as_json: bool) {
     } else {
         remark(format_args!("Error: {}", printable(&message)));
     }
-}
-
-/// The name of the error's kind, as in the HTTP face.
-pub fn error_code(error: &anyhow::Error) -> &str {
-    let of_client = error.downcast_ref::<fencepost::Error>().map(|error| error.kind().code());
-    let of_http = error.downcast_ref::<Refusal>().map(|refusal| refusal.code.as_str());
-    of_client.or(of_http).unwrap_or("invalid")
 }

@@ -7,12 +7,11 @@ use fencepost::{At, Client, Follow, Head, VolumeName};
 use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
+use fencepost_sql_client::{Splitter, Stream, may_pass, of_a_read};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use serde_json::json;
 
 use super::print::{as_json, as_text, distinct};
-use super::stream::{Nodes, Stream, may_pass, of_a_read};
-use super::text::Splitter;
 use crate::commands::connect::{Connect, Refusal, error_code};
 use crate::commands::output::{Output, json_text, printable, remark};
 
@@ -40,7 +39,7 @@ pub async fn ask(
     ensure!(!volumes.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
     // A shard's volumes lie side by side in the bucket, so one node reads them at one time.
     volumes.sort_by_key(|(volume, _)| volume.shard());
-    let (nodes, mut count) = (Nodes::new(connect)?.each_first(), volumes.len());
+    let (nodes, mut count) = (connect.nodes()?.each_first(), volumes.len());
     let ask = |(volume, head): (VolumeName, Head)| {
         let nodes = Arc::clone(&nodes[volume.shard().index() % nodes.len()]);
         let (client, name, sql) = (client.clone(), volume.clone(), sql.clone());

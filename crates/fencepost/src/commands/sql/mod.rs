@@ -5,18 +5,16 @@ mod print;
 mod rebuilds;
 mod script;
 mod shell;
-pub mod stream;
-pub mod text;
 
 use std::io::{self, IsTerminal};
 
 use fencepost::{At, VolumeName};
+use fencepost_sql_client::Stream;
 
 use super::client::When;
 use super::connect::Connect;
 use super::{output::Output, values};
 use shell::Shell;
-use stream::{Nodes, Stream};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,7 +43,7 @@ pub fn run(Args { volume, sql, prefix, when, connect }: Args) -> anyhow::Result<
             At::Head => At::Head,
             past => At::Lsn(client.snapshot(volume.as_str(), past).await?.head().lsn),
         };
-        let stream = Stream::new(Nodes::new(&connect)?, volume).at(at);
+        let stream = Stream::new(connect.nodes()?, volume).at(at);
         let is_interactive = sql.is_none() && io::stdin().is_terminal();
         let shell = Shell::new(stream, Output::new(connect.json), is_interactive);
         match &sql {

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::{Nesting, alters};
+use fencepost_sql_client::{Stream, may_pass};
 
 use super::print::print;
 use super::rebuilds::may_start_rebuild;
-use super::stream::{Stream, may_pass};
 use crate::commands::connect::{Refusal, error_code};
 use crate::commands::output::Output;
 

@@ -4,11 +4,10 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_sql_client::{Splitter, Stream, is_needless_in_a_dump};
 
 use super::rebuilds::Rebuilds;
 use super::script::{ABORTED, Script, Statement, is_note};
-use super::stream::Stream;
-use super::text::{Splitter, is_needless_in_a_dump};
 use crate::commands::connect::{OUTPUT_LOST, Refusal};
 use crate::commands::output::{Output, printable, remark};
 

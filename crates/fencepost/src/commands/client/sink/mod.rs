@@ -1,38 +1,20 @@
-//! `fencepost sink`: writes rows to Parquet files, each row once, or [streams](stream) them.
+//! `fencepost sink`: writes rows to Parquet files, or sends them to Kafka or a web hook.
 
-mod audit;
-mod backfill;
-mod batch;
-mod bucket;
-mod checkpoint;
-mod columns;
-mod folder;
-mod goal;
-mod run;
-mod selection;
+mod notices;
 pub mod skip;
-mod stream;
-mod table;
-mod target;
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::builder::BoolishValueParser;
-use fencepost::{Client, ErrorKind, Feed, Follow, HUNG_AFTER, Lease, Lsn, Share, VolumeName};
+use fencepost::{Client, HUNG_AFTER, VolumeName};
+use fencepost_sink::{Codec, Login, Mechanism, Settings, StreamSettings};
 use futures::FutureExt;
-use tokio::time::sleep;
+use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use self::checkpoint::{Role, Wish};
-use self::{run::Sink, selection::Selection, target::Target};
-use super::follow::{bear, warn};
 use super::{Run, interruption};
-use crate::commands::output::Output;
-use crate::commands::values;
-
-/// The wait after no node answered at the start, or after the bucket failed.
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+use crate::commands::{output::Output, values};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +57,29 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ROLE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     role_credentials: bool,
     #[command(flatten)]
-    stream: stream::Options,
+    stream: StreamArgs,
+}
+
+#[derive(clap::Args)]
+struct StreamArgs {
+    /// The authorities to trust for the target, in PEM. By default, the system's.
+    #[arg(long, env = "FENCEPOST_TARGET_CA_FILE", value_name = "FILE")]
+    target_ca_file: Option<PathBuf>,
+    /// Logs in to Kafka with this mechanism.
+    #[arg(long, env = "FENCEPOST_SASL", ignore_case = true, requires_all = ["sasl_user", "sasl_password"])]
+    sasl: Option<Mechanism>,
+    /// The user for --sasl.
+    #[arg(long, env = "FENCEPOST_SASL_USER", value_name = "NAME", requires = "sasl")]
+    sasl_user: Option<String>,
+    /// Its password. Prefer the variable, as an option shows in the process list.
+    #[arg(long, env = "FENCEPOST_SASL_PASSWORD", hide_env_values = true, requires = "sasl")]
+    sasl_password: Option<String>,
+    /// How rows for Kafka are compressed. By default, with Zstandard.
+    #[arg(long, env = "FENCEPOST_COMPRESSION", ignore_case = true, value_name = "CODEC")]
+    compression: Option<Codec>,
+    /// The Authorization header for a web hook, such as "Bearer SECRET". Prefer the variable.
+    #[arg(long, env = "FENCEPOST_AUTHORIZATION", value_name = "TEXT", hide_env_values = true)]
+    authorization: Option<String>,
 }
 
 fn seconds(text: &str) -> Result<Duration, &'static str> {
@@ -85,98 +89,45 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
 
 impl Run for Args {
     async fn run(self, client: &Client, out: &mut Output) -> Result<()> {
-        let interrupted = CancellationToken::new();
-        let give_up = interrupted.child_token();
-        if self.once {
-            give_up.cancel();
-        }
+        notices::print_from_now()?;
+        let (interrupted, is_json) = (CancellationToken::new(), out.json);
         // A task of its own, so that it also ends the wait for a bucket that fails.
         let guard = interrupted.clone().drop_guard();
         tokio::spawn(interruption()?.map(move |()| drop(guard)));
-        if let Some(target) = stream::Target::parse(&self.target.to_string_lossy(), &self.stream)? {
-            return stream::run(&self, target, client, interrupted).await;
-        }
-        let role = if self.worker { Role::Worker } else { Role::Alone };
-        let wish = Wish { tables: Selection::named(&self.table), backfills: !self.start_at_head };
-        let target =
-            Target::open(&self.target, role, Some(wish), self.role_credentials, give_up).await;
-        let target = target.with_context(|| self.cannot_write())?;
-        self.declare(client, &interrupted).await?;
-        let lease = self.join(client, &interrupted).await?;
-        let (args, notes) = (&self, run::Notes::default());
-        let sink = Sink { args, client, out, target, lease: lease.as_ref(), interrupted, notes };
-        let written = sink.run().await;
-        let Some(lease) = lease else { return written };
-        let left = lease.leave().await;
-        written.and(left.map_err(Into::into))
+        let on_rows = |rows| {
+            Output::new(is_json)
+                .receipt(json!({"rows": rows}), format_args!("Rows written: {rows}."));
+        };
+        fencepost_sink::run(&self.into(), client, interrupted, &on_rows).await
     }
 }
 
-impl Args {
-    fn cannot_write(&self) -> String {
-        format!("cannot write to {}", target::shown(&self.target))
-    }
-
-    /// Fails unless the feed can go on after this error, and the sink has time for that.
-    fn bear(&self, error: fencepost::Error) -> fencepost::Result<()> {
-        if self.once { Err(error) } else { bear(error) }
-    }
-
-    /// Has the consumer record the prefix, so that its lag counts the volumes made later. The sink's
-    /// own feeds cannot: they name no consumer, as they start from the target's cursors.
-    async fn declare(&self, client: &Client, interrupted: &CancellationToken) -> Result<()> {
-        let (Some(name), Some(prefix)) = (&self.consumer, &self.prefix) else { return Ok(()) };
-        let of_nothing = Follow::new().consumer(name.as_str()).prefix(prefix).share(Share(0));
-        self.persist(interrupted, || client.follow(of_nothing.clone())).await.map(drop)
-    }
-
-    /// `None` for a sink that is no worker, or that was interrupted first.
-    async fn join(
-        &self,
-        client: &Client,
-        interrupted: &CancellationToken,
-    ) -> Result<Option<Lease>> {
-        let Some(name) = self.consumer.as_ref().filter(|_| self.worker) else { return Ok(None) };
-        let hung_after = Duration::from_secs(self.hung_after);
-        self.persist(interrupted, || client.join(name.as_str(), hung_after)).await
-    }
-
-    /// Calls until a node answers, unless the sink runs once. `None` if it was interrupted first.
-    async fn persist<T, F: Future<Output = fencepost::Result<T>>>(
-        &self,
-        interrupted: &CancellationToken,
-        call: impl Fn() -> F,
-    ) -> Result<Option<T>> {
-        while !interrupted.is_cancelled() {
-            match call().await {
-                Err(error) if error.kind().is_transient() && !self.once => warn(&error),
-                answer => return Ok(Some(answer?)),
-            }
-            sleep(RETRY_AFTER).await;
+impl From<Args> for Settings {
+    fn from(args: Args) -> Self {
+        let StreamArgs {
+            target_ca_file,
+            sasl,
+            sasl_user,
+            sasl_password,
+            compression,
+            authorization,
+        } = args.stream;
+        let login = sasl.zip(sasl_user.zip(sasl_password));
+        let login = login.map(|(mechanism, (user, password))| Login { mechanism, user, password });
+        Self {
+            target: args.target,
+            volumes: args.volume,
+            prefix: args.prefix,
+            tables: args.table,
+            every: args.every,
+            consumer: args.consumer,
+            start_at_head: args.start_at_head,
+            snapshot: args.snapshot,
+            worker: args.worker,
+            hung_after: Duration::from_secs(args.hung_after),
+            once: args.once,
+            role_credentials: args.role_credentials,
+            stream: StreamSettings { target_ca_file, login, compression, authorization },
         }
-        Ok(None)
-    }
-
-    fn takes(&self, volume: &VolumeName) -> bool {
-        let has_prefix = self.prefix.as_ref().is_some_and(|it| volume.as_str().starts_with(it));
-        has_prefix || self.volume.contains(volume)
-    }
-
-    /// A feed whose cursors are the volumes' heads.
-    fn heads(&self) -> Follow {
-        let named =
-            self.volume.iter().fold(Follow::new(), |all, name| all.volume(name.as_str(), None));
-        self.prefix.iter().fold(named, |all, prefix| all.prefix_from_now(prefix))
-    }
-}
-
-/// Starts a feed from now. A lone volume that is deleted starts at its deletion, as among several.
-async fn follow_heads(client: &Client, request: Follow) -> fencepost::Result<Feed> {
-    let feed = client.follow(request).await;
-    match feed.as_ref().map_err(fencepost::Error::kind) {
-        Err(ErrorKind::NoSuchVolume { volume, head }) if *head > Lsn::EMPTY => {
-            client.follow(Follow::new().volume(volume.as_str(), Some(*head))).await
-        }
-        _ => feed,
     }
 }

@@ -1,0 +1,48 @@
+//! Keeps each volume in one of Kafka's partitions, by storing their count with the consumer.
+//!
+//! Readers get partitions in any order, and drop a row that is older than the last of its volume.
+//! So if a volume moved when the topic gained partitions, they would drop rows that they never had.
+
+use std::{convert::Infallible, time::Duration};
+
+use anyhow::{Context, Result};
+use fencepost_client::Client;
+use tokio_util::sync::CancellationToken;
+
+use super::{Settings, Target};
+
+const STORE_GAP: Duration = Duration::from_secs(60);
+
+/// Has the target keep to the consumer's count, and gives that. A consumer without one, as of 0.6,
+/// takes the topic's. A web hook has none.
+pub async fn fix(
+    settings: &Settings,
+    client: &Client,
+    consumer: &str,
+    target: &mut Target,
+    interrupted: &CancellationToken,
+) -> Result<Option<u32>> {
+    let Target::Kafka(kafka) = target else { return Ok(None) };
+    let offered = kafka.partitions();
+    let stored = settings.persist(interrupted, || client.fix_partitions(consumer, offered)).await;
+    let why = "cannot store the count of partitions, which needs nodes of release 0.7 or later";
+    let Some(stored) = stored.context(why)? else { return Ok(None) };
+    if stored < offered {
+        tracing::info!(
+            "The topic has {offered} partitions. This consumer keeps to the first {stored}, so \
+             that each volume's rows stay in order."
+        );
+    }
+    kafka.keep_to(stored);
+    Ok(Some(stored))
+}
+
+/// A node of 0.6 drops the count when it saves the consumer, as it may during an upgrade.
+pub async fn keep_stored(client: &Client, consumer: &str, count: Option<u32>) -> Infallible {
+    let Some(count) = count else { return std::future::pending().await };
+    loop {
+        tokio::time::sleep(STORE_GAP).await;
+        // The feed reports nodes that fail, and the next round tries again.
+        _ = client.fix_partitions(consumer, count).await;
+    }
+}

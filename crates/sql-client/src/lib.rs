@@ -1,0 +1,48 @@
+//! A client of SQL over HTTP, which the shell and the migrator share.
+//!
+//! A [`Stream`] sends statements through the first of its [`Nodes`] that can be reached, and tells
+//! a refusal from an unknown outcome. A [`Splitter`] cuts a script into those statements.
+
+mod stream;
+mod text;
+
+use std::time::Duration;
+
+use fencepost_client::Options;
+use reqwest::{Certificate, header::AUTHORIZATION};
+
+pub use self::stream::{Nodes, Stream, Tries, may_pass, of_a_read};
+pub use self::text::{Splitter, is_needless_in_a_dump};
+
+/// A machine that is off neither accepts a connection nor refuses it.
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// An error of the HTTP face.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    /// The name of its kind, such as `unavailable`.
+    pub code: String,
+    /// What has gone wrong, for a person.
+    pub message: String,
+}
+
+/// The name of the error's kind, as in the HTTP face.
+pub fn error_code(error: &anyhow::Error) -> &str {
+    let of_client =
+        error.downcast_ref::<fencepost_client::Error>().map(|error| error.kind().code());
+    let of_http = error.downcast_ref::<Refusal>().map(|refusal| refusal.code.as_str());
+    of_client.or(of_http).unwrap_or("invalid")
+}
+
+/// A client for the HTTP face, with the token and the certificates.
+pub fn http_client(options: &Options, patience: Duration) -> anyhow::Result<reqwest::Client> {
+    let mut http =
+        reqwest::Client::builder().no_proxy().timeout(patience).connect_timeout(CONNECT_TIME_MAX);
+    if let Some(path) = &options.ca_file {
+        http = http.tls_certs_only(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
+    }
+    let bearer = options.token.iter().map(|token| format!("Bearer {}", token.trim()).parse());
+    let headers = bearer.map(|bearer| bearer.map(|bearer| (AUTHORIZATION, bearer)));
+    Ok(http.default_headers(headers.collect::<Result<_, _>>()?).build()?)
+}

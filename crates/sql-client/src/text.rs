@@ -1,0 +1,99 @@
+//! Cuts SQL into statements.
+
+use anyhow::{Result, ensure};
+use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_sql::is_complete;
+
+/// Takes text in whole lines, and gives its statements as they end.
+#[derive(Default)]
+pub struct Splitter {
+    /// The start of a statement.
+    partial: String,
+    has_words: bool,
+    /// What ends the quotes or the comment that `partial` ends in, and where in it those start.
+    unclosed: Option<(&'static str, usize)>,
+}
+
+impl Splitter {
+    /// Gives the statements that end in this text.
+    pub fn push(&mut self, mut text: &str) -> Vec<String> {
+        let mut whole = Vec::new();
+        while !text.is_empty() {
+            let piece;
+            (piece, text) = text.split_at(self.scan(text));
+            self.partial.push_str(piece);
+            if piece == ";" && self.unclosed.is_none() && self.is_whole() {
+                let Self { partial, has_words, .. } = std::mem::take(self);
+                whole.extend(has_words.then_some(partial));
+            }
+        }
+        whole
+    }
+
+    /// The length of the next piece: a sign, a word, or the rest of what is unclosed.
+    fn scan(&mut self, text: &str) -> usize {
+        if let Some((closing, _)) = self.unclosed {
+            let end = text.find(closing).map(|at| at + closing.len());
+            self.unclosed = self.unclosed.filter(|_| end.is_none());
+            return end.unwrap_or(text.len());
+        }
+        let pairs = [("--", "\n"), ("/*", "*/"), ("'", "'"), ("\"", "\""), ("`", "`"), ("[", "]")];
+        let pair = pairs.into_iter().find(|(opening, _)| text.starts_with(opening));
+        self.unclosed = pair.map(|(_, closing)| (closing, self.partial.len()));
+        let plain = || text.find([';', '-', '/', '\'', '"', '`', '[']).unwrap_or(text.len()).max(1);
+        let length = pair.map_or_else(plain, |(opening, _)| opening.len());
+        self.has_words |= tokens(&text[..length]).any(|token| token != ";");
+        length
+    }
+
+    /// A trigger has semicolons inside. SQLite's own test of that stumbles on a byte order mark.
+    fn is_whole(&self) -> bool {
+        is_complete(&Vec::from_iter(tokens(&self.partial)).join(" "))
+    }
+
+    /// The statement that is under way.
+    pub fn start(&self) -> &str {
+        &self.partial
+    }
+
+    /// Whether no statement and no comment is under way.
+    pub fn is_idle(&self) -> bool {
+        !self.has_words && self.unclosed.is_none()
+    }
+
+    /// The last statement, if it has no semicolon. SQLite would let a comment swallow the rest.
+    pub fn finish(self) -> Result<Option<String>> {
+        if let Some((closing, start)) = self.unclosed {
+            ensure!(closing != "*/", "the SQL ends inside a comment; is its */ missing?");
+            ensure!(
+                closing != "\n" || !self.partial[start..].trim_end().contains('\r'),
+                "the SQL's lines end in CR alone, so all after a -- is a comment; save it with LF"
+            );
+        }
+        Ok(self.has_words.then_some(self.partial))
+    }
+}
+
+/// A dump of sqlite3 has these, to make a table that SQLite makes by itself when needed.
+pub fn is_needless_in_a_dump(sql: &str) -> bool {
+    starts_with(sql, &["PRAGMA", "writable_schema", "="])
+        || starts_with(sql, &["CREATE", "TABLE", "IF", "NOT", "EXISTS", "sqlite_sequence"])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_semicolon_outside_quotes_comments_and_triggers_ends_a_statement() {
+        let statements = [
+            "SELECT 'a'';\n;', \"b;\", `c;`, [d;], 1 - 2 / 3;",
+            " -- it's;\n/*/ ;\n' */ SELECT 2;",
+            "\n\u{feff}CREATE TRIGGER t AFTER INSERT ON a BEGIN\nSELECT 1;\nEND;",
+        ];
+        let (text, mut splitter) = (statements.concat() + ";\n-- the end", Splitter::default());
+        let found = text.split_inclusive('\n').flat_map(|line| splitter.push(line));
+        assert_eq!(Vec::from_iter(found), statements);
+        assert_eq!(splitter.finish().unwrap(), None);
+    }
+}
