@@ -270,6 +270,7 @@ async fn copies_of_the_command_build_a_large_shops_index_aside_and_once() {
     shell.ok(&format!(
         "fencepost sql shop-large '{LARGE}'; fencepost sql shop-small 'CREATE TABLE lines(id, name)'
          sqlite3 tidy.db 'PRAGMA auto_vacuum = FULL; {LARGE}'; fencepost import shop-tidy tidy.db
+         rm tidy.db
          echo 'BEGIN; ALTER TABLE lines ADD note; CREATE INDEX by_name ON lines(nome); COMMIT' > 1.sql"
     ));
     shell.fails("fencepost migrate 1.sql --prefix shop- >&2", "no such column: nome");
