@@ -30,5 +30,5 @@
 - **How it showed:** A new node without its bucket went on taking a revoked token, though a new peer had the list.
 - **Cause:** It asked only the node that it was linked to, and 0.5 lacks the route.
 - **Fix:** When that fails, it asks one of the other members.
-- **Test:** `test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended`.
+- **Test:** `test_a_node_without_the_bucket_asks_its_peers_which_tokens_have_ended`.
 - **Cost:** One more call a second from such a node.

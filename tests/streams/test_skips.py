@@ -11,7 +11,7 @@ import fencepost
 
 from .support import until
 
-OLD = Path(__file__).parents[2] / ".tools/release-0.5/fencepost"
+OLD = Path(__file__).parents[2] / ".tools/release-0.6/fencepost"
 
 
 def has_a_feed(node):
@@ -35,7 +35,7 @@ def test_a_sink_that_retries_a_row_notices_its_skip(cluster, hook, post, volume,
 
 @pytest.mark.skipif(not OLD.exists(), reason="needs scripts/build-last-release")
 @pytest.mark.parametrize("reconnects", [False, True])
-def test_a_sink_of_0_5_gets_the_snapshot_that_a_skip_has_moved(
+def test_a_sink_of_0_6_gets_the_snapshot_that_a_skip_has_moved(
     start_cluster, hook, spawn, volume, tmp_path, reconnects
 ):
     cluster = start_cluster(nodes=1)

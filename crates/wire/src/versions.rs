@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The versions of the peer protocol that a node speaks. As text it is `5-6`, or `5` for just one.
+/// The versions of the peer protocol that a node speaks. As text it is `6-7`, or `6` for just one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     /// The first.
@@ -19,7 +19,7 @@ pub struct Versions {
 impl Versions {
     /// This release's. A release that raises `newest` goes on speaking the version before, so that
     /// nodes can be upgraded one at a time.
-    pub const SPOKEN: Self = Self { oldest: 5, newest: 6 + cfg!(feature = "next-release") as u32 };
+    pub const SPOKEN: Self = Self { oldest: 6, newest: 7 + cfg!(feature = "next-release") as u32 };
     /// The first in which nodes tell a sequencer their time.
     pub const SECOND_CLOCKS: u32 = 6;
     /// The first in which nodes tell of their uploads, and are told of passes of retention.

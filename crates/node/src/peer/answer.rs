@@ -93,7 +93,7 @@ fn check(headers: &HeaderMap, keys: &Keys, address: &str) -> Result<(Trust, u32)
         ));
     };
     let versions = Versions::parse(text(VERSION_HEADER)).ok_or_else(|| {
-        Error::Invalid(format!("{VERSION_HEADER} must be a version or a range, such as 5-6"))
+        Error::Invalid(format!("{VERSION_HEADER} must be a version or a range, such as 6-7"))
     })?;
     let agreed = Versions::SPOKEN.agree(versions);
     Ok((trust, agreed.map_err(|why| Error::Invalid(format!("{address} {why}")))?))

@@ -1,4 +1,4 @@
-"""The real release 0.5 beside this one: its nodes, its clients, and what its commands stored."""
+"""The real release 0.6 beside this one: its nodes, its clients, and what its commands stored."""
 
 import json
 import random
@@ -17,7 +17,7 @@ import pytest
 import fencepost
 
 HERE = Path(__file__).parent
-RELEASE = HERE.parents[3] / ".tools/release-0.5"
+RELEASE = HERE.parents[3] / ".tools/release-0.6"
 OLD = RELEASE / "fencepost"
 TILLS = """
 import sys, time
@@ -69,7 +69,7 @@ def test_no_sale_of_its_clients_fails_in_the_upgrade_or_on_the_way_back(start_cl
     node_args = ["--drain", "1s", "--min-lanes", "2"]
     cluster = start_cluster(latency="20-80", node_args=node_args, release=OLD)
     with old_tills(cluster.urls) as await_sales:
-        for version, release in [("0.6.", binary), ("0.5.", OLD), ("0.6.", binary)]:
+        for version, release in [("0.7.", binary), ("0.6.", OLD), ("0.7.", binary)]:
             assert version not in cluster.run("upgrade")
             for node in cluster.nodes:
                 replace(node, release)
@@ -136,7 +136,6 @@ def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
         assert f"[{sale}]" in cluster.run("sql", "shop", "SELECT json_array(count(*)) FROM sales")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no labels")
 def test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another(
     start_cluster, binary, tmp_path
 ):
@@ -156,7 +155,6 @@ def test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another(
     run(cluster, binary, "verify", "--store", "s3://test/new")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no labels")
 def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
     cluster = start_cluster(nodes=1, release=OLD)
     [node], twin = cluster.nodes, start_cluster(nodes=1, release=OLD)
@@ -174,7 +172,7 @@ def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
         run(cluster, binary, "backup", "--to", "s3://test/vault")
 
 
-def test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended(
+def test_a_node_without_the_bucket_asks_its_peers_which_tokens_have_ended(
     start_cluster, end_tokens
 ):
     cluster = start_cluster(nodes=1, release=OLD)
@@ -195,35 +193,6 @@ def test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended(
     assert is_refused()
 
 
-def test_a_node_of_its_that_has_crashed_is_named_as_gone_only_once(start_cluster, binary):
-    cluster = start_cluster(nodes=1, release=OLD)
-    [node] = cluster.nodes
-    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
-    node.kill()
-    node.start()
-    for release, gone, cause in [
-        (binary, [], "release 0.5"),
-        (None, ["--gone", node.url], "nodes go on"),
-        (None, [], "nodes go on"),
-        (OLD, [], "release 0.5"),
-    ]:
-        if release:
-            replace(node, release)
-        with pytest.raises(AssertionError, match=cause):
-            cluster.run("erase", "shop", "--wait", "1ms", *gone)
-
-
-def test_erase_waits_for_the_upgrade(start_cluster, binary):
-    cluster = start_cluster(nodes=1)
-    [node] = cluster.nodes
-    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
-    for release, cause in (OLD, "nothing was erased.*release 0.5"), (binary, "nodes go on"):
-        replace(node, release)
-        with pytest.raises(AssertionError, match=cause):
-            cluster.run("erase", "shop", "--wait", "1s")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="0.5 drops the receipts")
 def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_cluster, binary):
     cluster, same_shard = start_cluster(nodes=1), "n7"
     [node], env = cluster.nodes, cluster.env | {"FENCEPOST_STORE": cluster.store_url}
@@ -253,6 +222,4 @@ def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_clu
     replace(node, binary)
     command = [binary, "sql", "--node", node.url, "shop", sale]
     refusal = subprocess.run(command, env=env, capture_output=True, text=True).stderr
-    if "cannot be looked for" in refusal:
-        pytest.fail(refusal)
     assert "LSN 2" in refusal
