@@ -95,6 +95,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [A pending `defer_foreign_keys` was lost](pending-deferral-is-lost.md)
 - [The restore that `delete` printed undid later sales](printed-restore-undoes-later-sales.md)
 - [A Python till died of SIGSEGV after a change of the schema](python-till-crashes-after-a-migration.md)
+- [Python crashed when a thread closed a shared connection](close-crashes-another-threads-write.md)
 - [`sql --prefix --time` asked a shop that was deleted at that time](query-of-the-past-asks-a-deleted-shop.md)
 - [A query went on answering from a view that was gone (open in the extension)](query-outlives-its-view.md)
 - [A query was taken for a write, held the turn, and went stale](query-taken-for-a-write.md)

@@ -2,6 +2,7 @@
 
 import signal
 import sqlite3
+import subprocess
 import sys
 import threading
 import time
@@ -303,3 +304,31 @@ def test_a_signal_during_the_wait_for_a_turn_leaves_no_transaction(connect, begi
     with db:
         book(db, "next")
     assert sides(other) == ["other", "next"]
+
+
+CLOSES = """
+import sqlite3, sys, threading, fencepost
+def write(db, has_written):
+    try:
+        while True:
+            getattr(db, sys.argv[3])("INSERT INTO t VALUES (?)", ["a"])
+            has_written.set()
+    except sqlite3.ProgrammingError:
+        pass
+for _ in range(100):
+    db = fencepost.connect(*sys.argv[1:3], check_same_thread=False, isolation_level=None)
+    db.execute("CREATE TABLE IF NOT EXISTS t(x)")
+    writer = threading.Thread(target=write, args=(db, has_written := threading.Event()))
+    writer.start()
+    has_written.wait()
+    db.close()
+    writer.join()
+"""
+
+
+@pytest.mark.parametrize("method", ["execute", "executemany"])
+def test_a_close_beside_another_threads_write_crashes_nothing(extension, start_cluster, method):
+    node = start_cluster(nodes=1, latency="0").urls[0]
+    command = [sys.executable, "-c", CLOSES, "shop", node, method]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (0, "")

@@ -214,16 +214,18 @@ class Connection(Guard):
         self._confirm()
 
     def close(self) -> None:
-        try:
-            with suppress(sqlite3.Error):
-                self._is_untold |= self._is_in_block and self._has_writes()
-                super().rollback()
-                for blob in list(self._written_blobs):
-                    blob._blob.close()
-            self._confirm()
-            self._tell()
-        finally:
-            super().close()
+        # `sqlite3` can crash if it closes while another thread's statement runs.
+        with self._lock:
+            try:
+                with suppress(sqlite3.Error):
+                    self._is_untold |= self._is_in_block and self._has_writes()
+                    super().rollback()
+                    for blob in list(self._written_blobs):
+                        blob._blob.close()
+                self._confirm()
+                self._tell()
+            finally:
+                super().close()
 
     def _begin(self) -> None:
         if not (self._blocks_read_unsaved and self._blocks.is_caller()):

@@ -39,7 +39,8 @@ class Statements(sqlite3.Cursor):
             return result
 
         # It is never tried again, as its first rows may have been written.
-        return db._call(work, statement)
+        with db._lock:
+            return db._call(work, statement)
 
     def executescript(self, script: str, /) -> Any:
         db, run = self._start()._db, super().executescript
