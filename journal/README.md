@@ -119,6 +119,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A replica and a sink that survive `kill -9`](replica-and-sink.md)
 - [Sinks as workers, hung workers, and skips](sink-workers.md)
 - [A sink to Kafka and web hooks](kafka.md)
+- [The sinks and the migrator as libraries](tools-as-libraries.md)
 - [A replica that no reader holds up](replica-wal.md)
 
 ## Testing and measuring

@@ -289,7 +289,7 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A sale that was sent again after its commit had expired stopped its shop](resent-old-id-stops-the-shop.md)
 - [A sink that retried a row never noticed its skip](retrying-sink-misses-a-skip.md)
 - [The Kafka sink believed a broker that was cut off](sink-believes-a-cut-off-broker.md)
-- [The Kafka sink tried only the first address of a name](sink-tries-a-names-first-address.md)
+- [The sinks tried only the first address of a name](sink-tries-a-names-first-address.md)
 - [The Kafka sink stalled while the brokers of its URL were down](sink-stops-with-its-first-broker.md)
 - [A skipped volume that was no database failed every `sink --once`](skipped-volume-fails-a-backfill.md)
 - [A cursor for a shop that was yet to be made stopped its consumer's feed](future-shop-stops-a-consumers-feed.md)

@@ -45,8 +45,8 @@ class Request(BaseHTTPRequestHandler):
 
 
 class ScriptedHook(ThreadingHTTPServer):
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), Request)
+    def __init__(self, address: tuple[str, int] = ("127.0.0.1", 0)) -> None:
+        super().__init__(address, Request)
         self.url = f"http://127.0.0.1:{self.server_port}/"
         self.messages: list[Message] = []
         self.headers: dict[str, str] = {}

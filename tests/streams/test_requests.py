@@ -1,12 +1,14 @@
 """The size and the form of a web hook's requests."""
 
+import subprocess
 import time
 from email.utils import formatdate
+from pathlib import Path
 
 import pytest
 from independent.targets import Hook
 
-from .support import copy_of, ends, numbers
+from .support import ScriptedHook, copy_of, ends, numbers
 
 ROWS = 3000
 
@@ -70,3 +72,27 @@ def test_no_request_comes_before_a_hooks_retry_after(hook, post, status, is_date
     hook.answer = answer
     ends(post("--once"))
     assert len(hook.messages) == ROWS and times[1] - times[0] >= 2
+
+
+def test_a_name_whose_first_address_fails_is_tried_at_the_next(
+    hook, spawn, binary, volume, tmp_path
+):
+    (tmp_path / "hosts").write_text("127.0.0.2 hook.localhost\n127.0.0.1 hook.localhost\n")
+    mount = f'mount --bind {tmp_path / "hosts"} /etc/hosts && exec "$@"'
+    own_hosts = ["--map-root-user", "--mount", "sh", "-c", mount, "sh"]
+    if subprocess.run(["unshare", *own_hosts, "true"], capture_output=True).returncode:
+        pytest.skip("a process cannot get a hosts file of its own here")
+    addresses = []
+
+    def answer(request):
+        """The address that came first hangs up, which is quicker to try than silence."""
+        addresses.append(request.server.server_address)
+        return None if addresses[-1] == addresses[0] else 204
+
+    with ScriptedHook(("127.0.0.2", hook.server_port)) as other:
+        hook.answer = other.answer = answer
+        url = f"http://hook.localhost:{hook.server_port}/"
+        sink = [binary, "sink", url, volume, "--consumer", volume, "--once"]
+        ends(spawn(*own_hosts, *sink, binary=Path("unshare")))
+        other.shutdown()
+    assert len(hook.messages + other.messages) == ROWS

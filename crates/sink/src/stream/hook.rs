@@ -1,8 +1,10 @@
 //! Posts rows to a URL.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{
     AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER, USER_AGENT,
 };
@@ -26,6 +28,23 @@ pub struct Hook {
     pub(super) rests_until: Instant,
 }
 
+/// Starts each new connection at another of a name's addresses. A frozen server still accepts
+/// connections, so every try would otherwise go to the same one.
+#[derive(Default)]
+struct RoundRobin(AtomicUsize);
+
+impl Resolve for RoundRobin {
+    fn resolve(&self, name: Name) -> Resolving {
+        let turn = self.0.fetch_add(1, Relaxed);
+        Box::pin(async move {
+            let mut sockets = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
+            let first = turn.checked_rem(sockets.len()).unwrap_or(0);
+            sockets.rotate_left(first);
+            Ok(Box::new(sockets.into_iter()) as Addrs)
+        })
+    }
+}
+
 impl Hook {
     pub fn new(url: &str, settings: &StreamSettings) -> Result<Self> {
         ensure!(settings.login.is_none(), "--sasl is for Kafka; a web hook takes --authorization");
@@ -40,6 +59,7 @@ impl Hook {
         // After a redirect a POST may become a GET, whose success would pass for a confirmation.
         let mut http =
             reqwest::Client::builder().default_headers(headers).redirect(redirect::Policy::none());
+        http = http.dns_resolver(RoundRobin::default());
         if let Some(pem) = settings.authorities()? {
             http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);
         }

@@ -5,8 +5,8 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use anyhow::{Context, Result};
-use fencepost_client::Client;
+use anyhow::Result;
+use fencepost_client::{Client, Error, ErrorKind};
 use tokio_util::sync::CancellationToken;
 
 use super::{Settings, Target};
@@ -24,9 +24,8 @@ pub async fn fix(
 ) -> Result<Option<u32>> {
     let Target::Kafka(kafka) = target else { return Ok(None) };
     let offered = kafka.partitions();
-    let stored = settings.persist(interrupted, || client.fix_partitions(consumer, offered)).await;
-    let why = "cannot store the count of partitions, which needs nodes of release 0.7 or later";
-    let Some(stored) = stored.context(why)? else { return Ok(None) };
+    let store = async || client.fix_partitions(consumer, offered).await.map_err(explain);
+    let Some(stored) = settings.persist(interrupted, store).await? else { return Ok(None) };
     if stored < offered {
         tracing::info!(
             "The topic has {offered} partitions. This consumer keeps to the first {stored}, so \
@@ -35,6 +34,15 @@ pub async fn fix(
     }
     kafka.keep_to(stored);
     Ok(Some(stored))
+}
+
+/// A node of 0.6 lacks the call, which to the client looks like a node that fails.
+fn explain(error: Error) -> Error {
+    let why = "cannot store the count of partitions, which needs a node of release 0.7 or later";
+    match error.kind() {
+        ErrorKind::Unavailable(cause) => ErrorKind::Unavailable(format!("{why}: {cause}")).into(),
+        _ => error,
+    }
 }
 
 /// A node of 0.6 drops the count when it saves the consumer, as it may during an upgrade.
