@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use fencepost_access::merge_revoked;
 use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
 use fencepost_core::{Error, Result, Timestamp};
-use fencepost_node::access::merge_revoked;
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 

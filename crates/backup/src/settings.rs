@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use fencepost_access::merge_revoked;
 use fencepost_bucket::{Identity, Listed, Store, Version, envelope, envelope::Stored};
 use fencepost_core::{Error, Result, Shard};
-use fencepost_node::access::merge_revoked;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 

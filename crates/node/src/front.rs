@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::http::{HeaderValue, StatusCode, Uri, header, request};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
+use fencepost_access::{Gate, Keys, Tls};
 use fencepost_bucket::Store;
 use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Result};
@@ -15,7 +16,6 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::access::{Gate, Keys, Tls};
 use crate::api::{Caller, Node};
 use crate::bounds::{Budgets, Client, Starts};
 use crate::{frames, grpc, http, observe::Observer, peer};

@@ -1,12 +1,11 @@
 //! What a node shows to the network: HTTP and gRPC for clients, and a transport for its peers, all
 //! on one port.
 //!
-//! A request passes from `server` to `front`, which asks `access` who sent it. `http` and `grpc`
+//! A request passes from `server` to `front`, which asks [`fencepost_access`] who sent it. `http` and `grpc`
 //! only translate. What they share, permissions and deadlines included, is in `api`, which calls
 //! the engine through [`fencepost_service::Service`]. At each step `bounds` counts the memory that
 //! the request takes.
 
-pub mod access;
 mod api;
 mod bounds;
 mod connection_task;

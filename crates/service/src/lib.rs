@@ -28,6 +28,10 @@ pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
 pub use pauses::Pauses;
 pub use status::{LaneStatus, Member, Status};
 
+/// How long a node works on a request. The engine answers sooner, and the rest of 10 s is for
+/// sending the answer.
+pub const DEADLINE: Duration = Duration::from_secs(9);
+
 /// Which state of a volume to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum At {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
+use fencepost_access::{self as access, Grant, Keys, Scope};
 use fencepost_bucket::Store;
 use fencepost_core::{Author, VolumeName};
-use fencepost_node::access::{self, Grant, Keys, Scope};
 
 use super::{
     output::show_setting,

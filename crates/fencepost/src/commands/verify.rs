@@ -1,10 +1,10 @@
 //! `fencepost verify`.
 
 use clap::builder::BoolishValueParser;
+use fencepost_access::Tokens;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
 use fencepost_log::{MIXED_TIMES, Report};
-use fencepost_node::access::Tokens;
 use serde_json::{Value, json};
 
 use super::schemas::{self, Findings};

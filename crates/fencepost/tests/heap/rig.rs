@@ -6,13 +6,13 @@ use std::{ops::Range, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_access::{Gate, Keys, Tls, Tokens, authorities_pem};
 use fencepost_bucket::{
     Bucket, BucketError, Condition, Identity, Listed, MemoryBucket, Object, Pace, Store,
     SystemHost, Version,
 };
 use fencepost_core::{Changes, CommitId, Lsn, PageSet, Proposal, Resize};
 use fencepost_engine::{Config, Engine, Tuning};
-use fencepost_node::access::{Gate, Keys, Tls, Tokens, authorities_pem};
 use fencepost_node::{Budgets, Membership, Parts, PeerNetwork, Server};
 use fencepost_proto::frames::{PROTOCOL, Route};
 use fencepost_service::Service;

@@ -405,8 +405,8 @@ async fn once_a_store_has_issued_a_token_its_loopback_nodes_demand_one() {
 
 #[tokio::test]
 async fn a_token_that_left_no_marker_guards_the_store_once_it_is_used() {
+    use fencepost_access::{Grant, Keys, Scope};
     use fencepost_bucket::{Identity, S3Bucket, Store, SystemHost};
-    use fencepost_node::access::{Grant, Keys, Scope};
     let site = Site::with(Options::new(BINARY, 2)).await;
     site.fill("v", 0, 0, 1).await;
     let bucket = S3Bucket::new(&site.cluster.store().s3_options("old")).unwrap();

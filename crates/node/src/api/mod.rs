@@ -17,6 +17,7 @@ mod woken;
 
 use std::{sync::Arc, time::Duration};
 
+use fencepost_access::Pass;
 use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
@@ -33,16 +34,14 @@ pub use compare::Diff;
 pub use consumers::Consumer;
 pub use delivery::Delivery;
 pub use feed::{Detail, Part, Step, Wanted};
+pub use fencepost_service::DEADLINE;
 pub use restore::Restore;
 pub use rows::{RowOptions, RowPart, Snapshots};
 pub use streams::detached;
 
-use crate::access::Pass;
 use crate::bounds::{Budget, Budgets, Client, SMALL_BYTES_MAX, Starts, Ticket, check_name_part};
 use crate::observe::{Observer, Operation};
 
-/// The engine answers sooner than this. The rest of 10 s is for sending the answer.
-pub const DEADLINE: Duration = Duration::from_secs(9);
 /// A commit whose body took most of that time gets this long, or a slow client could never commit.
 const AFTER_SLOW_BODY: Duration = Duration::from_secs(3);
 /// Volumes or commits in one answer. A larger limit is lowered to this.

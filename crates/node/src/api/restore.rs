@@ -8,6 +8,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use fencepost_access::Pass;
 use fencepost_core::rows::Origin;
 use fencepost_core::{
     Attributes, Base, Changes, Commit, CommitId, Cursor, Error, Have, Head, Lsn, PageSet, Proposal,
@@ -21,7 +22,6 @@ use super::compare::{changed, with_altered};
 use super::jobs::{Clients, persist};
 use super::streams::scan_persistently;
 use super::{Caller, ENTRIES_MAX, UPLOAD_BYTES, settle};
-use crate::access::Pass;
 
 /// The longest that a restore keeps writers waiting at a time.
 const TURN: Duration = Duration::from_secs(3);

@@ -13,6 +13,7 @@ mod timeline;
 
 use std::{sync::Arc, time::Duration};
 
+use fencepost_access::Tls;
 use fencepost_bucket::{Store, Task};
 use fencepost_consumers::Consumers;
 use fencepost_core::Result;
@@ -23,7 +24,6 @@ pub(crate) use metrics::Operation;
 pub use report::{Behind, Lag, Report, Sample};
 pub(crate) use subscribers::Watch;
 
-use crate::access::Tls;
 use metrics::Meters;
 use readiness::Readiness;
 use subscribers::Subscribers;

@@ -17,7 +17,9 @@ use super::{
 use super::{
     INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames, membership::Card,
 };
-use crate::{Parts, access::Keys, api::Node, http::Sql, http::diagnosis};
+use fencepost_access::Keys;
+
+use crate::{Parts, api::Node, http::Sql, http::diagnosis};
 
 /// Serves a request under [`ROUTES`](super::ROUTES).
 pub async fn answer(

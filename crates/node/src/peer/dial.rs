@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, Response, StatusCode, header};
 use bytes::Bytes;
+use fencepost_access::{Keys, Tls};
 use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Versions};
 use futures::StreamExt;
 use hyper::{body::Incoming, client::conn::http1::SendRequest, upgrade::Upgraded};
@@ -24,7 +25,6 @@ use super::{
     membership::{Card, Mark},
     trust::Trust,
 };
-use crate::access::{Keys, Tls};
 use crate::socket::Socket;
 
 /// A longer refusal is not from a node.

@@ -6,10 +6,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use fencepost_access::{Gate, Keys};
 use fencepost_service::Service;
 
 use super::{ENDED_ROUTE, PeerNetwork, patience};
-use crate::access::{Gate, Keys};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
 

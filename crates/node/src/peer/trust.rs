@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::access::Keys;
+use fencepost_access::Keys;
 
 /// The first version of the protocol in which a link carries proofs.
 const RENEWALS_SINCE: u32 = 6;

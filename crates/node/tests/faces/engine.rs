@@ -21,12 +21,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_access::{Gate, Keys, Tls, Tokens};
 use fencepost_bucket::{Identity, MemoryBucket, Store, SystemHost};
 use fencepost_core::{
     Base, Bulk, Changes, Commit, Error, Head, Lsn, Page, PageNo, PageSet, Proposal, Result,
     VolumeName, Write, limits::PAGES_MAX, zero_page,
 };
-use fencepost_node::access::{Gate, Keys, Tls, Tokens};
 use fencepost_node::{Membership, Parts, Server};
 use fencepost_service::{
     At, Connection, Feed, FeedItem, Follow, Outcome, Peer, Service, Status, Transaction,

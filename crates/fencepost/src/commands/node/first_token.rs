@@ -3,8 +3,8 @@
 
 use std::path::Path;
 
+use fencepost_access::Gate;
 use fencepost_bucket::Identity;
-use fencepost_node::access::Gate;
 
 pub fn remember(cache_dir: &Path, identity: &Identity, gate: &Gate) {
     let path = cache_dir.join(format!("guarded-{:x}", identity.id));

@@ -1,6 +1,6 @@
 //! SIGHUP has a node read its certificate again, as hooks that renew certificates expect.
 
-use fencepost_node::access::Tls;
+use fencepost_access::Tls;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// From when this is made, SIGHUP no longer ends the process.

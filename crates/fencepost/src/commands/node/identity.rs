@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use fencepost_access::{Gate, IDENTITY_LOOK_GAP, Keys};
 use fencepost_bucket::{Identity, Store, check_format};
 use fencepost_core::{Error, Lane};
 use fencepost_log::Manifest;
-use fencepost_node::access::{Gate, IDENTITY_LOOK_GAP, Keys};
 use tokio::time::sleep;
 
 /// An overlap must end on time even while a read of the identity hangs.

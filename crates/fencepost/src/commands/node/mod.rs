@@ -14,11 +14,11 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
+use fencepost_access::{Gate, Keys, Tokens};
 use fencepost_bucket::{Identity, Store, check_format, probe_size, prove_conditions};
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
-use fencepost_node::access::{Gate, Keys, Tokens};
 use fencepost_node::{Membership, Parts, PeerNetwork, Server, hear_of_ended_tokens};
 use futures::future::try_join;
 

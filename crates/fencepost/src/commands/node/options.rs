@@ -6,7 +6,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 use anyhow::{Context, ensure};
 use bytesize::{ByteSize, GIB};
 use clap::builder::BoolishValueParser;
-use fencepost_node::access::{Keys, Tls};
+use fencepost_access::{Keys, Tls};
 use http::{Uri, uri::Authority};
 
 use crate::commands::store_options::StoreOptions;

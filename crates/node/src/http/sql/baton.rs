@@ -1,12 +1,12 @@
 //! Batons as clients see them. They are signed, since one may name a node that this one then dials.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use fencepost_access::Keys;
 use fencepost_core::{Error, Result};
 use fencepost_outcome::BatonState;
 use fencepost_sql::{Baton, Failure, hrana::StreamRequest, start_with_begin};
 
 use super::refusal::Refused;
-use crate::access::Keys;
 
 /// Starts a *spent* baton, which can only roll its transaction back. That takes nothing from anyone
 /// but the client, so it needs no key. Base64 has no such sign. Alone, it stands for a new stream's.

@@ -22,6 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use fencepost_access::Keys;
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::{At, Service};
 use fencepost_sql::hrana::PipelineReqBody;
@@ -34,7 +35,6 @@ use tokio::time::{Duration, Instant, timeout};
 
 use super::LSN_HEADER;
 use super::request::{self, Params};
-use crate::access::Keys;
 use crate::api::{Caller, stopping};
 use crate::bounds::{Budget, Budgets, Hold, Priority, SMALL_BYTES_MAX, Starts, Ticket};
 use crate::{Parts, PeerNetwork};

@@ -10,6 +10,7 @@ use axum::Json;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use fencepost_access::Keys;
 use fencepost_core::Error;
 use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest, is_rollback, only_roll_back};
 use serde::{Deserialize, de::IgnoredAny};
@@ -19,7 +20,6 @@ use tokio::time::timeout;
 use super::baton::Aim;
 use super::searched::{SEARCH_TIME_MAX, SQL_KEY, Searched, fields};
 use super::{Endpoint, baton, cursor, off_thread_if, requests};
-use crate::access::Keys;
 use crate::bounds::SMALL_BYTES_MAX;
 use crate::http::{Refusal, error};
 

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use fencepost_core::{Author, Error, Proposal, Result, VolumeName};
 
-use super::{Grant, policy::Policy};
+use crate::{Grant, policy::Policy};
 
 /// A grant that has passed the gate. A request can take any time to arrive, so each question also
 /// checks that the grant still holds.
 #[derive(Clone)]
 pub struct Pass {
-    pub(super) grant: Arc<Grant>,
-    pub(super) policy: Arc<Policy>,
+    pub(crate) grant: Arc<Grant>,
+    pub(crate) policy: Arc<Policy>,
 }
 
 impl Pass {
@@ -20,66 +20,75 @@ impl Pass {
     }
 
     /// For leaving entries out of an answer, which a token's end must not shorten.
-    pub(crate) fn covers(&self, volume: &VolumeName) -> bool {
+    pub fn covers(&self, volume: &VolumeName) -> bool {
         self.grant.may_read(volume).is_ok()
     }
 
     /// Whether a request about the volume is worth reading. [`Pass::may_read`] must follow.
-    pub(crate) fn may_ask(&self, volume: &VolumeName) -> Result<()> {
+    pub fn may_ask(&self, volume: &VolumeName) -> Result<()> {
         self.grant.may_read(volume)
     }
 
-    pub(crate) fn may_read(&self, volume: &VolumeName) -> Result<()> {
+    /// Whether it may read the volume.
+    pub fn may_read(&self, volume: &VolumeName) -> Result<()> {
         self.held()?.may_read(volume)
     }
 
-    pub(crate) fn may_write(&self, volume: &VolumeName) -> Result<()> {
+    /// Whether it may commit to the volume.
+    pub fn may_write(&self, volume: &VolumeName) -> Result<()> {
         self.held()?.may_write(volume)
     }
 
-    pub(crate) fn may_replace(&self, volume: &VolumeName) -> Result<()> {
+    /// Whether it may delete, empty, restore or import the volume.
+    pub fn may_replace(&self, volume: &VolumeName) -> Result<()> {
         self.held()?.may_replace(volume)
     }
 
-    pub(crate) fn may_commit(&self, proposal: &Proposal) -> Result<()> {
+    /// Whether it may make this commit, which may replace its volume.
+    pub fn may_commit(&self, proposal: &Proposal) -> Result<()> {
         self.held()?.may_commit(proposal)
     }
 
     /// Checks a client's proposal, and names its author.
-    pub(crate) fn endorse(&self, proposal: &mut Proposal) -> Result<()> {
+    pub fn endorse(&self, proposal: &mut Proposal) -> Result<()> {
         self.may_commit(proposal)?;
         proposal.attributes.set_author(self.subject());
         Ok(())
     }
 
-    pub(crate) fn subject(&self) -> Option<&Author> {
+    /// Whom the token names as the author of its commits.
+    pub fn subject(&self) -> Option<&Author> {
         self.grant.subject.as_ref()
     }
 
     /// Status and metrics are wanted most when the store is away.
-    pub(crate) fn may_observe(&self) -> Result<()> {
+    pub fn may_observe(&self) -> Result<()> {
         self.policy.check(&self.grant)?;
         self.grant.may_observe()
     }
 
-    pub(crate) fn may_steer_all(&self) -> Result<()> {
+    /// Whether it may change any consumer.
+    pub fn may_steer_all(&self) -> Result<()> {
         self.held()?.may_steer_all()
     }
 
-    pub(crate) fn may_steer(&self, consumer: &str) -> Result<()> {
+    /// Whether it may move this consumer's cursors.
+    pub fn may_steer(&self, consumer: &str) -> Result<()> {
         self.held()?.may_steer(consumer)
     }
 
-    pub(crate) fn narrow<'a>(&'a self, asked: &'a str) -> Result<&'a str> {
+    /// The prefix of the names that both start with `asked` and may be covered.
+    pub fn narrow<'a>(&'a self, asked: &'a str) -> Result<&'a str> {
         self.held()?.narrow(asked)
     }
 
-    pub(crate) fn narrow_feed<'a>(&'a self, asked: &'a str) -> Result<&'a str> {
+    /// Like [`Pass::narrow`], where every name with the prefix must be covered.
+    pub fn narrow_feed<'a>(&'a self, asked: &'a str) -> Result<&'a str> {
         self.held()?.narrow_feed(asked)
     }
 
     /// Resolves, with the reason, once the grant no longer holds.
-    pub(crate) fn withdrawn(&self) -> impl Future<Output = Error> + use<> {
+    pub fn withdrawn(&self) -> impl Future<Output = Error> + use<> {
         self.policy.withdrawn(self.grant.clone())
     }
 }

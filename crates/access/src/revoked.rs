@@ -8,7 +8,7 @@ use fencepost_core::{Author, Error, Result, Timestamp};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
-use super::{Grant, Keys, Scope, rotation::LAST_USE};
+use crate::{Grant, Keys, Scope, rotation::LAST_USE};
 
 const KEY: &str = "revoked";
 /// An entry stays this long after its token has expired, for nodes whose clocks are behind.
@@ -53,16 +53,16 @@ impl Stored for Revoked {
 
 impl Revoked {
     /// A store has no list until it issues a token.
-    pub(super) async fn read(store: &Store) -> Result<Option<Self>> {
+    pub(crate) async fn read(store: &Store) -> Result<Option<Self>> {
         Ok(store.load(KEY).await?.map(|(list, _)| list))
     }
 
     /// Makes the empty list, unless there is one.
-    pub(super) async fn begin(store: &Store) -> Result<()> {
+    pub(crate) async fn begin(store: &Store) -> Result<()> {
         store.create(KEY, Self::default().seal()).await.map(drop)
     }
 
-    pub(super) fn check(&self, grant: &Grant) -> Result<()> {
+    pub(crate) fn check(&self, grant: &Grant) -> Result<()> {
         let is_same = |((scope, write, consumer, _), (till, subject)): &(Claims, LaterClaims)| {
             (scope, write, consumer) == (&grant.scope, &grant.write, &grant.consumer)
                 && (till, subject) == (&grant.till, &grant.subject)
@@ -84,7 +84,7 @@ impl Revoked {
     }
 
     /// Adds the revocations that only `other` has.
-    pub(super) fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, other: Self) {
         other.tokens.into_values().flatten().for_each(|token| self.add(token));
         for (subject, last) in other.subjects {
             let own = self.subjects.entry(subject).or_default();

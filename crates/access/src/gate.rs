@@ -2,15 +2,15 @@
 
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
-use axum::http::{HeaderMap, HeaderName, header, request::Parts, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use fencepost_bucket::{Identity, Store};
 use fencepost_core::{Error, Result};
+use http::{HeaderMap, HeaderName, header, request::Parts, uri::Authority};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::policy::{Policy, no_token};
-use super::{Grant, Keys, Pass, Tokens};
+use crate::policy::{Policy, no_token};
+use crate::{Grant, Keys, Pass, Tokens};
 
 /// A node's policy for clients. It lets programs on this machine do anything, until it demands
 /// tokens. It never goes back.
@@ -51,23 +51,24 @@ impl Gate {
     }
 
     /// Whether a token may have ended that the bucket has not told it of in time.
-    pub(crate) fn is_behind(&self) -> bool {
+    pub fn is_behind(&self) -> bool {
         self.policy.issued.is_cancelled() && self.policy.news.read().is_overdue(self.now())
     }
 
-    pub(crate) fn now(&self) -> Duration {
+    /// The time by the clock that dates its news of ended tokens.
+    pub fn now(&self) -> Duration {
         self.policy.now()
     }
 
     /// The tokens that have ended, for a peer that is behind.
-    pub(crate) fn tell(&self, keys: &Keys) -> Bytes {
+    pub fn tell(&self, keys: &Keys) -> Bytes {
         let age = self.policy.news.read().age(self.now());
         let ended = (keys.first_listed(), self.policy.revoked(), age, keys.newest_number());
         postcard::to_stdvec(&ended).expect("the list has no unsized sequences").into()
     }
 
     /// Takes in what a peer [tells](Gate::tell).
-    pub(crate) fn hear(&self, keys: &Keys, asked_at: Duration, told: &[u8]) {
+    pub fn hear(&self, keys: &Keys, asked_at: Duration, told: &[u8]) {
         if let Ok((first_secret, revoked, age, newest_secret)) = postcard::from_bytes(told) {
             self.policy.revoke(revoked);
             keys.retire_before(first_secret);
@@ -79,7 +80,7 @@ impl Gate {
     }
 
     /// Reads at once if its news is stale, so that no request gets in before that after an outage.
-    pub(crate) async fn catch_up(&self, keys: &Keys) {
+    pub async fn catch_up(&self, keys: &Keys) {
         // Each answer counts by itself, as the other may hang.
         let identify = || async {
             self.refresh(keys, Identity::load(&self.policy.store).await.ok().flatten().as_ref());
@@ -88,7 +89,8 @@ impl Gate {
         self.policy.read_if(|| self.policy.news.read().is_stale(self.now()), read).await;
     }
 
-    pub(crate) async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {
+    /// Checks the token of a request, and says what it allows.
+    pub async fn admit(&self, keys: &Keys, request: &Parts) -> Result<Pass> {
         let grant = self.grant(keys, request)?;
         if grant.is_tokenless() {
             self.policy.renew().await;

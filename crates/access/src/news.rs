@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fencepost_service::Pauses;
 
-use super::rotation::NOTICE;
+use crate::rotation::NOTICE;
 
 /// How often a node notes that it is running.
 pub const TICK: Duration = Duration::from_secs(1);

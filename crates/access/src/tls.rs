@@ -17,7 +17,7 @@ use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto, sign::CertifiedKey};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Keys, keys::Secret};
+use crate::{Keys, keys::Secret};
 
 /// The name that peers ask for. It proves membership, whatever address was dialled.
 const PEER_NAME: &str = "peer.fencepost.internal";
@@ -63,7 +63,8 @@ impl Authority {
 /// Both ends of a node's TLS.
 #[derive(Clone)]
 pub struct Tls {
-    pub(crate) acceptor: TlsAcceptor,
+    /// Answers the handshakes of clients and peers.
+    pub acceptor: TlsAcceptor,
     certificates: Arc<Certificates>,
 }
 
@@ -85,7 +86,7 @@ impl Tls {
     }
 
     /// Dials peers. It trusts the authorities that have not retired.
-    pub(crate) fn connector(&self) -> TlsConnector {
+    pub fn connector(&self) -> TlsConnector {
         self.certificates.issued().connector.clone()
     }
 
@@ -99,13 +100,14 @@ impl Tls {
     }
 
     /// The earliest expiry in the operator's chain, in seconds since 1970.
-    pub(crate) fn expiry(&self) -> Option<i64> {
+    pub fn expiry(&self) -> Option<i64> {
         let current = self.certificates.own.as_ref()?.current.read().clone();
         let parsed = current.cert.iter().flat_map(|der| x509_parser::parse_x509_certificate(der));
         parsed.map(|(_, certificate)| certificate.validity().not_after.timestamp()).min()
     }
 
-    pub(crate) fn peer_name() -> ServerName<'static> {
+    /// The name by which a node asks for a peer's certificate, and not the operator's.
+    pub fn peer_name() -> ServerName<'static> {
         PEER_NAME.try_into().expect("the constant is a DNS name")
     }
 }

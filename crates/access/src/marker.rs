@@ -9,20 +9,20 @@ use fencepost_bucket::Store;
 use fencepost_core::Result;
 use futures::future::try_join;
 
-use super::revoked::Revoked;
+use crate::revoked::Revoked;
 
 const KEY: &str = "guarded";
 const TEXT: &str = "This store has issued a token, so every node of it demands one.\n";
 
 /// A node serves requests without a token for this long after it began a read that found no marker.
-pub(super) const OPEN_LEASE: Duration = Duration::from_secs(8);
+pub(crate) const OPEN_LEASE: Duration = Duration::from_secs(8);
 
 /// The store's tokens, as a node finds them at its start.
 pub struct Tokens {
-    pub(super) are_issued: bool,
-    pub(super) revoked: Revoked,
+    pub(crate) are_issued: bool,
+    pub(crate) revoked: Revoked,
     /// The uptime at which the reads began.
-    pub(super) read_at: Duration,
+    pub(crate) read_at: Duration,
 }
 
 impl Tokens {
@@ -35,11 +35,11 @@ impl Tokens {
     }
 }
 
-pub(super) async fn is_marked(store: &Store) -> Result<bool> {
+pub(crate) async fn is_marked(store: &Store) -> Result<bool> {
     Ok(store.get(KEY).await?.is_some())
 }
 
-pub(super) async fn mark(store: &Store) -> Result<()> {
+pub(crate) async fn mark(store: &Store) -> Result<()> {
     try_join(store.create(KEY, TEXT.into()), Revoked::begin(store)).await.map(drop)
 }
 

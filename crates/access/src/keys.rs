@@ -1,6 +1,6 @@
 //! The keys that come from the bucket's secrets, one for each purpose.
 //!
-//! There are several secrets only during the overlap of a [rotation](super::rotation).
+//! There are several secrets only during the overlap of a [rotation](crate::rotation).
 
 use std::{ops::RangeInclusive, sync::Arc, time::SystemTime};
 
@@ -11,7 +11,7 @@ use fencepost_core::{Error, Result, Timestamp};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 
-use super::Grant;
+use crate::Grant;
 
 /// Signs and checks tokens and peers' proofs. It has no `Debug`, so that it cannot reach a log.
 #[derive(Clone)]
@@ -28,7 +28,7 @@ struct Ring {
 
 /// The keys of one secret.
 #[derive(Clone)]
-pub(super) struct Secret {
+pub(crate) struct Secret {
     /// How many secrets the store had before it.
     pub number: u32,
     retires_at: Timestamp,
@@ -93,7 +93,7 @@ impl Keys {
     }
 
     /// Takes in a rotation. An older identity that was put back brings no secret back.
-    pub(super) fn update(&self, identity: &Identity) {
+    pub(crate) fn update(&self, identity: &Identity) {
         let (new, mut ring) = (Ring::new(identity), self.0.write());
         let progress = |ring: &Ring| (ring.newest().number, ring.live()[0].number);
         if new.store_id == ring.store_id && progress(&ring) <= progress(&new) {
@@ -102,34 +102,34 @@ impl Keys {
     }
 
     /// The number of the oldest secret that the identity still has, whatever the clock says.
-    pub(super) fn first_listed(&self) -> u32 {
+    pub(crate) fn first_listed(&self) -> u32 {
         self.0.read().secrets[0].number
     }
 
-    pub(super) fn newest_number(&self) -> u32 {
+    pub(crate) fn newest_number(&self) -> u32 {
         self.0.read().newest().number
     }
 
     /// Takes in a retirement that a peer has read.
-    pub(super) fn retire_before(&self, first: u32) {
+    pub(crate) fn retire_before(&self, first: u32) {
         let mut ring = self.0.write();
         let first = first.min(ring.newest().number);
         ring.secrets.retain(|secret| secret.number >= first);
     }
 
     /// The secrets that have not retired, the oldest first.
-    pub(super) fn live(&self) -> Vec<Secret> {
+    pub(crate) fn live(&self) -> Vec<Secret> {
         self.0.read().live().to_vec()
     }
 
-    /// Their numbers.
-    pub(crate) fn in_force(&self) -> RangeInclusive<u32> {
+    /// The numbers of the secrets that are in force.
+    pub fn in_force(&self) -> RangeInclusive<u32> {
         let ring = self.0.read();
         ring.live()[0].number..=ring.newest().number
     }
 
     /// The number of the newest secret that every node knows.
-    pub(super) fn common(&self) -> u32 {
+    pub(crate) fn common(&self) -> u32 {
         self.0.read().common().number
     }
 
@@ -140,7 +140,8 @@ impl Keys {
         jsonwebtoken::encode(&Header::default(), grant, &key).expect("a grant is plain JSON")
     }
 
-    pub(crate) fn check(&self, token: &str) -> Result<Grant> {
+    /// The grant of a token that one of these secrets has signed.
+    pub fn check(&self, token: &str) -> Result<Grant> {
         let ring = self.0.read();
         let grant = ring.live().iter().rev().find_map(|secret| {
             let token = jsonwebtoken::decode::<Grant>(token, &secret.tokens, &ring.validation);
@@ -153,12 +154,13 @@ impl Keys {
     }
 
     /// Signs what a client is to bring back unchanged, to any node of this store.
-    pub(crate) fn seal(&self, mut content: Vec<u8>) -> Vec<u8> {
+    pub fn seal(&self, mut content: Vec<u8>) -> Vec<u8> {
         content.extend(hmac::sign(&self.0.read().common().seals, &content).as_ref());
         content
     }
 
-    pub(crate) fn unseal<'a>(&self, sealed: &'a [u8]) -> Option<&'a [u8]> {
+    /// The content of what [`Keys::seal`] has signed, unless it was changed.
+    pub fn unseal<'a>(&self, sealed: &'a [u8]) -> Option<&'a [u8]> {
         let (content, tag) = sealed.split_last_chunk::<SHA256_OUTPUT_LEN>()?;
         let has_sealed = |secret: &Secret| hmac::verify(&secret.seals, content, tag).is_ok();
         self.0.read().live().iter().any(has_sealed).then_some(content)
@@ -166,13 +168,14 @@ impl Keys {
 
     /// A proof names both ends, so whoever inherits a dead node's address can use it nowhere else.
     /// It has a part for each secret, as the other node may be a look at the bucket ahead or behind.
-    pub(crate) fn prove(&self, from: &str, to: &str) -> String {
+    pub fn prove(&self, from: &str, to: &str) -> String {
         let ends = ends(from, to);
         let part = |it: &Secret| BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(&it.peers, &ends));
         Vec::from_iter(self.0.read().live().iter().map(part)).join(",")
     }
 
-    pub(crate) fn proves(&self, proof: &str, from: &str, to: &str) -> bool {
+    /// Whether [`Keys::prove`] made the proof for these two ends.
+    pub fn proves(&self, proof: &str, from: &str, to: &str) -> bool {
         let (ends, ring) = (ends(from, to), self.0.read());
         let mut parts = proof.split(',').flat_map(|part| BASE64_URL_SAFE_NO_PAD.decode(part));
         parts.any(|part| ring.live().iter().any(|it| hmac::verify(&it.peers, &ends, &part).is_ok()))

@@ -8,9 +8,9 @@ use parking_lot::{Mutex, RwLock};
 use tokio::{sync::watch, time::sleep, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::marker::{self, OPEN_LEASE, Tokens};
-use super::news::{News, TICK};
-use super::{Grant, revoked::Revoked};
+use crate::marker::{self, OPEN_LEASE, Tokens};
+use crate::news::{News, TICK};
+use crate::{Grant, revoked::Revoked};
 
 /// Between two reads of the same object, until the store has issued a token and after that.
 const OPEN_LOOK_GAP: Duration = Duration::from_secs(2);
@@ -18,7 +18,7 @@ const LOOK_GAP: Duration = Duration::from_secs(5);
 /// How long a request waits for a read that may renew the lease.
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 
-pub(super) struct Policy {
+pub(crate) struct Policy {
     pub store: Store,
     /// Cancelled once the store has issued a token. It never goes back.
     pub issued: CancellationToken,
@@ -231,7 +231,7 @@ fn lapsed() -> Error {
     Error::Unavailable(why.into())
 }
 
-pub(super) fn no_token() -> Error {
+pub(crate) fn no_token() -> Error {
     Error::Unauthenticated(
         "send `Authorization: Bearer TOKEN`, or give a client FENCEPOST_TOKEN; `fencepost token` \
          issues one, and once it has, every node of the store demands one"

@@ -16,16 +16,15 @@ use std::time::Duration;
 
 use fencepost_bucket::{FormerSecret, Identity, Store};
 use fencepost_core::{Result, Timestamp};
+use fencepost_service::DEADLINE;
 use tokio::time::sleep;
-
-use crate::api::DEADLINE;
 
 /// Nodes read the identity this often.
 pub const IDENTITY_LOOK_GAP: Duration = Duration::from_secs(5);
 /// All that can read the bucket have seen a change after this long.
-pub(super) const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
+pub(crate) const NOTICE: Duration = IDENTITY_LOOK_GAP.saturating_mul(2);
 /// After this long, the last requests that they let in before they saw it have ended too.
-pub(super) const LAST_USE: Duration = NOTICE.saturating_add(DEADLINE);
+pub(crate) const LAST_USE: Duration = NOTICE.saturating_add(DEADLINE);
 /// The store rounds its times down to this.
 const STORE_TICK: Duration = Duration::from_secs(1);
 

@@ -17,7 +17,7 @@ pub use gate::Gate;
 pub use grant::{Grant, Scope};
 pub use keys::Keys;
 pub use marker::{Tokens, guard};
-pub(crate) use pass::Pass;
+pub use pass::Pass;
 pub use revoked::{last_revocation, merge_revoked, revoke, revoke_subject};
 pub use rotation::{IDENTITY_LOOK_GAP, await_known, retire, rotate};
 pub use tls::{Tls, authorities_pem};

@@ -2,18 +2,18 @@
 
 use std::{ops::Range, sync::Arc};
 
-use axum::http::{Request, header::AUTHORIZATION};
 use bytes::Bytes;
 use fencepost_bucket::{
     Bucket, BucketError, Condition, Identity, Listed, MemoryBucket, Object, Pace, Store, Version,
     VirtualHost,
 };
 use fencepost_core::Error;
+use fencepost_service::DEADLINE;
+use http::{Request, header::AUTHORIZATION};
 use tokio::time::{Instant, sleep};
 
-use super::*;
-use super::{news::TICK, rotation::NOTICE};
-use crate::api::DEADLINE;
+use crate::*;
+use crate::{news::TICK, rotation::NOTICE};
 
 async fn guarded_store() -> (Store, Identity) {
     let store = Store::new(Arc::new(MemoryBucket::default()), Arc::new(VirtualHost::new(0)));
