@@ -205,6 +205,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A copy dropped history at once if a consumer had held it](copy-drops-held-history.md)
 - [A node on a copy of the bucket joined the original](copy-joins-the-original.md)
 - [The manual's cure for a left-over counter deleted a lane of the copy](cure-for-a-counter-deletes-a-lane.md)
+- [After a lane was dropped, every `erase` failed](dropped-lane-stops-erasing.md)
 - [Nodes went on acknowledging sales after their bucket was emptied](emptied-bucket-keeps-acknowledging.md)
 - [`erase` overlooked a slot that landed while it waited](erase-overlooks-a-late-slot.md)
 - [An erased customer stayed under a deleted fork's pin](erased-customer-stays-under-a-pin.md)
@@ -329,7 +330,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [Beside running nodes, `verify` left out saved commits](verify-beside-nodes-leaves-out-commits.md)
 - [`verify` never ended beside a busy lane](verify-chases-a-busy-log.md)
 - [`verify` demanded an upload that retention had dropped](verify-misses-an-expired-upload.md)
-- [A sequencer that wakes from a pause logs damage in a whole bucket (open)](woken-sequencer-logs-damage.md)
+- [A sequencer that woke from a pause logged damage in a whole bucket](woken-sequencer-logs-damage.md)
 
 ## Memory or work without a bound
 

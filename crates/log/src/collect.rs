@@ -23,13 +23,21 @@ pub async fn list_traffic(store: &Store) -> Result<BTreeSet<String>> {
 
 /// Deletes the letters among `keys`, and the slots that are under their lanes' floors. Those have
 /// landed late, or their node stopped before it had deleted them. A missing letter only ends its link.
-pub async fn collect_lingering(store: &Store, lane: Lane, keys: &BTreeSet<String>) -> Result<()> {
+///
+/// If the lane has no shards and some of the slots lie above its floor, it gives the manifest. No
+/// flush will raise that floor, so the caller must [vacate](crate::Takeover::vacate) the lane.
+pub async fn collect_lingering(
+    store: &Store,
+    lane: Lane,
+    keys: &BTreeSet<String>,
+) -> Result<Option<Manifest>> {
     let folder = format!("lanes/{lane}/");
     let keys = Vec::from_iter(keys.iter().filter(|key| key.starts_with(&folder)));
     if keys.is_empty() {
-        return Ok(());
+        return Ok(None);
     }
-    let Manifest { floor, ended, .. } = Manifest::load(store, lane).await?;
+    let manifest = Manifest::load(store, lane).await?;
+    let Manifest { floor, ref ended, .. } = manifest;
     let mut garbage = Vec::new();
     for key in &keys {
         let is_garbage = match position_of(key) {
@@ -44,12 +52,14 @@ pub async fn collect_lingering(store: &Store, lane: Lane, keys: &BTreeSet<String
         garbage.extend(is_garbage.then(|| key.to_string()));
     }
     store.delete(&garbage).await?;
-    for end in ended {
+    for &end in ended {
         if keys.iter().any(|key| key.starts_with(&end.epoch.folder(lane))) {
             collect_epoch(store, lane, end).await?;
         }
     }
-    Ok(())
+    let is_above = |it: Position| (it.epoch.number, it.slot) >= (floor.epoch.number, floor.slot);
+    let has_slots_above = keys.iter().filter_map(|key| position_of(key)).any(is_above);
+    Ok((has_slots_above && manifest.held().next().is_none()).then_some(manifest))
 }
 
 /// The positions of a lane's slots among `keys`.

@@ -10,7 +10,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::overlap::{REACH, holders};
 use crate::walk::{STRIDE, Walk};
-use crate::{Content, Epoch, Fence, FenceKind, Manifest, Position, Save, Slot, audit::Audit};
+use crate::{Content, Epoch, Fence, FenceKind, Manifest, Position, Save, Slot};
+use crate::{Watermark, audit::Audit};
 
 /// A rival's time to claim the lane is counted in reads, so that it is longer on a slow store.
 const RIVAL_GRACE_READS: u32 = 6;
@@ -127,9 +128,17 @@ impl Takeover {
         self.claim(Some(address)).await
     }
 
-    /// The same for nobody, so that any node may take the lane at once.
-    pub(crate) async fn vacate(self) -> Result<()> {
-        self.claim(None).await.map(drop)
+    /// The same for nobody, so that any node may take the lane at once. A lane without shards has
+    /// nothing to compact, so its floor also passes the whole log.
+    pub async fn vacate(self) -> Result<()> {
+        let store = self.store.clone();
+        let Some(Taken { manifest, .. }) = self.claim(None).await? else { return Ok(()) };
+        if manifest.floor.epoch == manifest.epoch {
+            Watermark { acted_on: manifest.counter, adopted: 0 }
+                .raise(&store, manifest.lane)
+                .await?;
+        }
+        Ok(())
     }
 
     async fn claim(mut self, address: Option<&str>) -> Result<Option<Taken>> {
@@ -153,6 +162,13 @@ impl Takeover {
             (manifest.epoch, manifest.inbox) = (epoch, 0);
             (manifest.sequencer, manifest.standby) = (address.map(Into::into), None);
             self.unchecked.iter().for_each(|shard| manifest.put_in_doubt(*shard));
+            if address.is_none() && manifest.held().next().is_none() {
+                self.walk.commits().try_for_each(|(slot, (volume, _))| {
+                    manifest.check_carries(volume.shard(), slot)
+                })?;
+                manifest.floor = epoch.slot(0);
+                manifest.ended.extend(self.walk.fences().map(|(end, _)| end));
+            }
             // The write succeeds only if the floor is where the walk began, so no slot that it
             // read was collected. It also ends the old sequencer's right to write the manifest.
             match manifest.save(&self.store).await? {

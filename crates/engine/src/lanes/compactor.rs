@@ -15,7 +15,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use super::ailments::Ailments;
 use super::flush::{Flush, Reached, Written};
 use super::hand_over::Offers;
-use super::jobs::{Done, Holding, Jobs, sweep_lanes};
+use super::jobs::{Done, Holding, Jobs};
+use super::leftovers::sweep_lanes;
 use super::pacers::Pacers;
 use super::sweeps::Sweeps;
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
@@ -101,7 +102,7 @@ impl Compactor {
         sleep(self.lane.speaks_at.saturating_sub(self.lane.env.host.uptime())).await;
         let (lane, pacers) = (self.lane.clone(), self.pacers.clone());
         if lane.lane == Lane::FIRST {
-            lane.spawn(sweep_lanes(lane.env.store.clone()));
+            lane.spawn(sweep_lanes(lane.env.clone()));
         }
         let reason = tokio::select! {
             biased;
@@ -237,7 +238,10 @@ impl Compactor {
         }
         match &failure {
             Some(error) => {
-                tracing::warn!(lane = %self.lane.lane, "compaction will be tried again: {error}")
+                let lane = self.lane.lane;
+                self.lane.log_as_owner(error.clone(), move |error| {
+                    tracing::warn!(%lane, "compaction will be tried again: {error}");
+                });
             }
             None => self.raise_floor(written.slots),
         }
@@ -383,10 +387,10 @@ impl Compactor {
                             self.lane.with(|core| core.sequencer.uncompacted_bytes() == 0);
                         self.start_merge(shard);
                     }
-                    Err(error @ Error::Damaged { .. }) => {
-                        tracing::error!(%shard, "cannot merge: {error}")
-                    }
-                    Err(error) => tracing::warn!(%shard, "a merge will be tried again: {error}"),
+                    Err(error) => self.lane.log_as_owner(error, move |error| match error {
+                        Error::Damaged { .. } => tracing::error!(%shard, "cannot merge: {error}"),
+                        _ => tracing::warn!(%shard, "a merge will be tried again: {error}"),
+                    }),
                 }
             }
         }

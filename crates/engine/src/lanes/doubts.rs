@@ -8,8 +8,8 @@ use fencepost_log::Manifest;
 use fencepost_sequencer::Sequencer;
 use tokio::time::sleep;
 
+use super::compactor::Compactor;
 use super::jobs::{Done, Holding};
-use super::{compactor::Compactor, start::condemn};
 
 const RETRY_GAP: Duration = Duration::from_secs(1);
 
@@ -53,7 +53,7 @@ impl Compactor {
         }
         let damage = verdict.map(|edit| self.amend(shard, &edit)).err();
         self.lane.with(|core| {
-            damage.into_iter().for_each(|damage| condemn(&mut core.sequencer, shard, damage));
+            damage.into_iter().for_each(|damage| core.sequencer.condemn(shard, damage));
             core.sequencer.open(shard);
             self.lane.announce(core);
         });

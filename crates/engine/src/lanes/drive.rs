@@ -3,17 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::RequestKind;
-use fencepost_core::{Error, VolumeName};
 use fencepost_log::{Content, PackedBatch, Slot};
 use fencepost_sequencer::{Probe, Put, Reply, Serial};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use super::{Departure, Running, running::Core, start::condemn};
+use super::{Departure, Running, running::Core};
 use crate::transport::FromLane;
 
 /// How long the timer sleeps when nothing is due.
 const TIMER_IDLE: Duration = Duration::from_millis(100);
-const PROOF_LOOK_GAP: Duration = Duration::from_millis(10);
 
 impl Running {
     /// Changes the lane's state, then starts the I/O and sends the replies that follow from it.
@@ -70,20 +68,6 @@ impl Running {
             self.spawn(self.clone().scan(step));
         }
         outcome
-    }
-
-    /// A node has had durable commits of a volume that the log lacks. They may be a successor's, if
-    /// this machine's clock stood still, so only a proof from `after` that shows them to be lost.
-    async fn report_loss(self: Arc<Self>, volume: VolumeName, after: Duration) {
-        while self.core.lock().sequencer.proven_at() <= Some(after) {
-            sleep(PROOF_LOOK_GAP).await;
-        }
-        let reason = format!(
-            "a node has had later commits of {volume} than the log has, so its newest slots were \
-             removed, or the bucket was put back while that node ran"
-        );
-        let damage = Error::damaged(format!("lanes/{}/", self.lane), reason);
-        self.with(|core| condemn(&mut core.sequencer, volume.shard(), damage));
     }
 
     async fn put(self: Arc<Self>, Put { slot, durable, batches }: Put) {

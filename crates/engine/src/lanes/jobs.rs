@@ -1,12 +1,12 @@
 //! A compactor's work in the background: merging segments, and deleting what is no longer listed.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{mem, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
+use std::{mem, sync::Arc};
 
-use fencepost_bucket::{Store, Task};
-use fencepost_core::{Lane, Result, Shard, Tenure};
+use fencepost_bucket::Task;
+use fencepost_core::{Result, Shard, Tenure};
 use fencepost_history::{Edit, ShardHistory};
-use fencepost_log::{Position, collect_epoch, collect_lingering, list_traffic};
+use fencepost_log::{Position, collect_epoch};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 
@@ -14,8 +14,6 @@ use super::{Retention, Running, pacers::Pacers, sweeps::Swept};
 
 /// Garbage is gathered for this many collection delays. A busy lane then nearly fills a bulk delete.
 const GATHER_DELAYS: u32 = 2;
-/// The time between two listings of all lanes.
-const LINGER_GAP: Duration = Duration::from_secs(30);
 
 /// A shard that the lane carries.
 pub struct Holding {
@@ -108,9 +106,9 @@ impl Jobs {
     pub fn merge(&mut self, Holding { shard, tenure, history }: Holding) {
         self.merges.entry(shard).or_insert_with(|| {
             let (retention, report) = (self.retention.clone(), self.report.clone());
-            let pacers = self.pacers.clone();
+            let (lane, pacers) = (self.lane.clone(), self.pacers.clone());
             let merge = async move {
-                let merged = retention.merge(shard, tenure, &history, &pacers.merges).await;
+                let merged = retention.merge(&lane, shard, tenure, &history, &pacers.merges).await;
                 drop(report.send(Done::Merge(shard, tenure, merged.map(|e| e.map(Box::new)))));
             };
             (Instant::now(), self.lane.env.host.start(merge))
@@ -129,22 +127,5 @@ impl Jobs {
     pub fn start(&self, job: impl Future<Output = Done> + Send + 'static) {
         let report = self.report.clone();
         self.lane.spawn(async move { drop(report.send(job.await)) });
-    }
-}
-
-/// Deletes the slots and letters that their lanes have missed. The first lane does it for all, since a
-/// lane without shards has no node.
-pub async fn sweep_lanes(store: Store) {
-    let mut earlier = BTreeSet::new();
-    loop {
-        sleep(LINGER_GAP).await;
-        let Ok(listed) = list_traffic(&store).await else { continue };
-        let lingering = &listed & &earlier;
-        for lane in Lane::all() {
-            if let Err(error) = collect_lingering(&store, lane, &lingering).await {
-                tracing::warn!("cannot delete the leftovers of lane {lane}: {error}");
-            }
-        }
-        earlier = listed;
     }
 }

@@ -4,6 +4,7 @@
 //! slots, [`watch`] for its health, and a [`compactor`] for its manifest, until its [`departure`].
 
 mod ailments;
+mod alarms;
 mod compactor;
 mod departure;
 mod doubts;
@@ -12,6 +13,7 @@ mod fitness;
 mod flush;
 mod hand_over;
 mod jobs;
+mod leftovers;
 mod memory;
 mod moves;
 mod pacers;

@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
-use fencepost_core::{Result, Shard};
+use fencepost_core::{Error, Result, Shard};
 use fencepost_history::{Horizon, Pin, ShardHistory};
 use fencepost_log::read_histories;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::Running;
 use crate::{env::Env, waiting::wait_for};
 
 pub struct Pins {
@@ -26,26 +27,35 @@ impl Pins {
 
     /// The pins on a shard's volumes, once those that no fork needs have been deleted. Also gives those
     /// among them whose forks have not been seen.
-    pub(super) async fn needed(&self, shard: Shard) -> Result<(BTreeSet<Pin>, BTreeSet<Pin>)> {
+    pub(super) async fn needed(
+        &self,
+        lane: &Arc<Running>,
+        shard: Shard,
+    ) -> Result<(BTreeSet<Pin>, BTreeSet<Pin>)> {
         let Env { history, store, .. } = &*self.env;
         let (mut pins, mut unmade) = (history.pins(Some(shard)).await?, BTreeSet::new());
         if !pins.is_empty() {
             match async { history.release(&mut pins, &read_histories(store).await?).await }.await {
                 Ok(found) => unmade = found,
-                Err(error) => warn(&error),
+                Err(error) => warn(lane, error),
             }
         }
         Ok((pins, unmade))
     }
 
     /// Looks whether the expired states that `history` keeps are still needed. Says if it keeps any.
-    pub(super) async fn review(&self, shard: Shard, history: &ShardHistory) -> bool {
+    pub(super) async fn review(
+        &self,
+        lane: &Arc<Running>,
+        shard: Shard,
+        history: &ShardHistory,
+    ) -> bool {
         let review = async {
             let mut kept = self.env.history.pinned_states(history).await?;
             if kept.is_empty() {
                 return Ok(false);
             }
-            let (pins, mut unmade) = self.needed(shard).await?;
+            let (pins, mut unmade) = self.needed(lane, shard).await?;
             pins.difference(&unmade).for_each(|pin| _ = kept.remove(&pin.state()));
             // A fence shows in its volume's history, so it is only for a pin that is in the way.
             unmade.retain(|pin| kept.contains(&pin.state()));
@@ -57,12 +67,13 @@ impl Pins {
             self.found_abandoned.notify_waiters();
             Ok(true)
         };
-        review.await.inspect_err(warn).unwrap_or(true)
+        review.await.map_err(|error| warn(lane, error)).unwrap_or(true)
     }
 
     /// The horizon of a pass that only drops states without a pin, if a review has called for one.
     pub(super) async fn horizon(
         &self,
+        lane: &Arc<Running>,
         shard: Shard,
         history: &ShardHistory,
     ) -> Option<Arc<Horizon>> {
@@ -72,8 +83,15 @@ impl Pins {
         if !is_next || !self.unpinned.lock().remove(&shard) {
             return None;
         }
-        horizon.pins = self.env.history.pins(Some(shard)).await.inspect_err(warn).ok()?;
-        let kept = self.env.history.pinned_states(history).await.inspect_err(warn).ok()?;
+        horizon.pins =
+            self.env.history.pins(Some(shard)).await.map_err(|error| warn(lane, error)).ok()?;
+        let kept = self
+            .env
+            .history
+            .pinned_states(history)
+            .await
+            .map_err(|error| warn(lane, error))
+            .ok()?;
         (!kept.is_subset(&horizon.pins.iter().map(Pin::state).collect())).then(|| horizon.into())
     }
 
@@ -84,6 +102,7 @@ impl Pins {
     }
 }
 
-fn warn(error: &fencepost_core::Error) {
-    tracing::warn!("the states of former forks stay for now: {error}");
+fn warn(lane: &Arc<Running>, error: Error) {
+    let log = |error| tracing::warn!("the states of former forks stay for now: {error}");
+    lane.log_as_owner(error, log);
 }

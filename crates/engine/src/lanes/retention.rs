@@ -10,7 +10,7 @@ use futures::future::join;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::pins::Pins;
+use super::{Running, pins::Pins};
 use crate::env::Env;
 
 /// A segment is stored after its commits, and the bucket's clock has whole seconds. So a merge that
@@ -48,14 +48,15 @@ impl Retention {
     /// One step of the most urgent merge. `None` if none is due, or a new cursor has stopped it.
     pub async fn merge(
         &self,
+        lane: &Arc<Running>,
         shard: Shard,
         tenure: Tenure,
         history: &ShardHistory,
         pacer: &Pacer,
     ) -> Result<Option<Edit>> {
-        let horizon = match self.pins.horizon(shard, history).await {
+        let horizon = match self.pins.horizon(lane, shard, history).await {
             Some(horizon) => horizon,
-            None => self.horizon(shard, history).await?,
+            None => self.horizon(lane, shard, history).await?,
         };
         let merged =
             self.env.history.merge_paced(shard, tenure, history, &horizon, Some(pacer)).await?;
@@ -85,7 +86,12 @@ impl Retention {
 
     /// What the next merge of `history` may drop. No pass begins by an earlier look, since a cursor
     /// may have been saved, or the setting taken back.
-    async fn horizon(&self, shard: Shard, history: &ShardHistory) -> Result<Arc<Horizon>> {
+    async fn horizon(
+        &self,
+        lane: &Arc<Running>,
+        shard: Shard,
+        history: &ShardHistory,
+    ) -> Result<Arc<Horizon>> {
         let would_trim = |horizon: &Horizon| self.env.history.would_trim(history, horizon);
         let gap = self.env.config.tuning.retention_gap;
         let (began, (horizon, store_time)) = self.look(gap).await;
@@ -104,7 +110,7 @@ impl Retention {
         if let Some(rest) = self.consumers.rest() {
             // A pass that has begun goes on, since `permits` looks again before it has any effect.
             if would_trim(&Horizon::default()) {
-                return self.confirmed(history, self.look_with_pins(shard, gap).await).await;
+                return self.confirmed(history, self.look_with_pins(lane, shard, gap).await).await;
             }
             // A busy shard has other merges to do, and asks again soon. A quiet one asks just after
             // each regular look, so it would never find the consumers rested.
@@ -114,18 +120,18 @@ impl Retention {
             }
             sleep(rest).await;
         }
-        let look = self.look_with_pins(shard, Duration::ZERO).await;
+        let look = self.look_with_pins(lane, shard, Duration::ZERO).await;
         let horizon = self.confirmed(history, look.clone()).await?;
         if would_trim(&horizon) || !would_trim(&look.0) {
             return Ok(horizon);
         }
         sleep(CLOCK_WAIT).await;
-        self.confirmed(history, self.look_with_pins(shard, Duration::ZERO).await).await
+        self.confirmed(history, self.look_with_pins(lane, shard, Duration::ZERO).await).await
     }
 
     /// A look for one shard. While its pins cannot be listed, everything is kept.
-    async fn look_with_pins(&self, shard: Shard, age: Duration) -> Look {
-        match join(self.look(age), self.pins.needed(shard)).await {
+    async fn look_with_pins(&self, lane: &Arc<Running>, shard: Shard, age: Duration) -> Look {
+        match join(self.look(age), self.pins.needed(lane, shard)).await {
             ((_, (horizon, time)), Ok((pins, _))) => {
                 (Horizon { pins, ..Horizon::clone(&horizon) }.into(), time)
             }

@@ -78,7 +78,7 @@ impl Arrival {
         let mut replays =
             quarantined.into_iter().map(|(key, commit)| replay(sequencer, &commit, || key));
         if let Some(damage) = hidden.or_else(|| replays.find_map(Result::err)) {
-            condemn(sequencer, shard, damage);
+            sequencer.condemn(shard, damage);
             damaged.insert(shard, Vec::new());
         }
     }
@@ -96,11 +96,6 @@ fn replay(
     }
     let reason = format!("LSN {} of {volume} does not follow the commit before it", commit.lsn());
     Err(Error::damaged(key(), reason))
-}
-
-pub fn condemn(sequencer: &mut Sequencer, shard: Shard, damage: Error) {
-    tracing::error!(%shard, "a shard's volumes cannot be served: {damage}");
-    sequencer.condemn(shard, damage);
 }
 
 /// `early` are shards that were loaded before the lane was taken, and may be out of date.
@@ -132,7 +127,7 @@ pub async fn start(
         if !damaged.contains_key(&shard)
             && let Err(damage) = replay(&mut sequencer, &commit, || slot.key(lane))
         {
-            condemn(&mut sequencer, shard, damage);
+            sequencer.condemn(shard, damage);
             damaged.insert(shard, Vec::new());
         }
         if let Some(unrecovered) = damaged.get_mut(&shard) {

@@ -14,8 +14,8 @@ use fencepost_history::{Reach, doubt_after_sweep};
 use fencepost_wire::segments::{ObjectId, Role};
 use tokio::time::Instant;
 
+use super::compactor::Compactor;
 use super::jobs::{Done, Holding};
-use super::{compactor::Compactor, start::condemn};
 use crate::{env::Env, transport::Versions};
 
 /// How often a node tells the sequencer that an upload goes on.
@@ -107,11 +107,11 @@ impl Compactor {
         let Some(sweeps) = self.sweeps.get_mut(&held.shard) else { return };
         (sweeps.is_running, sweeps.due_at) = (true, Instant::now() + gap);
         let (inherited, was_sequel) = (sweeps.inherited.clone(), mem::take(&mut sweeps.is_sequel));
-        let (env, retention) = (self.lane.env.clone(), self.retention.clone());
+        let (lane, retention) = (self.lane.clone(), self.retention.clone());
         self.jobs.start(async move {
-            let suspects = sweep(&env, &held, inherited, &fenced).await;
+            let suspects = sweep(&lane.env, &held, inherited, &fenced).await;
             let keeps_pinned_states =
-                suspects.is_ok() && retention.pins.review(held.shard, &held.history).await;
+                suspects.is_ok() && retention.pins.review(&lane, held.shard, &held.history).await;
             Done::Swept(Swept { held, was_sequel, suspects, keeps_pinned_states })
         });
     }
@@ -155,7 +155,7 @@ impl Compactor {
             }
             Err(error) if let Some(edit) = doubt_after_sweep(shard, &error) => {
                 self.amend(shard, &edit);
-                self.lane.with(|core| condemn(&mut core.sequencer, shard, error));
+                self.lane.with(|core| core.sequencer.condemn(shard, error));
             }
             // A merge may have deleted segments of the history that was swept.
             Err(error) if !error.is_transient() && held.history != swept.held.history => {
@@ -166,10 +166,12 @@ impl Compactor {
                 (sweeps.due_at, sweeps.is_sequel) = (now + PATIENCE, true);
             }
             Err(error) => {
-                tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
                 if error.is_transient() {
                     sweeps.due_at = now + RETRY_GAP + self.lane.env.host.jitter(RETRY_GAP);
                 }
+                self.lane.log_as_owner(error, move |error| {
+                    tracing::warn!("cannot delete the leftovers of shard {shard}: {error}");
+                });
             }
         }
     }

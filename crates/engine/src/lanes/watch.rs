@@ -61,7 +61,9 @@ impl Running {
     pub(super) async fn watch(self: Arc<Self>) {
         let mut measured_at = self.env.host.uptime();
         let (mut stall, mut misplaced, mut warned_at) = (Stall::default(), 0, None);
+        let mut condemned = Vec::new();
         loop {
+            self.log_condemned(&mut condemned);
             sleep(TICK).await;
             let (proof, is_rationing, better_home) = self.with(|core| {
                 core.sequencer.tick();

@@ -84,6 +84,11 @@ impl Sequencer {
         self.shards.iter().filter(|(_, carried)| carried.damage.is_some()).map(|(shard, _)| *shard)
     }
 
+    /// What a shard has been condemned for.
+    pub fn damage(&self, shard: Shard) -> Option<&Error> {
+        self.shards.get(&shard)?.damage.as_ref()
+    }
+
     /// Grants no more turns in a shard, which must then be closed. Says whether a volume there is
     /// still locked, for a transaction in SQL that would fail if it lost its turn.
     pub fn prepare_to_close(&mut self, shard: Shard) -> bool {

@@ -103,7 +103,6 @@ fn a_compactor_that_wakes_after_its_segment_was_collected_cannot_publish() {
 
 /// See `journal/bugs/woken-sequencer-logs-damage.md`.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn a_sequencer_that_wakes_inside_a_merge_logs_no_damage() {
     let uncached = || {
         Setup::nodes(2).configured(|_, config| {

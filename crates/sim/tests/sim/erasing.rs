@@ -7,9 +7,9 @@ use fencepost_core::{
     Attributes, Changes, Error, Lsn, Proposal, Receipt, Resize, Result, VolumeName, Write,
     zero_page,
 };
-use fencepost_log::{Holder, Remains, read_states};
+use fencepost_log::{Holder, Remains, list_traffic, read_states};
 use fencepost_service::{At, Follow, ForkRequest, Service};
-use fencepost_sim::world::{Fate, Kind, ms, now};
+use fencepost_sim::world::{Fate, Kind, ms, now, trace};
 use fencepost_sim::{Clients, Cluster, Setup, sale, trial};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -534,6 +534,54 @@ fn a_parent_that_has_come_to_rest_is_swept_soon_when_its_former_fork_is_erased()
         commit(cluster, Proposal { changes, resize, ..sale(&name("copy"), Lsn(1)) }).await.unwrap();
         assert_eq!(erase(cluster, &[("copy", 2)]).await, None);
     });
+}
+
+/// Drops a lane, and has the bucket hang for it for so long while it waits to retire.
+fn erases_beside_a_dropped_lane(hang_ms: u64, departure: &'static str) {
+    let setup = Setup::nodes(2).configured(|_, config| {
+        (config.tuning.shrink_delay, config.tuning.retention_gap) = (ms(1000), ms(20_000));
+    });
+    trial(0, setup, async move |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        open(cluster, &shop()).await;
+        for lanes in [2, 1] {
+            set_min_lanes(cluster, lanes).await;
+            while cluster.lanes_known_to(0) != usize::from(lanes) {
+                sleep(ms(100)).await;
+            }
+        }
+        sleep(ms(2000)).await;
+        // Its probes are late, so it starts slots, each with copies of those before.
+        let hang = Trap::hold(cluster, |request| request.key.starts_with("lanes/01/"));
+        sleep(ms(hang_ms)).await;
+        hang.release().await;
+        sleep(ms(20_000)).await;
+        assert_eq!(trace::counted(&format!("left the lane: {departure}")), 1);
+        let is_left = async || {
+            let traffic = list_traffic(&cluster.operator()).await.unwrap();
+            traffic.iter().any(|key| key.starts_with("lanes/01/"))
+        };
+        assert!(is_left().await, "the lane has left no slot that erasing waits for");
+
+        assert_eq!(erase(cluster, &[("shop", 5)]).await, None);
+        assert!(!is_left().await);
+        set_min_lanes(cluster, 2).await;
+        sleep(ms(20_000)).await;
+        assert_eq!(cluster.lanes_known_to(0), 2);
+        verify(cluster).await;
+    });
+}
+
+#[test]
+fn the_last_slots_of_a_lane_that_has_retired_hold_up_no_erasure() {
+    erases_beside_a_dropped_lane(850, "it is not needed here");
+}
+
+#[test]
+fn nor_do_those_of_a_dropped_lane_that_left_before_it_could_retire() {
+    let why = "the object store does not answer; check this node's path to it";
+    erases_beside_a_dropped_lane(8000, why);
 }
 
 #[test]
