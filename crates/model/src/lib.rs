@@ -11,6 +11,8 @@ pub mod commits;
 pub mod fencing;
 pub mod forwarded;
 pub mod freshness;
+pub mod layouts;
+pub mod majority;
 pub mod moves;
 pub mod overlap;
 pub mod pins;

@@ -19,6 +19,9 @@ pub trait Protocol: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     /// Adds every step that is possible now.
     fn steps(&self, rules: Rules<Self::Rule>, steps: &mut Steps<Self>);
 
+    /// Turns a state into the one that stands for all which differ only in the names of like parts.
+    fn canonicalize(&mut self) {}
+
     /// The promise that this state breaks, if any.
     fn broken(&self) -> Option<&'static str>;
 
@@ -60,6 +63,7 @@ impl<P: Protocol> Steps<P> {
     pub fn add(&mut self, who: usize, what: &'static str, change: impl FnOnce(&mut P)) {
         let mut to = self.from.clone();
         change(&mut to);
+        to.canonicalize();
         if to != self.from {
             self.found.push(Step { who, what, to });
         }

@@ -20,7 +20,10 @@ fn breaks_without<P: Protocol>(rule: P::Rule) {
 
 macro_rules! model {
     ($module:ident :: $model:ident, $($test:ident: $rule:ident,)*) => {
-        mod $module {
+        model! { $module = $module::$model, $($test: $rule,)* }
+    };
+    ($name:ident = $module:ident :: $model:ident, $($test:ident: $rule:ident,)*) => {
+        mod $name {
             use fencepost_model::$module::{Rule, $model};
 
             #[test]
@@ -66,6 +69,39 @@ model! {
     needs_claim_confirms_the_walk: ClaimConfirmsTheWalk,
     needs_collects_by_own_batch: CollectsByOwnBatch,
     needs_keeps_the_whole_run: KeepsTheWholeRun,
+}
+
+model! {
+    majority::Overlapping,
+    needs_acknowledges_on_a_majority: AcknowledgesOnAMajority,
+    needs_end_needs_a_majority: EndNeedsAMajority,
+    needs_copies_what_is_on_one: CopiesWhatIsOnOne,
+    needs_manifest_records_the_end: ManifestRecordsTheEnd,
+    needs_reader_keeps_on_a_majority: ReaderKeepsOnAMajority,
+    needs_reader_stops_on_a_majority: ReaderStopsOnAMajority,
+}
+
+model! {
+    majority_collected = majority::Collected,
+    needs_floor_confirms_the_walk: FloorConfirmsTheWalk,
+    needs_keeps_the_run_everywhere: KeepsTheRunEverywhere,
+}
+
+model! {
+    majority_wiped = majority::Wiped,
+    needs_probe_needs_a_majority: ProbeNeedsAMajority,
+    needs_walk_checks_identities: WalkChecksIdentities,
+    needs_sequencer_checks_outside_its_lease: SequencerChecksOutsideItsLease,
+    needs_confirms_before_it_claims: ConfirmsBeforeItClaims,
+    needs_waits_before_it_confirms: WaitsBeforeItConfirms,
+    needs_identity_never_returns: IdentityNeverReturns,
+    needs_clock_runs_through_a_wipe: ClockRunsThroughAWipe,
+}
+
+model! {
+    layouts::Layouts,
+    needs_manifest_names_the_buckets: ManifestNamesTheBuckets,
+    needs_rebase_compares_the_layout: RebaseComparesTheLayout,
 }
 
 model! {
@@ -190,4 +226,16 @@ model! {
 #[ignore = "takes minutes"]
 fn overlap_keeps_its_promises_with_a_longer_reach() {
     holds::<fencepost_model::overlap::Overlap<2>>();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_majority_keeps_its_promises_with_two_batches_and_collection() {
+    holds::<fencepost_model::majority::Majority<2, 1, true, 0>>();
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_majority_keeps_its_promises_with_two_batches_and_a_wipe() {
+    holds::<fencepost_model::majority::Majority<2, 0, false, 1>>();
 }

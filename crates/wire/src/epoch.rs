@@ -6,7 +6,7 @@ use fencepost_core::Lane;
 use serde::{Deserialize, Serialize};
 
 /// One sequencer's run of slots. Epoch 0 has no sequencer: a lane's first one fences it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     /// Its predecessor's number plus one.
     pub number: u32,
@@ -49,7 +49,7 @@ impl fmt::Display for Epoch {
 }
 
 /// Where a slot is in its lane.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Position {
     /// The epoch.
     pub epoch: Epoch,
