@@ -69,3 +69,7 @@ old and new differed only where the old had failed in or after `serialize`.
 and has it call the program's own afterwards. Other builds of SQLite never run this code. Six cases of `test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension` failed without it.
 
 **Still open** is a program on such a SQLite that replaces the authorizer inside the read, and sets the mode before that read ends. SQLite makes no call to the extension between the two. That case of the test is expected to fail.
+
+## In 0.7: refused
+
+A live volume is [attached only to another volume](../extension-rules.md#a-volume-is-attached-only-to-another-volume), which hears of that pragma. The mechanisms above are gone, and so is the case that was open.

@@ -148,7 +148,7 @@ def main():
         db.execute("SELECT load_extension(?)", [sys.argv[1]]).fetchall()
     else:
         db.load_extension(sys.argv[1])
-    db.execute("ATTACH ? AS bank", [sys.argv[2]])
+    db = sqlite3.connect(sys.argv[2], uri=True, autocommit=False)
     db.execute("{DEBIT}")
     input("waiting\\n")
     for step in (db.commit, lambda: db.execute("{DEBIT}")):
@@ -178,7 +178,7 @@ def run_and_overtake(program, load, uri, overtake):
 
 
 @pytest.mark.parametrize("load", ["call", "call in a thread", "SQL", "SQL in a thread"])
-def test_nor_on_the_connection_that_loaded_the_extension(connect, overtake, cluster, volume, load):
+def test_nor_however_the_extension_was_loaded(connect, overtake, cluster, volume, load):
     run_and_overtake(LOADER, load, fencepost.sqlite_uri(volume, cluster.urls, turn=0.01), overtake)
     assert balances(connect()) == [5, 5]
 
@@ -217,7 +217,8 @@ def test_nor_does_one_that_has_outgrown_the_cache(connect, overtake, setting, wr
 
 
 def test_nor_on_an_attached_volume(connect, overtake, cluster, volume):
-    with closing(sqlite3.connect(":memory:", uri=True, autocommit=False)) as db:
+    office = fencepost.sqlite_uri(f"{volume}-office", cluster.urls)
+    with closing(sqlite3.connect(office, uri=True, autocommit=False)) as db:
         db.execute("ATTACH ? AS bank", [fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)])
         lose_a_commit(db, overtake)
         with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):

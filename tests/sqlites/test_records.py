@@ -34,7 +34,8 @@ def test_nor_one_that_it_has_added_in_the_same_transaction(till, refusal):
 def test_nor_on_an_attached_volume(commands, cluster, till):
     till.executescript(f"CREATE TABLE t(x INTEGER PRIMARY KEY, w); {NEWER}")
     fill = "ALTER TABLE v.t ADD y; UPDATE t SET y = 3 WHERE x = 3000;"
-    with closing(sqlite3.connect("file::memory:", uri=True, isolation_level=None)) as db:
+    office = fencepost.sqlite_uri(f"{commands.volume}-office", cluster.urls)
+    with closing(sqlite3.connect(office, uri=True, isolation_level=None)) as db:
         db.execute("ATTACH ? AS v", [fencepost.sqlite_uri(commands.volume, cluster.urls)])
         with pytest.raises(sqlite3.Error):
             db.executescript(f"BEGIN; {fill} {CUT.replace('sqlite_', 'v.sqlite_')} COMMIT")

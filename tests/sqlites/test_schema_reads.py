@@ -45,10 +45,10 @@ def test_a_pragma_knows_of_a_new_table(commands, till, pragma):
     assert till.execute(f"PRAGMA {pragma}").fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the main database hears of it")
-def test_so_it_does_beside_a_main_database_that_is_no_volume(commands, extension, cluster, volume):
+def test_so_it_does_on_an_attached_volume(commands, extension, cluster, volume):
     commands.values(STOCK)
-    with closing(sqlite3.connect(":memory:", uri=True)) as db:
+    office = fencepost.sqlite_uri(f"{volume}-office", cluster.urls)
+    with closing(sqlite3.connect(office, uri=True)) as db:
         db.execute("ATTACH ? AS shop", [fencepost.sqlite_uri(volume, cluster.urls)])
         db.execute("SELECT * FROM stock").fetchall()
         commands.values("CREATE INDEX i ON stock(id)")

@@ -8,13 +8,10 @@ use fencepost_dbfile::header::{
 
 use crate::{
     fault::{Fault, Result},
-    pragma::AutoVacuum,
     state::State,
 };
 
 pub const DECOY_PAGES: u64 = 2;
-/// Where the header says that `auto_vacuum` is incremental.
-const INCREMENTAL_VACUUM: usize = 64;
 
 /// Whether SQLite wrote `first` to commit. A rollback writes the change counter that was there.
 pub fn is_commit(first: &[u8], before: Option<&[u8]>) -> bool {
@@ -23,17 +20,11 @@ pub fn is_commit(first: &[u8], before: Option<&[u8]>) -> bool {
 }
 
 /// The only page of a database that holds nothing.
-pub fn blank(auto_vacuum: AutoVacuum) -> Page {
+pub fn blank() -> Page {
     // The magic text, the page size, a rollback journal, no reserved bytes, and the fixed fractions.
     let mut page = b"SQLite format 3\0\x10\0\x01\x01\0\x40\x20\x20".to_vec();
     page.resize(PAGE_BYTES, 0);
-    for (at, number) in [
-        (header::PAGE_COUNT, 1),
-        (header::LARGEST_ROOT, u32::from(auto_vacuum != AutoVacuum::None)),
-        (INCREMENTAL_VACUUM, u32::from(auto_vacuum == AutoVacuum::Incremental)),
-    ] {
-        page[at..][..4].copy_from_slice(&number.to_be_bytes());
-    }
+    page[header::PAGE_COUNT..][..4].copy_from_slice(&1_u32.to_be_bytes());
     // The schema's root is a table's leaf without cells, whose content starts at the page's end.
     page[HEADER_BYTES..][..7].copy_from_slice(&[13, 0, 0, 0, 0, 0x10, 0]);
     page.into()
@@ -42,7 +33,7 @@ pub fn blank(auto_vacuum: AutoVacuum) -> Page {
 /// A first page whose cookie and change counter are no real one's. Its database has a second page,
 /// so that a backup cannot take it for the whole.
 pub fn decoy() -> Page {
-    let mut page = blank(AutoVacuum::None).to_vec();
+    let mut page = blank().to_vec();
     page[HEADER_BYTES..].fill(0);
     for at in [CHANGE_COUNTER, SCHEMA_COOKIE] {
         page[at..][..4].fill(0xFF);

@@ -8,11 +8,7 @@ use crate::{
 };
 
 /// The pragmas that the extension runs in the middle of a call to the volume. None reads a page.
-pub const OWN: [&str; 5] =
-    ["busy_timeout", "cache_spill", "locking_mode", "mmap_size", "temp_store"];
-
-/// A `cache_size` of 1 KiB, which holds no page. SQLite would take 0 for a size that is not set.
-pub const NO_CACHE: &str = "-1";
+pub const OWN: [&str; 4] = ["busy_timeout", "cache_spill", "mmap_size", "temp_store"];
 
 /// Refuses `PRAGMA name = value`, answers it, or with `None` leaves it to SQLite.
 pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
@@ -27,43 +23,17 @@ pub fn intercept(name: &str, value: &str) -> Result<Option<&'static str>> {
     }
 }
 
-/// The values of `PRAGMA auto_vacuum`.
-#[derive(Clone, Copy, PartialEq)]
-pub enum AutoVacuum {
-    None,
-    Full,
-    Incremental,
-}
-
-impl AutoVacuum {
-    /// SQLite takes any other value for `none`.
-    pub fn of(mode: &str) -> Self {
-        match mode.to_lowercase().trim_start_matches('0') {
-            "1" | "full" => Self::Full,
-            "2" | "incremental" => Self::Incremental,
-            _ => Self::None,
-        }
-    }
-}
-
 pub fn without_journal() -> Fault {
     Fault::refused(
         "without a journal a failed statement corrupts the database; a volume's journal is never \
-         synced, so leave it on, and turn off another's by name, as in PRAGMA main.journal_mode=OFF",
+         synced, so leave it on, and turn off another's by name, as in PRAGMA local.journal_mode=OFF",
     )
 }
 
 pub fn exclusive_locking() -> Fault {
     Fault::refused(
         "in exclusive locking mode SQLite would never see another's commit to a volume; set that \
-         mode for another database by name, as in PRAGMA main.locking_mode=EXCLUSIVE",
-    )
-}
-
-pub fn unauthorized() -> Fault {
-    Fault::refused(
-        "an attached volume needs PRAGMA locking_mode and cache_size, as it would go stale in \
-         exclusive mode; let the connection's authorizer allow those pragmas",
+         mode for another database by name, as in PRAGMA local.locking_mode=EXCLUSIVE",
     )
 }
 

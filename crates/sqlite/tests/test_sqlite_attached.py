@@ -1,7 +1,7 @@
 """A volume beside other databases: settings that reach it, and transactions that span them."""
 
 import sqlite3
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing, suppress
 
 import pytest
 from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea, uri
@@ -16,7 +16,8 @@ PRAGMA_VALUES = {
     "mmap_size": ["100000000"],
     "encoding": ["'UTF-16'"],
 }
-# Each way in which a setting can reach the volume `shop`. The main database is local unless said.
+# Each way in which a setting can reach the volume `shop`. The main database is another volume
+# unless said.
 WAYS = {
     "before it is attached": "PRAGMA {setting}; {attach}",
     "with no name": "{attach}; PRAGMA {setting}",
@@ -43,13 +44,14 @@ def every_setting(db):
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_no_pragma_gives_a_stale_read_or_a_partial_statement(start_cluster, connect, tmp_path, way):
+def test_no_pragma_gives_a_stale_read_or_a_partial_statement(start_cluster, connect, way):
     cluster = start_cluster(nodes=1, latency="0")
     other, shop, refused = connect(on=cluster, name="shop"), uri("shop", cluster.urls[0]), set()
     other.executescript(STOCK)
     for index, (pragma, value) in enumerate(every_setting(other)):
+        office = uri(f"office-{index}", cluster.urls[0])
         setting = f"{pragma} = {value}"
-        with opened(shop if way == "as the main database" else tmp_path / f"{index}.db") as db:
+        with opened(shop if way == "as the main database" else office) as db:
             attempt(db, WAYS[way].format(setting=setting, attach=f"ATTACH '{shop}' AS shop"))
             attempt(db, "BEGIN; INSERT INTO stock VALUES('jam', 1), ('tea', 1); COMMIT; ROLLBACK")
             assert one(other, "SELECT group_concat(item) FROM stock") == "tea", setting
@@ -64,23 +66,14 @@ def test_no_pragma_gives_a_stale_read_or_a_partial_statement(start_cluster, conn
     assert refused <= {"query_only", "locking_mode", "journal_mode", "encoding"}
 
 
-@pytest.mark.parametrize(
-    ("pragma", "cause"),
-    [
-        ("journal_mode = OFF", "without a journal"),
-        ("locking_mode = EXCLUSIVE", "exclusive locking"),
-    ],
-)
-def test_a_setting_for_all_databases_is_refused_and_works_for_one(
-    cluster, volume, shop, tmp_path, capfd, pragma, cause
-):
-    for scope in "", "main.":
-        with opened(tmp_path / "local.db") as db:
-            db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-            with nullcontext() if scope else fails("SQLITE_ERROR", "SQLITE_AUTH"):
-                db.execute(f"PRAGMA {scope}{pragma}")
-                sell(db)
-            assert scope or cause in capfd.readouterr().err
+def test_a_setting_for_all_databases_is_kept_from_a_volume_and_works_for_a_file(shop, tmp_path):
+    shop.execute("ATTACH ? AS local", [str(tmp_path / "local.db")])
+    with pytest.raises(sqlite3.OperationalError, match="without a journal"):
+        shop.execute("PRAGMA journal_mode = OFF")
+    assert one(shop, "PRAGMA locking_mode = EXCLUSIVE") == "normal"
+    assert one(shop, "PRAGMA local.journal_mode = OFF") == "off"
+    assert one(shop, "PRAGMA local.locking_mode = EXCLUSIVE") == "exclusive"
+    sell(shop)
     assert tea(shop) == 9
 
 
@@ -98,7 +91,7 @@ def test_the_shared_cache_does_not_pass_the_head_for_a_past_state(connect, shop,
 
 
 @pytest.mark.parametrize("spills", [False, True])
-@pytest.mark.parametrize("order", ["file volume", "volume file", "memory file volume"])
+@pytest.mark.parametrize("order", ["volume file", "office file volume"])
 @pytest.mark.parametrize(
     "setting", ["journal_mode=DELETE", "journal_mode=WAL", "journal_mode=MEMORY", "synchronous=OFF"]
 )
@@ -107,7 +100,7 @@ def test_one_transaction_cannot_write_to_a_volume_and_a_file(
 ):
     shop.execute("CREATE TABLE t(x)")
     paths = {
-        "memory": ":memory:",
+        "office": uri(f"{volume}-office", cluster.urls[0]),
         "file": tmp_path / "a.db",
         "volume": uri(volume, cluster.urls[0]),
     }
@@ -136,12 +129,12 @@ def test_one_transaction_cannot_write_to_a_volume_and_a_file(
         assert one(shop, "SELECT count(*) FROM t") == 200
 
 
-@pytest.mark.parametrize("main", ["volume", "memory"])
+@pytest.mark.parametrize("main", ["first", "office"])
 def test_one_transaction_cannot_write_to_two_volumes(connect, cluster, volume, shop, capfd, main):
     first, second = (uri(name, cluster.urls[0]) for name in (volume, f"{volume}-2"))
     shop.execute("VACUUM INTO ?", [second])
-    with opened(first if main == "volume" else ":memory:") as db:
-        if main == "memory":
+    with opened(first if main == "first" else uri(f"{volume}-office", cluster.urls[0])) as db:
+        if main == "office":
             db.execute("ATTACH ? AS first", [first])
         db.execute("ATTACH ? AS second", [second])
         db.execute("BEGIN")
@@ -159,15 +152,14 @@ def test_exclusive_mode_set_before_a_volume_is_attached_is_refused(cluster, volu
         db.execute("PRAGMA locking_mode = EXCLUSIVE")
         with fails("SQLITE_ERROR"):
             db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-    assert "exclusive locking" in capfd.readouterr().err
+    assert "only to another volume" in capfd.readouterr().err
     sell(shop)
     assert tea(shop) == 9
 
 
 def test_memory_and_temporary_tables_roll_back_with_a_volume(connect, cluster, volume, shop):
-    with opened(":memory:") as db:
-        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0], turn=0.05)])
-        db.executescript("CREATE TABLE a(x); CREATE TEMP TABLE b(x)")
+    with opened(uri(volume, cluster.urls[0], turn=0.05)) as db:
+        db.executescript("ATTACH ':memory:' AS m; CREATE TABLE m.a(x); CREATE TEMP TABLE b(x)")
         script = "BEGIN IMMEDIATE; INSERT INTO a VALUES(1); INSERT INTO b VALUES(1)"
         db.executescript(script)
         sell(db)
@@ -183,6 +175,4 @@ def test_a_local_file_is_copied_into_a_volume(connect, cluster, volume, tmp_path
         local.executescript(f"PRAGMA cache_size = 5; {STOCK}; CREATE TABLE t(x)")
         fill(local, "t", 200)
         local.execute("VACUUM INTO ?", [uri(volume, cluster.urls[0])])
-        local.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-        local.execute("VACUUM shop")
     assert one(connect(), "SELECT count(*) FROM t") == 200

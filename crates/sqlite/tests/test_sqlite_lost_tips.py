@@ -125,8 +125,9 @@ def test_an_open_cursor_keeps_no_lost_row_readable(tip):
 
 
 def test_a_commit_that_fails_keeps_nothing_in_an_earlier_database(tip):
-    with tip.open(":memory:") as db:
-        db.execute("CREATE TABLE copies(id)")
+    # With its main database read-only, the transaction locks only the other two.
+    with tip.open(uri("office", tip.node, lsn=0)) as db:
+        db.executescript("ATTACH ':memory:' AS earlier; CREATE TABLE earlier.copies(id)")
         db.execute("ATTACH ? AS shop", [tip.uri])
         tip.follow(db)
         assert db.execute("INSERT INTO copies SELECT id FROM orders").rowcount == 3

@@ -6,7 +6,6 @@ import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from itertools import product
 from random import Random
 
 import pytest
@@ -15,16 +14,16 @@ from volumes import OLD_SHELL, assert_sound, fails, fill, in_another_thread, one
 
 @pytest.fixture
 def attached(shop, attached_alone):
-    """A database in memory, with the shop attached."""
+    """Another volume, with the shop attached."""
     return attached_alone
 
 
 @pytest.fixture
-def attached_alone(extension, cluster, volume):
-    """The same, whether or not the volume exists."""
-    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
-        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-        yield db
+def attached_alone(connect, cluster, volume):
+    """The same, whether or not the shop exists."""
+    db = connect(name=f"{volume}-office")
+    db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+    return db
 
 
 def test_a_volume_that_is_attached_to_itself_loses_no_update(start_cluster, connect):
@@ -120,20 +119,6 @@ def test_a_commit_that_fails_for_a_temporary_file_is_not_saved(connect, shop):
     assert tea(connect(1)) == 10
 
 
-@pytest.mark.parametrize(
-    "read", ["PRAGMA shop.user_version", "SELECT count(*) FROM shop.sqlite_schema"]
-)
-def test_exclusive_mode_is_refused_inside_a_read(shop, attached, read, capfd):
-    attached.execute("BEGIN")
-    before = one(attached, read)
-    with fails("SQLITE_AUTH"):
-        attached.execute("pragma Locking_Mode('Exclusive')")
-    assert "exclusive locking" in capfd.readouterr().err
-    attached.execute("COMMIT")
-    shop.executescript("CREATE TABLE jobs(x); PRAGMA user_version = 1")
-    assert one(attached, read) == before + 1
-
-
 def test_exclusive_mode_is_allowed_beside_a_past_state(cluster, volume, shop, tmp_path):
     with closing(sqlite3.connect(tmp_path / "local.db", uri=True)) as db:
         db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0], lsn=1)])
@@ -152,86 +137,59 @@ def allow(*_):
     return sqlite3.SQLITE_OK
 
 
-def keep_the_lock(db, read):
-    db.execute("BEGIN")
-    one(db, read)
-    for statement in "PRAGMA shop.cache_size = 100", "PRAGMA locking_mode = EXCLUSIVE", "COMMIT":
-        db.execute(statement)
+@pytest.mark.parametrize("main", [":memory:", "", "./local.db"])
+@pytest.mark.parametrize("is_empty", [True, False])
+@pytest.mark.parametrize("authorizer", [None, allow])
+@pytest.mark.parametrize("cursors", [0, 2])
+def test_a_live_volume_is_attached_to_no_other_kind_of_database(
+    connect, cluster, volume, tmp_path, monkeypatch, capfd, main, is_empty, authorizer, cursors
+):
+    """It would not hear of exclusive mode there, and SQLite keeps a lock for two open cursors."""
+    monkeypatch.chdir(tmp_path)
+    if not is_empty:
+        connect().execute("CREATE TABLE stock(x)")
+    with closing(sqlite3.connect(main, uri=True, isolation_level=None)) as db:
+        db.set_authorizer(authorizer)
+        db.execute("CREATE TABLE numbers AS VALUES (1), (2), (3)")
+        unfinished = [db.execute("SELECT * FROM numbers") for _ in range(cursors)]
+        with fails("SQLITE_ERROR"):
+            db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+        assert "only to another volume" in capfd.readouterr().err
+        assert "shop" not in [name for _, name, _ in db.execute("PRAGMA database_list")]
+        assert all(len(rows.fetchall()) == 3 for rows in unfinished)
 
 
 @pytest.mark.parametrize("read", READS)
 @pytest.mark.parametrize("has_schema", [True, False])
+@pytest.mark.parametrize("scope", ["", "shop."])
+@pytest.mark.parametrize(("begin", "end"), [("BEGIN", "COMMIT"), ("SAVEPOINT a", "ROLLBACK")])
 def test_exclusive_mode_gives_no_stale_read_under_a_programs_authorizer(
-    shop, attached, read, has_schema
+    shop, attached, read, has_schema, scope, begin, end
 ):
     attached.set_authorizer(allow)
     if not has_schema:
         attached.execute("VACUUM")
-    before = one(shop, read.replace("shop.", ""))
-    keep_the_lock(attached, read)
+    attached.execute(begin)
+    before = one(attached, read)
+    assert one(attached, f"pragma {scope}Locking_Mode('Exclusive')") == "normal"
+    attached.execute(end)
     shop.executescript("UPDATE stock SET count = 11; CREATE TABLE jobs(x); PRAGMA user_version = 1")
-    with fails("SQLITE_ERROR"):
-        one(attached, read)
-    attached.execute("PRAGMA locking_mode = NORMAL")
     assert one(attached, read) == before + 1
 
 
-def test_a_connection_with_its_own_authorizer_may_attach_and_write(cluster, volume, shop):
-    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
-        db.set_authorizer(allow)
-        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
-        db.execute("CREATE TABLE shop.notes(x)")
-        for end in "ROLLBACK", "COMMIT":
-            db.execute("BEGIN")
-            fill(db, "notes", 100)
-            sell(db)
-            db.execute(end)
-        db.execute("VACUUM shop")
-        db.execute("VACUUM shop INTO ?", [uri(f"{volume}-2", cluster.urls[0])])
-        assert (tea(db), one(shop, "SELECT count(*) FROM notes")) == (9, 100)
-        assert_sound(db)
-
-
-@pytest.mark.parametrize("is_empty", [True, False])
-@pytest.mark.parametrize("is_set_early", [True, False])
-@pytest.mark.parametrize(("begin", "end"), [("BEGIN", "COMMIT"), ("BEGIN IMMEDIATE", "ROLLBACK")])
-def test_exclusive_mode_never_leaves_a_schema_stale(
-    connect, cluster, volume, is_empty, is_set_early, begin, end
-):
-    read, other = "SELECT count(*) FROM shop.sqlite_schema", connect()
-    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
-        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0], turn=1)])
-        if is_set_early:
-            db.set_authorizer(allow)
-        if not is_empty:
-            other.execute("CREATE TABLE stock(x)")
-        db.execute(begin)
-        before = one(db, read)
-        db.set_authorizer(allow)
-        db.execute("PRAGMA locking_mode = EXCLUSIVE")
+def test_a_connection_with_its_own_authorizer_may_attach_and_write(cluster, volume, shop, attached):
+    db = attached
+    db.set_authorizer(allow)
+    db.execute("CREATE TABLE shop.notes(x)")
+    for end in "ROLLBACK", "COMMIT":
+        db.execute("BEGIN")
+        fill(db, "notes", 100)
+        sell(db)
         db.execute(end)
-        in_another_thread(other.execute, "CREATE TABLE jobs(x)")
-        with fails("SQLITE_ERROR"):
-            one(db, read)
-        db.execute("PRAGMA locking_mode = NORMAL")
-        assert one(db, read) == before + 1
-
-
-@pytest.mark.parametrize("is_blob", [False, True])
-def test_no_lock_outlives_an_attach(cluster, volume, shop, is_blob):
-    """SQLite would keep it for two cursors or blobs, and then for good in exclusive mode."""
-    with closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
-        db.execute("CREATE TABLE numbers AS VALUES ('1'), ('2'), ('3')")
-        read = "SELECT * FROM numbers"
-        first = db.blobopen("numbers", "column1", 1, readonly=True) if is_blob else db.execute(read)
-        second = db.execute(read)
-        attach = "ATTACH ? AS shop", [uri(volume, cluster.urls[0])]
-        with fails("SQLITE_ERROR"):
-            db.execute(*attach)
-        second.close()
-        db.execute(*attach)
-        assert tea(db) == 10
-        first.close()
+    db.execute("VACUUM shop")
+    db.execute("VACUUM shop INTO ?", [uri(f"{volume}-2", cluster.urls[0])])
+    assert (tea(db), one(shop, "SELECT count(*) FROM notes")) == (9, 100)
+    assert_sound(db)
 
 
 @pytest.mark.parametrize(("mode", "number"), [("Full", 1), ("incremental", 2), ("02", 2)])
@@ -243,12 +201,16 @@ def test_auto_vacuum_may_be_set_after_a_read(connect, attached_alone, mode, numb
 
 
 @pytest.mark.parametrize("auto_vacuum", [0, 1, 2])
-def test_a_transaction_makes_an_attached_volume(connect, attached_alone, auto_vacuum):
+def test_a_transaction_makes_an_attached_volume(
+    connect, cluster, volume, attached_alone, auto_vacuum
+):
     db = attached_alone
-    db.executescript("BEGIN IMMEDIATE; COMMIT; BEGIN; CREATE TABLE shop.t(x)")
+    db.executescript("BEGIN; CREATE TABLE shop.t(x)")
     fill(db, "t", 100)
     db.execute("ROLLBACK")
     assert one(db, "SELECT fencepost_head('shop')") == 0
+    # As on a file, even a write that was undone has fixed the mode.
+    db.executescript(f"DETACH shop; ATTACH '{uri(volume, cluster.urls[0])}' AS shop")
     db.executescript(f"PRAGMA shop.auto_vacuum = {auto_vacuum}; BEGIN; CREATE TABLE shop.t(x)")
     fill(db, "t", 100)
     db.execute("COMMIT")
@@ -259,16 +221,9 @@ def test_a_transaction_makes_an_attached_volume(connect, attached_alone, auto_va
         assert_sound(each)
 
 
-@pytest.mark.parametrize("main", [":memory:", "local.db"])
-def test_an_attached_volume_reads_as_a_local_database_does(
-    connect, cluster, volume, tmp_path, monkeypatch, main
-):
-    """Its pages are mapped, and there are more of them than are kept."""
-    monkeypatch.chdir(tmp_path)
-    other, rng = connect(1), Random(1)
-    db, model = (sqlite3.connect(it, uri=True, isolation_level=None) for it in (main, ":memory:"))
-    with closing(db), closing(model):
-        db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+def test_an_attached_volume_reads_as_a_local_database_does(connect, attached_alone):
+    db, other, rng = attached_alone, connect(1), Random(1)
+    with closing(sqlite3.connect(":memory:", isolation_level=None)) as model:
 
         def run(sql, on=db):
             assert on.execute(sql).fetchall() == model.execute(sql).fetchall(), sql
@@ -296,54 +251,28 @@ def test_an_attached_volume_reads_as_a_local_database_does(
 
 # All connections then share one pool of pages, as with SQLITE_ENABLE_MEMORY_MANAGEMENT.
 ONE_POOL = ["-threadsafe", "0", "-pagecache", "4400", "100", "-cmd", "ATTACH 'a.db' AS a"]
-KEEPS_THE_FIRST_PAGE = pytest.mark.xfail(strict=True, reason="SQLite makes no call that tells")
-NORMAL = "PRAGMA locking_mode = NORMAL"
 
 
-@pytest.mark.parametrize(
-    ("options", "afterwards", "read", "authorizer_at"),
-    [
-        *product([[], ONE_POOL], ["", NORMAL], READS, [None]),
-        (ONE_POOL, "", READS[2], 0),
-        (ONE_POOL, "", READS[2], 3),
-        pytest.param(ONE_POOL, "", READS[2], 4, marks=KEEPS_THE_FIRST_PAGE),
-    ],
-)
-def test_exclusive_mode_gives_no_stale_read_on_a_connection_older_than_the_extension(
-    binary, extension, cluster, volume, shop, tmp_path, read, options, afterwards, authorizer_at
+@pytest.mark.parametrize("options", [[], ONE_POOL])
+@pytest.mark.parametrize("shell", ["sqlite3", OLD_SHELL])
+def test_nor_is_one_attached_to_a_connection_older_than_the_extension(
+    extension, cluster, volume, shop, tmp_path, options, shell
 ):
-    (tmp_path / "change.sql").write_text("UPDATE stock SET count = 9; CREATE TABLE jobs(x)")
-    script = [
-        f".load {extension}",
-        f"ATTACH '{uri(volume, cluster.urls[0])}' AS shop",
-        "" if authorizer_at is None else "SELECT * FROM stock",
-        "BEGIN; SELECT * FROM stock WHERE 0",
-        "PRAGMA locking_mode = EXCLUSIVE;\nCOMMIT",
-        f".shell {binary} sql --node {cluster.urls[0]} {volume} <change.sql",
-        f"{afterwards}; {read}",
-    ]
-    if authorizer_at is not None:
-        script.insert(authorizer_at, ".auth on")
-        script.insert(5, "SELECT item FROM stock WHERE upper(item) = ''")
-    for shell in "sqlite3", OLD_SHELL:
-        shop.executescript("UPDATE stock SET count = 10; DROP TABLE IF EXISTS jobs")
-        # On its input, the shell goes on after an error.
-        lines = "".join(line + ("\n" if line[:1] == "." else ";\n") for line in script)
-        command = [shell, *options, ":memory:"]
-        done = subprocess.run(command, input=lines, cwd=tmp_path, text=True, capture_output=True)
-        assert tea(shop) == 9 and "exclusive locking" in done.stderr
-        assert authorizer_at is None or 'FUNCTION NULL "upper"' in done.stdout
+    # On its input, the shell goes on after an error.
+    lines = f""".load {extension}
+        ATTACH '{uri(volume, cluster.urls[0])}' AS shop;
+        SELECT count(*) FROM shop.sqlite_schema;"""
+    command = [shell, *options, ":memory:"]
+    done = subprocess.run(command, input=lines, cwd=tmp_path, text=True, capture_output=True)
+    assert done.stdout == "" and "only to another volume" in done.stderr
 
 
 @pytest.mark.parametrize("verdict", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])
-def test_an_authorizer_does_not_hide_exclusive_mode(shop, attached, verdict):
+def test_an_authorizer_need_allow_no_pragma(shop, attached, verdict):
     def authorize(action, *_):
         return verdict if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK
 
-    attached.set_authorizer(authorize)
-    with fails("SQLITE_ERROR"):
-        tea(attached)
-    assert "authorizer" in one(attached, "SELECT fencepost_error('shop')")
-    shop.set_authorizer(authorize)
-    sell(shop)
-    assert tea(shop) == 9
+    for db in attached, shop:
+        db.set_authorizer(authorize)
+        sell(db)
+    assert (tea(attached), tea(shop)) == (8, 8)

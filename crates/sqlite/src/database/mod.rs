@@ -3,17 +3,15 @@
 mod autocommit;
 mod indexes;
 mod leftover;
-mod mapped;
 mod misses;
 mod others;
 mod pages;
 mod rare;
 mod reruns;
 mod serialize;
-mod uncached;
 mod untold;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use fencepost_client::{At, Lsn, PageNo};
 use fencepost_dbfile::{
@@ -38,10 +36,8 @@ use crate::{
     turn::Turn,
 };
 use indexes::Indexes;
-use mapped::Mapped;
 use reruns::Reruns;
 use serialize::Serialized;
-use uncached::Cache;
 use untold::Untold;
 
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
@@ -81,9 +77,6 @@ pub struct Database {
     shown: State,
     /// Whether SQLite's own cache may hold pages of any other state.
     sqlite_is_stale: bool,
-    cache: Cache,
-    pub mapped: Mapped,
-    auto_vacuum: pragma::AutoVacuum,
     /// SQLite has no cache before its first lock, and does not check it then.
     has_locked: bool,
     /// Whether SQLite found a database when it last looked, or has made one since. Unknown while
@@ -106,8 +99,6 @@ pub struct Database {
     /// Whether that was a backup, which SQLite has been told to start again.
     backup_lost_race: bool,
     turn_is_spare: bool,
-    /// The roots of an attached volume's b-trees, once this lock has needed them.
-    roots: Option<BTreeSet<PageNo>>,
     /// The LSN of the connection's commit, until a statement or a backup reads again.
     committed: Option<Lsn>,
     reruns: Reruns,
@@ -144,9 +135,6 @@ impl Database {
             indexes: Indexes::default(),
             shown: State::default(),
             sqlite_is_stale: false,
-            cache: Cache::default(),
-            mapped: Mapped::default(),
-            auto_vacuum: pragma::AutoVacuum::None,
             has_locked: false,
             sqlite_has_pages: Some(false),
             sqlite_is_mistaken: false,
@@ -157,7 +145,6 @@ impl Database {
             lost_race: false,
             backup_lost_race: false,
             turn_is_spare: false,
-            roots: None,
             committed: None,
             reruns: Reruns::default(),
             serialized: Serialized::default(),
@@ -223,7 +210,6 @@ impl Database {
     /// SQLite reads the first page before it asks to write, and cannot move to another state in
     /// between. So a statement that is going to write takes its turn here.
     pub fn lock_to_read(&mut self) -> Result<()> {
-        self.start_counting_reads()?;
         self.keep_rowid();
         self.tell_deferred()?;
         self.start_reading().or_else(|fault| self.defer(fault))
@@ -235,11 +221,7 @@ impl Database {
         if self.connection.is_shared {
             return Err(pragma::shared_cache());
         }
-        let may_go_stale = self.may_go_stale();
-        if may_go_stale {
-            self.connection.check_unlocking()?;
-            self.connection.keep_authorizer();
-        }
+        self.check_attachment()?;
         self.phase = self.begin()?;
         let last_cookie = self.lens.cookie(&self.shown);
         let shown =
@@ -247,19 +229,11 @@ impl Database {
         shown.inspect_err(|_| self.phase = Phase::Unlocked)?;
         self.note_miss(last_cookie);
         self.committed.take_if(|_| !self.connection.is_idle());
-        self.roots = None;
         let connection = &self.connection;
-        if may_go_stale
-            || (self.is_guess() && connection.is_in_transaction() && !connection.is_alone())
-        {
+        if self.is_guess() && connection.is_in_transaction() && !connection.is_alone() {
             connection.announce_pages();
         }
         Ok(())
-    }
-
-    /// Whether exclusive locking mode could keep the volume at an old state without its hearing.
-    fn may_go_stale(&self) -> bool {
-        self.is_live() && !self.connection.is_main()
     }
 
     /// SQLite keeps its cache only for the very state that it last saw, and its schema for as long
@@ -378,7 +352,6 @@ impl Database {
         {
             return Err(Fault::again());
         }
-        self.connection.allow_unlocking();
         let tip = self.is_provisional().then(|| self.state().head.lsn);
         let claim = self.remote.process().claim(self.connection.id(), &self.remote.options, tip);
         let is_busy = claim.as_ref().is_err_and(|fault| fault.code == sys::SQLITE_BUSY);
@@ -436,7 +409,7 @@ impl Database {
 
     /// SQLite has written all pages of a commit, or has undone them for a rollback.
     pub fn sync(&mut self, with_others: bool) -> Result<()> {
-        let before = self.shown.first.clone().or_else(|| self.blank());
+        let before = self.shown.first.clone();
         let Some(shown) = self.draft.get(0).filter(|it| lens::is_commit(it, before.as_deref()))
         else {
             return Ok(());
@@ -491,7 +464,6 @@ impl Database {
 
     /// SQLite is about to report a COMMIT as done, which may have written nothing.
     pub fn finish_commit(&mut self) -> Result<()> {
-        self.connection.allow_unlocking();
         if !matches!(self.phase, Phase::Reading) {
             self.confirm()?;
         }
@@ -524,7 +496,6 @@ impl Database {
         self.unlock_writing();
         (self.phase, self.leftover) = (Phase::Unlocked, None);
         self.durable.end_read_ahead();
-        self.mapped.forget();
         if std::mem::take(&mut self.serialized).is_blank {
             (self.sqlite_is_stale, self.sqlite_has_pages) = (true, None);
         }

@@ -3,9 +3,28 @@
 use fencepost_client::At;
 
 use super::{Database, Phase};
-use crate::fault::{Fault, Result};
+use crate::{
+    fault::{Fault, Result},
+    statement::Kind,
+};
 
 impl Database {
+    /// Refuses a live volume beside a main database of another kind. `ATTACH` locks, and so fails.
+    ///
+    /// SQLite tells only the main database of `PRAGMA locking_mode = EXCLUSIVE`. It would then never
+    /// unlock the volume, and would read an old state for good. The target of `VACUUM INTO` is
+    /// attached only for that statement.
+    pub(super) fn check_attachment(&self) -> Result<()> {
+        let connection = &self.connection;
+        if !self.is_live() || connection.main_is_a_volume() || connection.is_running(Kind::Vacuum) {
+            return Ok(());
+        }
+        Err(Fault::refused(
+            "a volume can be attached only to another volume, unless its URI has lsn or time; open \
+             the volume as the main database, and attach the other one to it",
+        ))
+    }
+
     /// Two connections that each kept one volume's turn, and waited for the other's, would deadlock.
     pub(super) fn end_other_guesses(&self) -> Result<()> {
         self.connection.for_other_volumes(Self::end_guess)

@@ -1,14 +1,11 @@
 //! The pages that SQLite reads and writes.
 
-use std::collections::BTreeSet;
-
 use fencepost_client::{PAGE_BYTES, Page, PageNo, limits::PAGES_MAX};
-use fencepost_dbfile::{file::File, header, root_page};
+use fencepost_dbfile::{file::File, header};
 use libsqlite3_sys as sys;
 
 use super::{Database, Phase};
 use crate::{
-    descents::node,
     fault::{Fault, Result},
     lens, pragma,
     state::Durable,
@@ -18,47 +15,16 @@ const PAGE: u64 = PAGE_BYTES as u64;
 
 impl Database {
     /// SQLite is about to use a page, perhaps from its own cache. It tells this only on request.
-    ///
-    /// In exclusive locking mode nothing else is heard of a new statement, which starts at a root.
     pub fn will_use(&mut self, offset: u64) -> Result<()> {
         let checked = self.end_guess().and_then(|()| {
             self.check_leftover()?;
-            if self.is_attached_root(page_number(offset))? {
-                self.connection
-                    .check_unlocking()
-                    .inspect_err(|_| self.connection.allow_unlocking())?;
-            }
             self.check_search(page_number(offset))
         });
         checked.inspect_err(|fault| self.read_failed(fault))
     }
 
-    /// A pragma may read only the first page, of whose use SQLite tells nothing.
-    pub fn check_pragma(&self) -> Result<()> {
-        if matches!(self.phase, Phase::Unlocked) || !self.may_go_stale() {
-            return Ok(());
-        }
-        self.connection.check_unlocking()
-    }
-
-    fn is_attached_root(&mut self, page: PageNo) -> Result<bool> {
-        if self.roots.is_none() {
-            let mut roots = BTreeSet::new();
-            if self.may_go_stale() {
-                for page in self.first_pages() {
-                    let node = self.stored_page(page)?.and_then(|data| node(page, data));
-                    if let Some(leaf) = node.filter(|node| node.is_leaf) {
-                        roots.extend((0..leaf.cells).filter_map(|row| root_page(leaf.cell(row)?)));
-                    }
-                }
-            }
-            self.roots = Some(roots);
-        }
-        Ok(self.roots.as_ref().is_some_and(|roots| roots.contains(&page)))
-    }
-
     /// A page that SQLite is about to be given.
-    pub(super) fn read_page(&mut self, page: PageNo) -> Result<Option<Page>> {
+    fn read_page(&mut self, page: PageNo) -> Result<Option<Page>> {
         let read = self.page(page).and_then(|data| {
             data.iter().try_for_each(|data| self.check_read(page, data))?;
             Ok(data)
@@ -125,9 +91,6 @@ impl File for Database {
             buffer.fill(header::VERSION_UNSEEN);
             return Ok(buffer.len());
         }
-        if span == (0..PAGE_BYTES) {
-            self.check_first_read()?;
-        }
         let mut done = 0;
         while done < buffer.len() {
             let position = offset + done as u64;
@@ -155,7 +118,6 @@ impl File for Database {
         if self.draft.is_empty() && self.connection.lacks_journal() {
             return Err(self.fail(pragma::without_journal()));
         }
-        self.mapped.forget();
         self.draft.write(page, Page::copy_from_slice(data));
         Ok(())
     }
@@ -174,6 +136,6 @@ impl File for Database {
     }
 }
 
-pub(super) fn page_number(offset: u64) -> PageNo {
+fn page_number(offset: u64) -> PageNo {
     (offset / PAGE).try_into().unwrap_or(PageNo::MAX)
 }

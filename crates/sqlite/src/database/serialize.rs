@@ -8,6 +8,7 @@ use super::{Database, Phase};
 use crate::{
     fault::{Fault, Result},
     ffi::callers,
+    lens,
     statement::Kind,
 };
 
@@ -42,6 +43,11 @@ impl Database {
             && callers::is_in_serialize() == Some(true)
             && self.connection.is_one_statement();
         self.fetch_all()
+    }
+
+    /// The page that SQLite is shown in the place of an empty volume, where it needs one.
+    pub(super) fn blank(&self) -> Option<Page> {
+        self.serialized.is_blank.then(lens::blank)
     }
 
     fn fetch_all(&mut self) -> Result<()> {

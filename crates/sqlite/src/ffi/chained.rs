@@ -1,8 +1,5 @@
 //! Gives the extension's [authorizer](super::authorizer) to a connection that lacks it, where
-//! nothing else would notice a lock that is kept.
-//!
-//! That is so for a [lock that is left over](super::leftover). It is also so in a SQLite whose
-//! connections share one pool of pages, since `cache_size` does not drop a volume's first page there.
+//! nothing else would notice a [lock that is left over](super::leftover).
 //!
 //! No call tells a connection's authorizer, so it is read from the connection's memory, at the place
 //! where another connection has ours. The program's own is then called after ours.
@@ -52,13 +49,6 @@ thread_local! {
 }
 
 impl Connection {
-    /// A statement is locking a live volume that is attached.
-    pub fn keep_authorizer(&self) {
-        if may_have_one_pool() && !self.main_is_a_volume() && !self.is_loading_schema() {
-            self.chain_authorizer();
-        }
-    }
-
     /// Runs a statement that gives the program nothing, and that its authorizer need not allow.
     pub(super) fn run_unasked(&self, sql: &CStr) {
         IS_OWN.set(true);
@@ -86,14 +76,6 @@ impl Connection {
                 Fields(..) => {}
             }
         }
-    }
-}
-
-fn may_have_one_pool() -> bool {
-    let (mut used, mut most) = (0, 0);
-    unsafe {
-        (api().sqlite3_status)(sys::SQLITE_STATUS_PAGECACHE_USED, &mut used, &mut most, 0);
-        most > 0 || (api().sqlite3_compileoption_used)(c"ENABLE_MEMORY_MANAGEMENT".as_ptr()) != 0
     }
 }
 

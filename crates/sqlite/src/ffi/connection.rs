@@ -69,12 +69,6 @@ impl Connection {
         self.running().next().is_none()
     }
 
-    /// Whether several running statements may hold locks. `ATTACH` holds none.
-    pub fn reads_in_several(&self) -> bool {
-        let may_lock = |&it: &_| has_columns(it) || writes(it) || kind(it) == Kind::Blob;
-        self.running().filter(may_lock).nth(1).is_some()
-    }
-
     /// Whether the transaction is a single running statement.
     pub fn is_one_statement(&self) -> bool {
         !self.is_in_transaction() && self.running().count() == 1

@@ -15,7 +15,6 @@ use super::{Connection, api, methods};
 use crate::{
     database::Database,
     fault::{Fault, Result},
-    pragma,
 };
 
 /// How `struct sqlite3` starts in 3.34 to 3.38, which have no call for the databases' names.
@@ -36,40 +35,6 @@ struct OldDatabase {
 }
 
 impl Connection {
-    /// Fails if SQLite may keep its lock on this attached volume for good.
-    pub fn check_unlocking(&self) -> Result<()> {
-        match self.column("PRAGMA locking_mode") {
-            Ok(Some(mode)) if mode == "exclusive" => Err(pragma::exclusive_locking()),
-            Ok(Some(_)) => Ok(()),
-            Ok(None) | Err(sys::SQLITE_AUTH) => Err(pragma::unauthorized()),
-            Err(code) => Err(Fault::new(code, "SQLite did not tell its locking mode")),
-        }
-    }
-
-    /// Has SQLite keep none of the volume's pages that it is not using.
-    ///
-    /// It may load the schema, so the volume may not be borrowed.
-    pub(super) fn turn_cache_off(&self) -> Result<()> {
-        let name = self.name().unwrap_or_default().to_string_lossy().replace('"', "\"\"");
-        let size = format!("PRAGMA \"{name}\".cache_size");
-        self.try_column(&format!("{size} = {}", pragma::NO_CACHE))?;
-        match self.try_column(&size)? {
-            Some(size) if size == pragma::NO_CACHE => Ok(()),
-            _ => Err(pragma::unauthorized()),
-        }
-    }
-
-    /// Whether a pragma that names no database would reach a live volume without its hearing.
-    ///
-    /// No volume may be borrowed.
-    pub(super) fn has_unguarded_volume(&self) -> bool {
-        let is_live = |name: &CString| {
-            let file = self.pointer(name, sys::SQLITE_FCNTL_FILE_POINTER);
-            unsafe { methods::database(file) }.is_some_and(|volume| volume.is_live())
-        };
-        !self.main_is_a_volume() && self.names().iter().any(is_live)
-    }
-
     /// If so, the extension hears of every pragma that names no database.
     pub fn main_is_a_volume(&self) -> bool {
         unsafe { methods::is_database(self.pointer(c"main", sys::SQLITE_FCNTL_FILE_POINTER)) }
@@ -101,13 +66,6 @@ impl Connection {
     /// Makes SQLite keep the volume's changed pages in its own cache until COMMIT.
     pub fn forbid_spilling(&self) {
         self.set(&format!("cache_spill = {}", i32::MAX));
-    }
-
-    /// Takes the volume out of an exclusive mode that began while it was locked.
-    pub fn allow_unlocking(&self) {
-        if !self.is_main() && self.check_unlocking().is_err() {
-            self.set("locking_mode = NORMAL");
-        }
     }
 
     /// Makes SQLite offer to map each page before it uses it, even one that it has cached.

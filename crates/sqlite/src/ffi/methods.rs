@@ -72,13 +72,7 @@ unsafe fn lock_to_read(handle: *mut sys::sqlite3_file) -> c_int {
         return sys::SQLITE_LOCKED;
     }
     unsafe { file::<Database>(handle) }.connection.restore_codes();
-    let connection = unsafe { file::<Database>(handle) }.start_uncaching();
-    let outcome = connection.map(|connection| connection.turn_cache_off());
-    let lock = |db: &mut Database| {
-        outcome.map_or(Ok(()), |outcome| db.end_uncaching(outcome))?;
-        db.lock_to_read()
-    };
-    unsafe { call(handle, lock) }
+    unsafe { call(handle, Database::lock_to_read) }
 }
 
 unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_int {
@@ -96,7 +90,7 @@ unsafe extern "C" fn unlock(handle: *mut sys::sqlite3_file, level: c_int) -> c_i
     sys::SQLITE_OK
 }
 
-/// For a page that is not mapped, SQLite goes on to its cache and to `xRead`.
+/// No page is mapped, so SQLite goes on to its cache and to `xRead`.
 unsafe extern "C" fn fetch(
     handle: *mut sys::sqlite3_file,
     offset: i64,
@@ -105,18 +99,11 @@ unsafe extern "C" fn fetch(
 ) -> c_int {
     unsafe {
         *page = std::ptr::null_mut();
-        call(handle, |db: &mut Database| {
-            db.will_use(offset as u64)?;
-            *page = db.map(offset as u64)?.unwrap_or_default().cast_mut().cast();
-            Ok(())
-        })
+        call(handle, |db: &mut Database| db.will_use(offset as u64))
     }
 }
 
-unsafe extern "C" fn unfetch(handle: *mut sys::sqlite3_file, _: i64, page: *mut c_void) -> c_int {
-    if !page.is_null() {
-        unsafe { file::<Database>(handle) }.mapped.take_back(page.cast());
-    }
+unsafe extern "C" fn unfetch(_: *mut sys::sqlite3_file, _: i64, _: *mut c_void) -> c_int {
     sys::SQLITE_OK
 }
 
@@ -173,16 +160,6 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
             // It tells a failure only once.
             ("fencepost_confirm", _) if effects::is_explaining() => Ok(None),
             ("fencepost_confirm", _) => confirm(file(handle)).map(|()| Some("ok")),
-            _ if !pragma::OWN.contains(&name.as_str())
-                && let Err(fault) = file::<Database>(handle).check_pragma() =>
-            {
-                Err(fault)
-            }
-            ("cache_size" | "default_cache_size", Some(_))
-                if file::<Database>(handle).is_uncached() =>
-            {
-                Ok(Some(pragma::NO_CACHE))
-            }
             ("page_count", _) => file::<Database>(handle).prepare_page_count().map(|()| None),
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
                 file::<Database>(handle).connection.clone().refresh_full_text().map(|()| None)
@@ -197,9 +174,6 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
             (_, Some(value)) => {
                 if name == "busy_timeout" {
                     file::<Database>(handle).connection.chose_timeout = true;
-                }
-                if name == "auto_vacuum" {
-                    file::<Database>(handle).set_auto_vacuum(&value);
                 }
                 if name == "writable_schema" {
                     file::<Database>(handle).expect_schema_edits();

@@ -107,8 +107,6 @@ routines! {
     150 sqlite3_extended_result_codes(*mut sqlite3, c_int) -> c_int;
     152 sqlite3_next_stmt(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt;
     153 sqlite3_sql(*mut sqlite3_stmt) -> *const c_char;
-    154 sqlite3_status(c_int, *mut c_int, *mut c_int, c_int) -> c_int;
-    161 sqlite3_compileoption_used(*const c_char) -> c_int;
     162 sqlite3_create_function_v2(
         *mut sqlite3, *const c_char, c_int, c_int, *mut c_void, Scalar, Unused, Unused, Unused
     ) -> c_int;

@@ -1,0 +1,22 @@
+# The extension refuses, and does not inspect its host
+
+## The problem
+
+In 0.6, each way in which a driver could lose data had a detector of its own. The extension read CPython's connection struct through an audit hook, called V8 by mangled names, unwound the stack, and searched `struct sqlite3`.
+A review of the design, by a model, noted that each could crash a customer's program after somebody else's release, and that losses remained. It proposed three rules in their place.
+
+## A volume is attached only to another volume
+
+SQLite tells only the main database of `PRAGMA locking_mode = EXCLUSIVE`, after which it never unlocks. To notice that from an attached volume, 0.6 turned SQLite's cache off, lent it mapped pages, counted reads of the first page, and chained its authorizer. One [stale read](bugs/exclusive-mode-inside-a-read.md) was left.
+
+| option | result |
+|---|---|
+| Refuse only in a SQLite with one page pool | It keeps nearly all of that code, and cannot see a program's own page cache. |
+| Let `ATTACH` pass, and refuse each later statement | The error comes late, and beside two open cursors the lock of `ATTACH` outlives it. |
+| **Refuse the `ATTACH`** | Chosen. Past states cannot go stale, and the target of `VACUUM INTO` lasts one statement, so both are still allowed. |
+
+It also cures `PRAGMA index_info` on an attached volume, which answered from an old schema beside a main file.
+
+The tests of exclusive mode beside a file now demand the refusal, under each kind of main database, authorizer and page pool. Those of attached volumes in general use a second volume as the main database.
+Two outside scripts, `exclusive_mode_in_a_read` and `cut_column_makes_the_feed_differ_from_sql`, accept a refusal of any statement but their `ATTACH`, and so rule this remedy out.
+`test_a_live_volume_is_attached_to_no_other_kind_of_database`, `test_exclusive_mode_gives_no_stale_read_under_a_programs_authorizer` and `tests/sqlites/test_records.py` take their place.
