@@ -20,3 +20,16 @@ It also cures `PRAGMA index_info` on an attached volume, which answered from an 
 The tests of exclusive mode beside a file now demand the refusal, under each kind of main database, authorizer and page pool. Those of attached volumes in general use a second volume as the main database.
 Two outside scripts, `exclusive_mode_in_a_read` and `cut_column_makes_the_feed_differ_from_sql`, accept a refusal of any statement but their `ATTACH`, and so rule this remedy out.
 `test_a_live_volume_is_attached_to_no_other_kind_of_database`, `test_exclusive_mode_gives_no_stale_read_under_a_programs_authorizer` and `tests/sqlites/test_records.py` take their place.
+
+## After a failed transaction, no lone write
+
+0.6 refused such writes only with Python's `autocommit=False`, which it read from the connection's object. Every driver now gets the refusal, so a program in any language that catches the error and goes on saves no half of a transaction.
+
+The review's rule ended the refusal at `BEGIN`. A volume does not hear a deferred `BEGIN`, and an outermost `SAVEPOINT` must not count, so it ends at the next `COMMIT` that holds the write lock.
+A driver's rollback cannot end it, as Python's and better-sqlite3's send nothing once SQLite has rolled back. So there is `PRAGMA fencepost_resume`, which the Python package runs for its users.
+
+We did not take `BEGIN IMMEDIATE` as a sign of a program that needs no such guard. That would spare Django, but it is a guess at a driver, and such programs can go on after an error too.
+Nor does `PRAGMA fencepost_confirm` end the refusal, because the recipe for Node runs it after every failure.
+
+The price falls on a program that gives a failed transaction up, and then writes alone. Django's recipe has a new line for it.
+`test_other_modes_may_write_alone_after_a_lost_commit` and `test_the_program_may_leave_the_mode` showed the old freedom, and now show the refusal and its ends. The test of two loads inside the audit hook went with that hook.

@@ -26,3 +26,7 @@
   The first fix [guessed the mode](autocommit-mode-was-guessed.md).
 - **Cost:** An audit hook in the process, which compares each event's name. It slowed `copy.deepcopy` by 15-25% on a busy machine. The extension relies on the layout of a private struct, so it knows the mode only in Python 3.12 to 3.15.
   Each later release needs a check, and then a change of `VERSIONS` in `ffi/python.rs`.
+
+## In 0.7: one rule for all drivers
+
+The extension no longer looks into Python. It refuses lone writes [after any failed transaction](../extension-rules.md#after-a-failed-transaction-no-lone-write).

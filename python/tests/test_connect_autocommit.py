@@ -61,7 +61,7 @@ def test_half_a_transaction_is_not_saved_after_a_lost_commit(connect, overtake):
         assert balances(db) == [5 - moved, 5 + moved]
         with pytest.raises(sqlite3.OperationalError):
             db.execute(DEBIT)
-        assert "autocommit" in db.execute("SELECT fencepost_error()").fetchone()[0]
+        assert "has ended a transaction" in db.execute("SELECT fencepost_error()").fetchone()[0]
         db.autocommit = False
         db.execute(DEBIT)
         db.execute(CREDIT)
@@ -110,11 +110,15 @@ def test_nor_if_the_mode_was_set_late_or_a_savepoint_came_first(connect, overtak
         ({"factory": fencepost.Connection}, lambda db: db.executescript(f"BEGIN; {DEBIT}")),
     ],
 )
-def test_other_modes_may_write_alone_after_a_lost_commit(connect, overtake, mode, begin):
+@pytest.mark.parametrize("resume", ["PRAGMA fencepost_resume", "BEGIN IMMEDIATE; COMMIT"])
+def test_no_mode_writes_alone_until_the_program_resumes(connect, overtake, mode, begin, resume):
     db = connect(**mode)
     begin(db)
     lose_a_commit(db, overtake)
-    db.executescript(CREDIT)
+    for _ in range(2):
+        with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
+            db.executescript(CREDIT)
+    db.executescript(f"{resume}; {CREDIT}")
     assert balances(connect()) == [5, 6]
 
 
@@ -206,8 +210,10 @@ def test_nor_does_one_that_has_outgrown_the_cache(connect, overtake, setting, wr
     for script in (write, f"SAVEPOINT a; {DEBIT}; {write}; RELEASE a"):
         with pytest.raises(sqlite3.OperationalError, match="SQL logic error"):
             db.executescript(script)
-        assert "autocommit" in db.execute("SELECT fencepost_error()").fetchone()[0]
+        assert "has ended a transaction" in db.execute("SELECT fencepost_error()").fetchone()[0]
     db.autocommit = False
+    # The refused RELEASE may have left a transaction open.
+    db.rollback()
     db.executescript(f"SAVEPOINT a; {CREDIT}; {write}; RELEASE a")
     db.commit()
     other = connect()
@@ -286,10 +292,17 @@ def test_such_a_program_saves_no_half_of_a_transaction(connect, overtake, cluste
     assert balances(connect()) == [4, 7]
 
 
-def test_the_program_may_leave_the_mode(connect, overtake):
-    db = connect(autocommit=False)
-    lose_a_commit(db, overtake)
-    db.autocommit = True
+@pytest.mark.parametrize("end", ["rollback", "block"])
+def test_the_packages_connection_resumes_at_a_rollback_or_a_blocks_end(connect, overtake, end):
+    db = connect(factory=fencepost.Connection, isolation_level=None)
+    if end == "block":
+        with pytest.raises(sqlite3.OperationalError, match="database is locked"), db:
+            db.execute(DEBIT)
+            overtake()
+    else:
+        db.execute("BEGIN")
+        lose_a_commit(db, overtake)
+        db.rollback()
     db.execute(CREDIT)
     assert balances(connect()) == [5, 6]
 
@@ -384,22 +397,15 @@ def test_a_cursor_outlasts_the_commits_and_rollbacks_of_its_loop(connect):
     assert balances(connect()) == [5, 7]
 
 
-TWO_LOADS = """
-import sqlite3, sys, threading
-def load():
-    db = sqlite3.connect(":memory:")
-    db.enable_load_extension(True)
-    db.load_extension(sys.argv[1])
-def load_meanwhile(event, _):
-    if event == "gc.get_objects":
-        second.start()
-        second.join()
-second = threading.Thread(target=load)
-sys.addaudithook(load_meanwhile)
-load()
-assert second.ident
+WATCHED = """
+import sqlite3, sys
+db, events = sqlite3.connect(":memory:"), []
+db.enable_load_extension(True)
+sys.addaudithook(lambda event, _: events.append(event))
+db.load_extension(sys.argv[1])
+assert events == ["sqlite3.load_extension"], events
 """
 
 
-def test_two_threads_can_load_it_at_once(extension):
-    subprocess.run([sys.executable, "-c", TWO_LOADS, extension], check=True, timeout=20)
+def test_loading_it_runs_nothing_in_python(extension):
+    subprocess.run([sys.executable, "-c", WATCHED, extension], check=True)

@@ -29,6 +29,7 @@ def refusal(till: sqlite3.Connection) -> Callable[..., str]:
         with pytest.raises(sqlite3.Error):
             till.executescript(work) if isinstance(work, str) else work()
         till.rollback()
+        till.execute("PRAGMA fencepost_resume")
         return str(till.execute("SELECT fencepost_error()").fetchone()[0])
 
     return refusal

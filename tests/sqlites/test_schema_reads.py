@@ -130,7 +130,7 @@ def test_its_write_meets_a_new_table_but_no_sale(commands, till):
     till.execute(sale)
     with pytest.raises(sqlite3.OperationalError, match="locked"):
         till.commit()
-    till.execute(sale)
+    till.executescript(f"BEGIN; {sale}; COMMIT")
     assert commands.values("SELECT count(*) FROM sales") == [3]
 
 

@@ -28,6 +28,7 @@ def test_an_unknown_outcome_keeps_its_code(extension, start_cluster):
             sale = b"INSERT INTO sales VALUES (8)"
             assert library.sqlite3_exec(db, sale, None, None, None) == sqlite3.SQLITE_IOERR
             assert library.sqlite3_get_autocommit(db)
+            library.sqlite3_exec(db, b"PRAGMA fencepost_resume", None, None, None)
         # It has not asked for extended codes.
         clash = b"INSERT INTO sales VALUES (1), (1)"
         assert library.sqlite3_exec(db, clash, None, None, None) == sqlite3.SQLITE_CONSTRAINT

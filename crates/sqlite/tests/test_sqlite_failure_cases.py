@@ -52,7 +52,9 @@ def test_two_writers_grow_different_tables_and_take_the_same_free_page(connect):
     in_another_thread(fill, early, "b", 8)
     with fails("SQLITE_BUSY_SNAPSHOT"):
         late.execute("COMMIT")
+    late.execute("BEGIN IMMEDIATE")
     fill(late, "a", 8)
+    late.execute("COMMIT")
     assert one(early, "SELECT (SELECT count(*) FROM a) + (SELECT count(*) FROM b)") == 16
     assert_sound(early)
 
@@ -83,8 +85,14 @@ def test_after_a_conflict_the_lock_is_released_and_the_next_write_works(connect,
     assert "nothing was saved" in one(late, "SELECT fencepost_error()")
     assert tea(late) == 9
     sell(shop)
+    # Alone, it could be the rest of the transaction that failed.
+    with fails("SQLITE_ERROR"):
+        sell(late)
+    late.execute("BEGIN")
     sell(late)
-    assert tea(shop) == 7
+    late.execute("COMMIT")
+    sell(late)
+    assert tea(shop) == 6
 
 
 @pytest.mark.parametrize("setting", ["journal_mode=WAL", "page_size=1024", "page_size=65536"])

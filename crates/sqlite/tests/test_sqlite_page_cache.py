@@ -154,7 +154,7 @@ def test_commits_that_a_takeover_loses_stay_out_of_the_cache(
         if till is loser or witness_was != "cold":
             assert reads(cluster) - before == 1, "it has kept its pages"
     for till in witness, loser:
-        till.execute("UPDATE items SET price = price + 1")
+        till.executescript("BEGIN; UPDATE items SET price = price + 1; COMMIT")
     assert contents(witness) == contents(loser) == exported(cluster, volume, tmp_path)
     assert witness.execute(prices).fetchall() == [(102, ROWS - 20), (224, 20)]
 

@@ -70,6 +70,7 @@ def test_a_bucket_is_put_back_and_reaches_the_same_lsn(start_cluster, connect, l
         with fails("SQLITE_IOERR"):
             one(idle, "SELECT count(*) FROM far")
         idle.rollback()
+        idle.execute("PRAGMA fencepost_resume")
     assert tea(idle) == 10
     sell(idle)
     assert tea(fresh) == 9

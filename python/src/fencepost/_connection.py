@@ -211,6 +211,7 @@ class Connection(Guard):
                 self._is_held = self._is_undone = False
                 self._end("rollback")
                 self._hold()
+            self._allow_lone_writes()
         self._confirm()
 
     def close(self) -> None:
@@ -300,6 +301,7 @@ class Connection(Guard):
                 with self._lock:
                     self._end("rollback")
                     self._end_reads(goes_on=keeps_reads)
+                    self._allow_lone_writes()
         finally:
             if self._blocks.line[:1] == [block]:
                 self._is_in_block = self._is_held = self._is_undone = False
@@ -481,6 +483,10 @@ class Connection(Guard):
                     if reason:
                         error.args = (f"{error} (the volume's last failure: {reason.decode()})",)
 
+    def _allow_lone_writes(self) -> None:
+        """Tells the extension that the program has given up any transaction that has failed."""
+        self._run_pragma("fencepost_resume")
+
     def _confirm_rows(self) -> None:
         """Waits for what another thread's block sees, as its end tells the caller nothing."""
         if self._blocks_read_unsaved and self.in_transaction and self._blocks.is_another():
@@ -488,10 +494,13 @@ class Connection(Guard):
 
     def _confirm(self) -> None:
         """Raises a failure that SQLite or `sqlite3` has dropped."""
-        if self._is_interrupted("PRAGMA fencepost_confirm"):
+        self._run_pragma("fencepost_confirm")
+
+    def _run_pragma(self, name: str) -> None:
+        if self._is_interrupted(f"PRAGMA {name}"):
             # The pragma acts as it is parsed, and the parser heeds an interrupt only at a space.
             # The number keeps Python from using a statement that it has parsed before.
-            self._is_interrupted(f'PRAGMA"fencepost_confirm"({next(_SERIALS)});')
+            self._is_interrupted(f'PRAGMA"{name}"({next(_SERIALS)});')
 
     def _is_interrupted(self, pragma: str) -> bool:
         """Runs it. The extension interrupts open cursors whose commits are lost."""

@@ -1,6 +1,9 @@
-//! Python's `autocommit=False`, which begins the next transaction only as it ends one itself.
+//! After a failure has ended a transaction, the connection writes nothing outside another.
 //!
-//! Once SQLite has rolled one back for a failure, it would save each statement by itself.
+//! SQLite is then in autocommit mode, and would save each statement by itself. A program that goes
+//! on would save half a transaction. So would Python's `autocommit=False`, which begins the next
+//! transaction only as it ends one itself.
+//!
 //! A failed `RELEASE` does the opposite: it leaves a transaction that nobody began.
 
 use libsqlite3_sys as sys;
@@ -25,18 +28,19 @@ impl Database {
         {
             // After this code SQLite ends the transaction.
             let message = "a failed RELEASE had left a transaction open, which has now ended; \
-                           nothing was saved, so run the write again";
+                           nothing was saved, so run it again from BEGIN";
             return Err(Fault::new(sys::SQLITE_IOERR, message));
         }
-        if connection.is_in_transaction() || !connection.has_lost_transaction() {
+        if connection.is_in_transaction() || !self.has_lost_transaction() {
             return Ok(());
         }
-        if connection.is_running(Kind::Commit) || !connection.is_autocommit_off() {
-            connection.note_lost_transaction(false);
+        // A volume does not hear every BEGIN, so the COMMIT shows that there was one.
+        if connection.is_running(Kind::Commit) {
+            self.resume();
         } else if !connection.is_running(Kind::Begin) && !connection.is_running(Kind::Vacuum) {
             return Err(Fault::refused(
-                "a failure has ended the transaction, and with autocommit=False Python begins no \
-                 other; set autocommit to False again, or run BEGIN",
+                "a failure has ended a transaction, and this write could be the rest of it; run \
+                 the transaction again from BEGIN, or PRAGMA fencepost_resume if you give it up",
             ));
         }
         Ok(())
@@ -47,17 +51,27 @@ impl Database {
         const ROLL_BACK: [std::ffi::c_int; 3] =
             [sys::SQLITE_IOERR, sys::SQLITE_FULL, sys::SQLITE_INTERRUPT];
         let connection = &self.connection;
-        // With `autocommit=False` a program expects a transaction, and commits it.
-        if fault.code != sys::SQLITE_BUSY && !connection.is_autocommit_off() {
+        if !connection.is_known() {
+            return;
+        }
+        if fault.code != sys::SQLITE_BUSY {
             connection.note_failed_release();
         }
-        let is_lost = connection.is_autocommit_off()
-            && match connection.is_in_transaction() {
-                true => ROLL_BACK.contains(&(fault.code & 0xff)),
-                false => connection.is_running(Kind::Commit),
-            };
-        if is_lost {
-            connection.note_lost_transaction(true);
-        }
+        self.has_lost_transaction |= match connection.is_in_transaction() {
+            true => ROLL_BACK.contains(&(fault.code & 0xff)),
+            false => connection.is_running(Kind::Commit),
+        };
+    }
+
+    /// The program knows that its transaction has ended.
+    pub fn resume(&mut self) {
+        self.has_lost_transaction = false;
+        self.connection.other_volumes().for_each(|other| other.has_lost_transaction = false);
+    }
+
+    /// A transaction spans all volumes of the connection.
+    fn has_lost_transaction(&self) -> bool {
+        self.has_lost_transaction
+            || self.connection.other_volumes().any(|other| other.has_lost_transaction)
     }
 }

@@ -105,6 +105,8 @@ pub struct Database {
     serialized: Serialized,
     note: Note,
     untold: Untold,
+    /// Whether the program may still believe in a transaction that a failure has ended.
+    has_lost_transaction: bool,
     /// Set while the extension has SQLite look at the state that came with the opening.
     is_opening: bool,
     pub last_error: Option<String>,
@@ -150,6 +152,7 @@ impl Database {
             serialized: Serialized::default(),
             note: Note::default(),
             untold: Untold::default(),
+            has_lost_transaction: false,
             is_opening: false,
             last_error: None,
         })

@@ -27,13 +27,13 @@ impl Database {
 
     /// Two connections that each kept one volume's turn, and waited for the other's, would deadlock.
     pub(super) fn end_other_guesses(&self) -> Result<()> {
-        self.connection.for_other_volumes(Self::end_guess)
+        self.connection.other_volumes().try_for_each(Self::end_guess)
     }
 
     /// Fails the transaction if it has seen an earlier state of this volume under another name.
     pub(super) fn check_other_names(&mut self) -> Result<()> {
         let (remote, state) = (&mut self.remote, &self.shown);
-        let checked = self.connection.for_other_volumes(|other| {
+        let checked = self.connection.other_volumes().try_for_each(|other| {
             let is_behind = other.remote.options.volume == remote.options.volume
                 && other.remote.options.at == At::Head
                 && !matches!(other.phase, Phase::Unlocked)

@@ -8,7 +8,7 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::{api, python, text};
+use super::{api, text};
 use crate::statement::{self, Kind};
 
 /// How SQLite calls the connection's busy handler.
@@ -43,6 +43,11 @@ impl Connection {
         self.db().addr()
     }
 
+    /// Whether SQLite has named the connection, which it does just after it opens the file.
+    pub fn is_known(&self) -> bool {
+        !self.db.is_null()
+    }
+
     /// Whether it is between BEGIN and COMMIT.
     pub fn is_in_transaction(&self) -> bool {
         unsafe { (api().sqlite3_get_autocommit)(self.db()) == 0 }
@@ -72,22 +77,6 @@ impl Connection {
     /// Whether the transaction is a single running statement.
     pub fn is_one_statement(&self) -> bool {
         !self.is_in_transaction() && self.running().count() == 1
-    }
-
-    /// Whether it may be Python's, with `autocommit=False`.
-    pub fn is_autocommit_off(&self) -> bool {
-        unsafe { self.db.as_ref() }.is_some_and(|db| python::is_autocommit_off(*db))
-    }
-
-    /// Whether a failure has ended its transaction in that mode, on any of its volumes.
-    pub fn has_lost_transaction(&self) -> bool {
-        unsafe { self.db.as_ref() }.is_some_and(|db| python::has_lost_transaction(*db))
-    }
-
-    pub fn note_lost_transaction(&self, is_lost: bool) {
-        if let Some(db) = unsafe { self.db.as_ref() } {
-            python::note_lost_transaction(*db, is_lost);
-        }
     }
 
     /// Whether blobs are all that runs beside the statement that is ending.

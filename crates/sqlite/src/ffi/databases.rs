@@ -78,13 +78,9 @@ impl Connection {
         self.other_files().is_empty()
     }
 
-    pub fn for_other_volumes(
-        &self,
-        mut work: impl FnMut(&mut Database) -> Result<()>,
-    ) -> Result<()> {
-        // SQLite calls one file at a time, so no other is borrowed.
-        let volume = |(_, file)| unsafe { methods::database(file) };
-        self.other_files().into_iter().filter_map(volume).try_for_each(&mut work)
+    /// SQLite calls one file at a time, so none of these is borrowed. They last for this call.
+    pub fn other_volumes(&self) -> impl Iterator<Item = &mut Database> {
+        self.other_files().into_iter().filter_map(|(_, file)| unsafe { methods::database(file) })
     }
 
     /// Writes out the changed pages of temporary databases that have outgrown their caches. SQLite

@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{Connection, api, authorizer, methods, python, text};
+use super::{Connection, api, authorizer, methods, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -56,7 +56,6 @@ unsafe extern "C" fn opening(
     _: *mut *mut c_char,
     _: *const sys::sqlite3_api_routines,
 ) -> c_int {
-    python::note_opening(db);
     Connection::of(&db).take_failed_release();
     unsafe {
         learn_encoding(db);

@@ -157,8 +157,12 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
                 let connection = file::<Database>(handle).connection.clone();
                 return reply(words, connection.effects(&sql).map(Some));
             }
-            // It tells a failure only once.
-            ("fencepost_confirm", _) if effects::is_explaining() => Ok(None),
+            // These act as they are parsed.
+            ("fencepost_confirm" | "fencepost_resume", _) if effects::is_explaining() => Ok(None),
+            ("fencepost_resume", _) => {
+                file::<Database>(handle).resume();
+                Ok(Some("ok"))
+            }
             ("fencepost_confirm", _) => confirm(file(handle)).map(|()| Some("ok")),
             ("page_count", _) => file::<Database>(handle).prepare_page_count().map(|()| None),
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
@@ -204,5 +208,5 @@ unsafe fn reply(words: *mut *mut c_char, outcome: Result<Option<impl AsRef<str>>
 /// SQLite tells only one database of a pragma, so that one asks the others.
 fn confirm(database: &mut Database) -> Result<(), Fault> {
     database.confirm_all()?;
-    database.connection.for_other_volumes(Database::confirm_all)
+    database.connection.other_volumes().try_for_each(Database::confirm_all)
 }

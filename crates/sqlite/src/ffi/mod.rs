@@ -14,7 +14,6 @@ mod functions;
 pub mod javascript;
 mod leftover;
 mod methods;
-mod python;
 mod released;
 mod routines;
 mod schema;
@@ -50,7 +49,6 @@ pub unsafe extern "C" fn sqlite3_fencepostsqlite_init(
         if let Err(fault) = routines::load(table) {
             return report("loading", &fault);
         }
-        python::watch();
         let codes = [vfs::register(), functions::register_everywhere(db)];
         let failed = codes.into_iter().find(|code| *code != sys::SQLITE_OK);
         failed.unwrap_or(sys::SQLITE_OK_LOAD_PERMANENTLY)

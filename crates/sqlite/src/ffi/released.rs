@@ -3,6 +3,7 @@
 //! If an outermost `RELEASE` fails to commit, SQLite rolls back, and then turns autocommit off again.
 //! Lone writes would go into that transaction, which nobody commits. A volume has no lock by then and
 //! does not hear it end. So all statements are prepared again, and the authorizer listens.
+//! If the program has replaced that, its next write in any transaction fails once.
 
 use std::{
     collections::BTreeMap,
@@ -18,9 +19,8 @@ static CONNECTIONS: OnceLock<Mutex<BTreeMap<usize, bool>>> = OnceLock::new();
 impl Connection {
     /// Something has failed, and not with the plain busy code, which keeps the transaction whole.
     pub fn note_failed_release(&self) {
-        if !self.db.is_null() && !self.is_in_transaction() && self.is_running(Kind::Release) {
+        if !self.is_in_transaction() && self.is_running(Kind::Release) {
             lock(CONNECTIONS.get_or_init(Mutex::default)).insert(self.id(), false);
-            self.chain_authorizer();
             self.expire_statements();
         }
     }

@@ -80,7 +80,6 @@ routines! {
     27 sqlite3_column_double(*mut sqlite3_stmt, c_int) -> f64;
     36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
     48 sqlite3_data_count(*mut sqlite3_stmt) -> c_int;
-    52 sqlite3_errcode(*mut sqlite3) -> c_int;
     53 sqlite3_errmsg(*mut sqlite3) -> *const c_char;
     57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
