@@ -33,3 +33,13 @@ Nor does `PRAGMA fencepost_confirm` end the refusal, because the recipe for Node
 
 The price falls on a program that gives a failed transaction up, and then writes alone. Django's recipe has a new line for it.
 `test_other_modes_may_write_alone_after_a_lost_commit` and `test_the_program_may_leave_the_mode` showed the old freedom, and now show the refusal and its ends. The test of two loads inside the audit hook went with that hook.
+
+## A lone write with `RETURNING` needs an opt-in
+
+Such a write commits in the reset after its rows, and [drivers drop that code](bugs/returning-gives-a-receipt-for-a-lost-sale.md). 0.6 threw an exception through V8, which helped neither Python nor `.iterate()` on Node 24.
+SQLite calls no VFS between the last change and the first row, so the commit cannot come earlier. The write lock is now refused, unless the URI has `returning=1`.
+
+`fencepost.connect` sets it, since it fetches all such rows first. So do the recipes for Django, which reads to the end, and for Node, whose loop asks for the error. Each Django project must add it, or every lone `create()` fails.
+
+The outside script `node_returning_get_loses_sale` demands receipts from a bare `.get()` with no opt-in, and so rules this remedy out: its tills now get only errors.
+`test_get_gives_no_receipt_for_a_lost_sale` takes its place, with and without the recipe. The two expected failures are now tests of the refusal.

@@ -32,3 +32,7 @@ On a local file whose commit meets a busy lock, Python and Node 20 and 24 all gi
 **Cost.** The extension knows six of V8's symbols, and uses them only after a commit has failed. A pragma after each transaction in the recipe, with no round trip.
 
 **Test.** `test_get_gives_no_receipt_for_a_lost_sale` and the two after it in `crates/sqlite/tests/test_sqlite_node.py`, and the first three in `crates/sqlite/tests/test_sqlite_dropped_errors.py`.
+
+## In 0.7: refused
+
+The extension no longer calls V8. A lone write with `RETURNING` [needs an opt-in](../extension-rules.md#a-lone-write-with-returning-needs-an-opt-in), which closes the open cases too.

@@ -5,7 +5,6 @@
 
 | what happens | why nothing can prevent it | test |
 |---|---|---|
-| [`RETURNING` that is left early](returning-gives-a-receipt-for-a-lost-sale.md) gives a receipt for a lost sale. | SQLite commits in the reset, whose code the driver drops. | `test_a_commit_that_fails_at_a_reset_fails_that_call`; on Node 24, `test_a_lost_sale_whose_rows_are_left_early_throws` |
 | [A read and a write outside a transaction](python-guard-gaps.md) lose an update. | So does a program whose write does not depend on its read. | `test_a_read_outside_any_check_loses_no_update` |
 | [A pipe](import-from-a-pipe-is-torn.md) carries uncommitted rows to `import`. | Those bytes are also a sound database's. | `test_half_a_transaction_is_not_imported_from_a_pipe` |
 | With `unsaved=1`, a rollback does not tell that its reads are lost. | SQLite ignores every code from a file during a rollback and a close. The extension's `sqlite3_interrupt` there fails only later statements. | `test_another_driver_hears_of_the_loss_before_it_closes` |

@@ -16,7 +16,7 @@ ITEMS = [["lost"]] + [["lost", "tea"], ["tea", "lost"]] * (sys.version_info < (3
 @pytest.fixture
 def connect(extension, cluster, volume):
     """A connection whose turns are easily lost."""
-    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01, returning=1)
     return lambda **more: closing(fencepost.Connection(uri, uri=True, **more))
 
 
@@ -71,7 +71,7 @@ def test_commit_raises_the_failure_of_a_blob_that_was_dropped(connect, overtake)
 
 
 def plain(cluster, volume):
-    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01, returning=1)
     return closing(sqlite3.connect(uri, uri=True, isolation_level=None))
 
 

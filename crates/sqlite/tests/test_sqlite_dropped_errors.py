@@ -17,7 +17,7 @@ from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea
 @pytest.fixture
 def overtaken(connect, shop):
     """A connection whose function `overtake` makes it lose its turn."""
-    db = connect(1, turn=0.01)
+    db = connect(1, turn=0.01, returning=1)
     db.create_function("overtake", 0, lambda: in_another_thread(sell, shop))
     return db
 
@@ -32,14 +32,25 @@ def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, capf
     assert tea(overtaken) == 9
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the driver drops the code of the reset"
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO stock VALUES ('a', 1), ('b', 1) RETURNING item",
+        "WITH n AS (SELECT 1) UPDATE stock SET count = 0 returning *",
+        "DELETE FROM stock RETURNING 1",
+    ],
 )
-def test_a_commit_that_fails_at_a_reset_fails_that_call(overtaken):
-    sale = overtaken.execute("INSERT INTO stock VALUES ('a', overtake()), ('b', 1) RETURNING item")
-    assert sale.fetchone() == ("a",)
-    with fails("SQLITE_BUSY_SNAPSHOT"):
-        sale.close()
+def test_by_default_no_lone_write_gives_rows_before_its_commit(connect, shop, write):
+    db = connect(1)
+    with fails("SQLITE_ERROR"):
+        db.execute(write)
+    assert "returning=1" in one(db, "SELECT fencepost_error()")
+    assert one(db, "SELECT fencepost_head()") == 1
+    sell(db)
+    db.execute("BEGIN")
+    assert db.execute(write).fetchall()
+    db.execute("COMMIT")
+    assert one(db, "SELECT fencepost_head()") == 3
 
 
 def test_a_commit_whose_failure_was_reported_fails_nothing_more(overtaken):

@@ -38,16 +38,20 @@ def manuals_guard():
     return re.search(r"^const statements = .*?^}$", manual, re.DOTALL | re.MULTILINE)[0]
 
 
-@pytest.mark.parametrize("guard", [manuals_guard, str])
+# Without the manual's recipe, a lone write with RETURNING is refused.
+RECIPES = [(manuals_guard, 1, "SQLITE_BUSY_SNAPSHOT"), (str, 0, "SQLITE_ERROR")]
+
+
+@pytest.mark.parametrize(("guard", "returning", "code"), RECIPES)
 @pytest.mark.parametrize("call", ["get", "run"])
-def test_get_gives_no_receipt_for_a_lost_sale(node, shop, guard, call):
+def test_get_gives_no_receipt_for_a_lost_sale(node, shop, guard, returning, code, call):
     sale = f"""
     db.function("overtake", sellElsewhere);
     const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
     try {{ console.log(sale.{call}()); }} catch (error) {{ console.log(error.code); }}
     """
-    told = node(guard() + sale, turn=0.01)
-    assert (told, one(shop, "SELECT count(*) FROM stock")) == ("SQLITE_BUSY_SNAPSHOT", 1)
+    told = node(guard() + sale, turn=0.01, returning=returning)
+    assert (told, one(shop, "SELECT count(*) FROM stock")) == (code, 1)
 
 
 @pytest.mark.parametrize("call", ["sale.all()", "[...sale.iterate()]"])
@@ -58,21 +62,18 @@ def test_a_lost_sale_that_is_run_to_its_end_throws_once(node, call):
     try {{ {call}; }} catch (error) {{ console.log(error.code); }}
     console.log(db.prepare("SELECT count(*) FROM stock").pluck().get());
     """
-    assert node(program, turn=0.01).split() == ["SQLITE_BUSY_SNAPSHOT", "1"]
+    assert node(program, turn=0.01, returning=1).split() == ["SQLITE_BUSY_SNAPSHOT", "1"]
 
 
-@pytest.mark.parametrize("guard", [manuals_guard, str])
-def test_a_lost_sale_whose_rows_are_left_early_throws(node, request, guard):
-    if guard is str and int(node("console.log(parseInt(process.versions.node))")) >= 24:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="the driver clears the error"))
+@pytest.mark.parametrize(("guard", "returning", "code"), RECIPES)
+def test_a_lost_sale_whose_rows_are_left_early_throws(node, guard, returning, code):
     program = """
     db.function("overtake", sellElsewhere);
     const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
     try { for (const row of sale.iterate()) break; } catch (error) { console.log(error.code); }
     try { db.exec("SELECT * FROM stock"); } catch (error) { console.log(error.code); }
     """
-    next_statement = ["SQLITE_IOERR_UNLOCK"] if guard is str else []
-    assert node(guard() + program, turn=0.01).split() == ["SQLITE_BUSY_SNAPSHOT", *next_statement]
+    assert node(guard() + program, turn=0.01, returning=returning).split() == [code]
 
 
 @pytest.mark.parametrize("end", ["", "db.close()", "rows = null; gc(); gc()"])
@@ -86,7 +87,7 @@ def test_a_lost_sale_whose_rows_are_abandoned_crashes_nothing(node, end):
     try {{ {end} }} catch {{}}
     console.log("alive");
     """
-    assert node(program, turn=0.01) == "alive"
+    assert node(program, turn=0.01, returning=1) == "alive"
 
 
 FILE = """

@@ -56,7 +56,7 @@ def test_a_thread_does_not_wait_for_itself(connect, shop):
 
 
 def test_a_statement_that_outlasts_its_turn_runs_again_and_applies_once(connect, shop):
-    slow, seen = connect(1, turn=0.2), []
+    slow, seen = connect(1, turn=0.2, returning=1), []
 
     def overtaken(count):
         seen.append(count)

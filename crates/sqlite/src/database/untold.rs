@@ -6,7 +6,7 @@ use libsqlite3_sys as sys;
 use super::{Database, Phase};
 use crate::{
     fault::{Fault, Result},
-    ffi::{Progress, javascript, report},
+    ffi::{Progress, report},
     state::State,
     statement::Kind,
 };
@@ -54,6 +54,24 @@ impl Database {
         self.keep_untold(what, fault);
     }
 
+    /// Refuses the write lock to a lone statement that would return rows before it commits.
+    pub(super) fn check_returning(&self) -> Result<()> {
+        let connection = &self.connection;
+        let is_allowed = |volume: &Self| volume.remote.options.allows_returning;
+        if connection.is_in_transaction()
+            || !connection.runs_returning()
+            || is_allowed(self)
+            || connection.other_volumes().any(|other| is_allowed(other))
+        {
+            return Ok(());
+        }
+        Err(Fault::refused(
+            "a lone write with RETURNING gives its rows before it commits, and some drivers hide \
+             that the commit failed; put it between BEGIN and COMMIT, or add returning=1 to the \
+             URI if your program always reads such rows to their end",
+        ))
+    }
+
     /// A statement that has returned rows commits when it is reset, and a blob when it is closed.
     /// Some drivers drop the code of both calls. A backup's driver may take any busy code for its end.
     pub fn commit_failed(&mut self, fault: Fault) -> Fault {
@@ -65,8 +83,6 @@ impl Database {
         } else if let Some(statement) = self.connection.returning_write() {
             self.keep_untold("the commit of a statement failed after it had returned rows", &fault);
             self.untold.statement = Some(statement);
-            // The fault stays untold, since the driver's next call to V8 may clear the exception.
-            javascript::throw_at_reset(&fault);
         }
         fault
     }

@@ -1,21 +1,12 @@
 //! Who is calling, where SQLite has no call that tells.
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{c_int, c_void};
 
 use super::api;
-
-pub fn is_in_reset() -> bool {
-    is_on_stack(api().sqlite3_reset as *const ())
-}
 
 /// Unknown before SQLite 3.39, which does not show an extension that function.
 pub fn is_in_serialize() -> Option<bool> {
     api().sqlite3_serialize.map(|function| is_on_stack(function as *const ()))
-}
-
-/// Null if the process has none of that name.
-pub(super) fn symbol(name: &CStr) -> *mut c_void {
-    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }
 }
 
 fn is_on_stack(function: *const ()) -> bool {

@@ -113,6 +113,14 @@ impl Connection {
         self.running().find(|statement| writes(*statement) && has_columns(*statement)).map(progress)
     }
 
+    /// Whether such a statement has yet to give its first row. Pragmas and blobs have columns too.
+    pub fn runs_returning(&self) -> bool {
+        self.running().any(|it| {
+            let is_at_row = unsafe { (api().sqlite3_data_count)(it) } > 0;
+            writes(it) && has_columns(it) && !is_at_row && kind(it) == Kind::Other
+        })
+    }
+
     /// Whether the statement is still there, and no step of it has ended since.
     pub fn is_at(&self, before: Progress) -> bool {
         self.statements().any(|statement| progress(statement) == before)

@@ -11,7 +11,6 @@ mod databases;
 mod decimals;
 mod effects;
 mod functions;
-pub mod javascript;
 mod leftover;
 mod methods;
 mod released;
