@@ -32,7 +32,8 @@ We did not take `BEGIN IMMEDIATE` as a sign of a program that needs no such guar
 Nor does `PRAGMA fencepost_confirm` end the refusal, because the recipe for Node runs it after every failure.
 
 The price falls on a program that gives a failed transaction up, and then writes alone. Django's recipe has a new line for it.
-`test_other_modes_may_write_alone_after_a_lost_commit` and `test_the_program_may_leave_the_mode` showed the old freedom, and now show the refusal and its ends. The test of two loads inside the audit hook went with that hook.
+`test_other_modes_may_write_alone_after_a_lost_commit` and `test_the_program_may_leave_the_mode` showed the old freedom, and now show the refusal and its ends. About ten other tests wrote alone after a failed transaction, and now begin one or resume first. One is the listed failure case that the next write works after a conflict: it does, in a transaction.
+The test of two loads inside the audit hook went with that hook.
 
 ## A lone write with `RETURNING` needs an opt-in
 
@@ -43,3 +44,19 @@ SQLite calls no VFS between the last change and the first row, so the commit can
 
 The outside script `node_returning_get_loses_sale` demands receipts from a bare `.get()` with no opt-in, and so rules this remedy out: its tills now get only errors.
 `test_get_gives_no_receipt_for_a_lost_sale` takes its place, with and without the recipe. The two expected failures are now tests of the refusal.
+
+## `serialize` without the stack
+
+Before SQLite 3.55, `sqlite3_serialize` [gives zeros](bugs/serialize-gives-zeros.md) for a page that it cannot read, and can fail only in its `PRAGMA page_count`. 0.6 unwound the stack to tell that pragma from a program's.
+Now any that may be SQLite's fetches the volume first, as it always did before 3.39. SQLite's names its database, which the authorizer hears, so the usual bare `PRAGMA page_count` still fetches nothing.
+
+The blank page for [an empty volume](bugs/empty-volume-is-not-serialized.md) needed certainty, and is gone. Plain drivers get an error or no bytes, and the Python package still gives a blank database.
+
+## What is kept, and why
+
+| code | when it runs | why |
+|---|---|---|
+| `ffi/chained.rs` finds the authorizer in `struct sqlite3`, and calls it after ours. | A write to an R-tree or an old FTS5 has failed, and a probe shows that the connection lacks our authorizer. | SQLite [keeps its lock](bugs/failed-write-keeps-a-read-lock.md), and then answers from the first page with no call that could fail. Each public hook would displace the program's own, and a limit that fails all statements would end the connection after an ordinary constraint error. The place is found by comparing with a connection of our own, so it rests on no release's layout. |
+| `ffi/databases.rs` reads the databases' names from `struct sqlite3`. | SQLite 3.34 to 3.38 only. | They have no call for that, and without the names a commit [could span a file](../docs/sqlite.md#with-other-databases). Those releases no longer change. Dropping them would shut out several long-term Linux distributions. |
+
+After a failed `RELEASE`, the authorizer is no longer chained. Under a program's own, the next write in a transaction fails once, aloud, even if the program had rolled back.

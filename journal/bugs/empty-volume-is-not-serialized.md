@@ -13,3 +13,5 @@ For other drivers, the extension shows a blank page under a lock that only `sqli
 **Cost.** None but for that case.
 
 **Test.** `test_an_empty_volume_can_be_serialized` in `python/tests/test_connect_paths.py`, and `test_the_blank_page_of_a_copy_is_never_seen_again`.
+
+**In 0.7** the blank page for other drivers [is gone](../extension-rules.md#serialize-without-the-stack), and they fail or get no bytes. `test_a_copy_of_an_empty_volume_fails_and_leaves_no_page` shows that.

@@ -89,6 +89,7 @@ def test_a_write_after_a_failed_release_is_saved(connect, overtake, cluster, vol
         if way != "execute":
             with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
                 db.execute("INSERT INTO sales VALUES (3)")
+            db.execute("PRAGMA fencepost_resume")
         db.execute("INSERT INTO sales VALUES (2)")
     with connect() as db:
         assert db.execute("SELECT item FROM sales").fetchall() == [(2,)]

@@ -420,11 +420,11 @@ def test_a_checked_script_keeps_the_rows_before_a_failure(connect):
     assert connect().execute("SELECT count(*) FROM stock").fetchall() == [(4,)]
 
 
-@pytest.mark.parametrize("factory", [fencepost.Connection, sqlite3.Connection])
-def test_an_empty_volume_can_be_serialized(extension, cluster, volume, factory):
-    uri = fencepost.sqlite_uri(volume, cluster.urls)
-    with closing(sqlite3.connect(uri, uri=True, factory=factory)) as db:
+def test_an_empty_volume_can_be_serialized(extension, cluster, volume):
+    with closing(fencepost.connect(volume, cluster.urls)) as db:
         db.execute("VACUUM")
+        with pytest.raises(sqlite3.OperationalError, match="unable to serialize"):
+            sqlite3.Connection.serialize(db)
         with closing(sqlite3.connect(":memory:")) as copy:
             copy.deserialize(db.serialize())
             assert copy.execute("SELECT * FROM sqlite_schema").fetchall() == []

@@ -20,7 +20,7 @@ pub fn is_commit(first: &[u8], before: Option<&[u8]>) -> bool {
 }
 
 /// The only page of a database that holds nothing.
-pub fn blank() -> Page {
+fn blank() -> Page {
     // The magic text, the page size, a rollback journal, no reserved bytes, and the fixed fractions.
     let mut page = b"SQLite format 3\0\x10\0\x01\x01\0\x40\x20\x20".to_vec();
     page.resize(PAGE_BYTES, 0);

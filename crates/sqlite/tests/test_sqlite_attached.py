@@ -63,7 +63,8 @@ def test_no_pragma_gives_a_stale_read_or_a_partial_statement(start_cluster, conn
                 refused.add(pragma)
     assert_sound(other)
     # SQLite itself attaches no database of another encoding.
-    assert refused <= {"query_only", "locking_mode", "journal_mode", "encoding"}
+    # With `count_changes`, a write gives a row before its commit, as with RETURNING.
+    assert refused <= {"query_only", "encoding", "count_changes"}
 
 
 def test_a_setting_for_all_databases_is_kept_from_a_volume_and_works_for_a_file(shop, tmp_path):

@@ -155,6 +155,15 @@ except sqlite3.OperationalError:
     assert has_zeros == "False\n"
 
 
+def test_a_count_of_pages_fetches_none(start_cluster, connect):
+    cluster = start_cluster(nodes=1, latency="0")
+    cluster.run("sql", "shop", "CREATE TABLE t AS SELECT randomblob(5000000)")
+    db = connect(on=cluster, name="shop", timeout=1)
+    db.executescript("BEGIN; SELECT * FROM sqlite_schema")
+    cluster.nodes[0].kill()
+    assert one(db, "PRAGMA page_count") == one(db, "SELECT * FROM pragma_page_count") > 1000
+
+
 def test_serialize_keeps_no_page_past_a_commit(shop):
     shop.execute("INSERT INTO stock VALUES ('jam', 1), ('oil', 1)")
     with closing(shop.execute("SELECT * FROM stock")):

@@ -77,6 +77,7 @@ def test_a_rollback_to_a_savepoint_after_a_first_commit_has_failed(connect):
     in_another_thread(connect(1).execute, "CREATE TABLE stock AS SELECT 'tea' item, 10 count")
     with fails("SQLITE_BUSY_SNAPSHOT"):
         db.execute("COMMIT")
+    db.execute("PRAGMA fencepost_resume")
     undo(db, "PRAGMA user_version = 3")
     assert tea(connect(1)) == 10
 
@@ -108,11 +109,12 @@ def test_a_backup_inside_a_savepoint_fills_an_empty_volume(connect):
 
 
 @pytest.mark.parametrize("is_filled", [False, True])
-def test_the_blank_page_of_a_copy_is_never_seen_again(connect, is_filled):
+def test_a_copy_of_an_empty_volume_fails_and_leaves_no_page(connect, is_filled):
     db, other = connect(), connect(1)
-    db.serialize()
-    assert (one(db, "SELECT fencepost_head()"), one(db, "PRAGMA page_count")) == (0, 0)
-    db.serialize()
+    for _ in range(2):
+        with pytest.raises(sqlite3.OperationalError, match="unable to serialize"):
+            db.serialize()
+        assert (one(db, "SELECT fencepost_head()"), one(db, "PRAGMA page_count")) == (0, 0)
     if is_filled:
         other.execute("CREATE TABLE jobs(x)")
     db.executescript("SAVEPOINT a; CREATE TABLE t(x); ROLLBACK TO a; CREATE TABLE u(x); RELEASE a")

@@ -500,9 +500,7 @@ impl Database {
         self.unlock_writing();
         (self.phase, self.leftover) = (Phase::Unlocked, None);
         self.durable.end_read_ahead();
-        if std::mem::take(&mut self.serialized).is_blank {
-            (self.sqlite_is_stale, self.sqlite_has_pages) = (true, None);
-        }
+        self.serialized = Serialized::default();
         // SQLite keeps its lock until no statement reads any database.
         if std::mem::take(&mut self.has_early_statements) {
             self.connection.expire_statements();

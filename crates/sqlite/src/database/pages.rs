@@ -40,11 +40,6 @@ impl Database {
         if page == 0 && self.shows_decoy() {
             return Ok(Some(lens::decoy()));
         }
-        if page == 0
-            && let Some(blank) = self.blank()
-        {
-            return Ok(Some(blank));
-        }
         if page > 0 {
             self.end_guess()?;
             // Only a backup reads with no statement running.
@@ -131,8 +126,7 @@ impl File for Database {
         if self.shows_decoy() {
             return Ok(lens::DECOY_PAGES * PAGE);
         }
-        let shown = if self.blank().is_some() { 1 } else { self.shown.head.page_count };
-        Ok(u64::from(self.draft.page_count(shown)) * PAGE)
+        Ok(u64::from(self.draft.page_count(self.shown.head.page_count)) * PAGE)
     }
 }
 

@@ -1,14 +1,13 @@
 //! `sqlite3_serialize`, which before SQLite 3.55 takes zeros for a page that it cannot read.
 //!
-//! It can fail only in its `PRAGMA page_count`, so every page is fetched then.
+//! It can fail only in its `PRAGMA page_count`, so every page is fetched then. No call tells whose
+//! pragma that is, but SQLite's own always names its database.
 
 use fencepost_client::{Page, PageNo};
 
 use super::{Database, Phase};
 use crate::{
     fault::{Fault, Result},
-    ffi::callers,
-    lens,
     statement::Kind,
 };
 
@@ -16,16 +15,22 @@ use crate::{
 #[derive(Default)]
 pub struct Serialized {
     pub pages: Vec<Page>,
-    /// Whether an empty volume is shown as a blank database, since SQLite needs a page.
-    pub is_blank: bool,
+    /// Whether the `PRAGMA page_count` that is being prepared is known to name no database.
+    is_bare_count: bool,
     is_fetching: bool,
 }
 
 impl Database {
+    /// Only the authorizer hears that, just before [`Self::prepare_page_count`].
+    pub fn expect_bare_page_count(&mut self) {
+        self.serialized.is_bare_count = true;
+    }
+
     /// `PRAGMA page_count` is being prepared. It will take no lock if SQLite has one already.
     pub fn prepare_page_count(&mut self) -> Result<()> {
+        let is_bare = std::mem::take(&mut self.serialized.is_bare_count);
         self.confirm_tip()?;
-        if !matches!(self.phase, Phase::Unlocked) && callers::is_in_serialize() != Some(false) {
+        if !matches!(self.phase, Phase::Unlocked) && !is_bare {
             self.fetch_all()?;
         }
         Ok(())
@@ -34,20 +39,7 @@ impl Database {
     /// SQLite has taken a lock, perhaps for that pragma.
     pub(super) fn lock_to_serialize(&mut self) -> Result<()> {
         self.serialized = Serialized::default();
-        if !self.connection.is_running(Kind::Serialize) || callers::is_in_serialize() == Some(false)
-        {
-            return Ok(());
-        }
-        // Nothing else may see that page, so the lock has to end with the call.
-        self.serialized.is_blank = self.state().first.is_none()
-            && callers::is_in_serialize() == Some(true)
-            && self.connection.is_one_statement();
-        self.fetch_all()
-    }
-
-    /// The page that SQLite is shown in the place of an empty volume, where it needs one.
-    pub(super) fn blank(&self) -> Option<Page> {
-        self.serialized.is_blank.then(lens::blank)
+        if self.connection.is_running(Kind::Serialize) { self.fetch_all() } else { Ok(()) }
     }
 
     fn fetch_all(&mut self) -> Result<()> {

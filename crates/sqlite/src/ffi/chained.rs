@@ -3,6 +3,7 @@
 //!
 //! No call tells a connection's authorizer, so it is read from the connection's memory, at the place
 //! where another connection has ours. The program's own is then called after ours.
+//! That is private to SQLite, so it is done only for that case: see journal/extension-rules.md.
 
 use std::{
     cell::Cell,

@@ -74,11 +74,6 @@ impl Connection {
         self.running().next().is_none()
     }
 
-    /// Whether the transaction is a single running statement.
-    pub fn is_one_statement(&self) -> bool {
-        !self.is_in_transaction() && self.running().count() == 1
-    }
-
     /// Whether blobs are all that runs beside the statement that is ending.
     pub fn keeps_lock_only_for_blobs(&self) -> bool {
         self.has_open_blob() && self.running().filter(|it| kind(*it) != Kind::Blob).count() == 1

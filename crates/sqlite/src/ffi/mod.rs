@@ -4,7 +4,6 @@
 //! A panic cannot unwind out of an `extern "C"` function: it aborts the process.
 
 mod authorizer;
-pub mod callers;
 mod chained;
 mod connection;
 mod databases;

@@ -18,9 +18,8 @@ use crate::fault::{Fault, Result};
 
 const VERSION_MIN: c_int = 3_034_000;
 const LIBVERSION_NUMBER: usize = 67;
-const SERIALIZE: usize = 263;
 const DB_NAME: usize = 264;
-/// The first release whose table has those two.
+/// The first release whose table has that one.
 const LONG_TABLE_SINCE: c_int = 3_039_000;
 
 type Table = *const sys::sqlite3_api_routines;
@@ -38,8 +37,6 @@ macro_rules! routines {
         pub struct Routines {
             $(pub $name: unsafe extern "C" fn($($arguments)*) $(-> $result)?,)*
             pub sqlite3_db_name: Option<DbName>,
-            /// Only its address is used.
-            pub sqlite3_serialize: Unused,
             pub version: c_int,
         }
 
@@ -50,7 +47,6 @@ macro_rules! routines {
                     Self {
                         $($name: entry(table, $index),)*
                         sqlite3_db_name: is_long.then(|| entry(table, DB_NAME)),
-                        sqlite3_serialize: if is_long { entry(table, SERIALIZE) } else { None },
                         version,
                     }
                 }
@@ -61,8 +57,6 @@ macro_rules! routines {
             fn assert_are_the_bundled(&self) {
                 $(assert_eq!(self.$name as *const (), sys::$name as *const (), stringify!($name));)*
                 assert_eq!(self.sqlite3_db_name.unwrap() as *const (), sys::sqlite3_db_name as _);
-                let serialize = self.sqlite3_serialize.unwrap() as *const ();
-                assert_eq!(serialize, sys::sqlite3_serialize as _);
             }
         }
     };
