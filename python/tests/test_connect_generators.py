@@ -4,7 +4,7 @@ import asyncio
 import random
 import sqlite3
 import sys
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 
 import pytest
 
@@ -150,9 +150,11 @@ def test_a_script_hides_no_write(db, saved):
         db.commit()
 
 
-def test_close_says_that_a_waiting_generator_has_kept_writes_unsaved(db):
+def test_close_says_that_a_waiting_generator_has_kept_lone_writes_unsaved(db):
     write(db, next(items := stock(db)))
-    with rolled_back():
+    # In the other modes, the program has not committed that write.
+    is_lone = db.isolation_level is None or getattr(db, "autocommit", None) is True
+    with rolled_back() if is_lone else nullcontext():
         db.close()
     with suppress(sqlite3.ProgrammingError):
         items.close()

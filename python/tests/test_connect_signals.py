@@ -67,8 +67,7 @@ def test_a_block_is_whole_or_absent_and_the_next_is_saved(connect, sale, kind, a
             if came_before_the_end(interrupt.error):
                 with refused():
                     sell(db)
-                with pytest.raises(sqlite3.OperationalError, match="left unfinished"):
-                    db.close()
+                db.close()
                 db = connect(autocommit)
             assert autocommit is False or not db.in_transaction
             before, sales = sales, books(other) + 1

@@ -219,7 +219,9 @@ class Connection(Guard):
         with self._lock:
             try:
                 with suppress(sqlite3.Error):
-                    self._is_untold |= self._is_in_block and self._has_writes()
+                    # A block that never ended may hold what the program took for lone writes.
+                    is_open = self._is_in_block and self._has_writes()
+                    self._is_untold |= is_open and self._commits_by_itself()
                     super().rollback()
                     for blob in list(self._written_blobs):
                         blob._blob.close()
