@@ -18,8 +18,8 @@ SQLite tells only the main database of `PRAGMA locking_mode = EXCLUSIVE`, after 
 It also cures `PRAGMA index_info` on an attached volume, which answered from an old schema beside a main file.
 
 The tests of exclusive mode beside a file now demand the refusal, under each kind of main database, authorizer and page pool. Those of attached volumes in general use a second volume as the main database.
-Two outside scripts, `exclusive_mode_in_a_read` and `cut_column_makes_the_feed_differ_from_sql`, accept a refusal of any statement but their `ATTACH`, and so rule this remedy out.
-`test_a_live_volume_is_attached_to_no_other_kind_of_database`, `test_exclusive_mode_gives_no_stale_read_under_a_programs_authorizer` and `tests/sqlites/test_records.py` take their place.
+Three outside scripts attach a volume to a file or to memory, and accept no refusal of that `ATTACH`, so they rule this remedy out: `exclusive_mode_in_a_read`, `cut_column_makes_the_feed_differ_from_sql` and `failed_commit_keeps_lost_rows_in_memory`.
+`test_a_live_volume_is_attached_to_no_other_kind_of_database`, `test_exclusive_mode_gives_no_stale_read_under_a_programs_authorizer`, `tests/sqlites/test_records.py` and `test_a_commit_that_fails_keeps_nothing_in_an_earlier_database` take their place.
 
 ## After a failed transaction, no lone write
 
@@ -33,6 +33,7 @@ Nor does `PRAGMA fencepost_confirm` end the refusal, because the recipe for Node
 
 The price falls on a program that gives a failed transaction up, and then writes alone. Django's recipe has a new line for it.
 `test_other_modes_may_write_alone_after_a_lost_commit` and `test_the_program_may_leave_the_mode` showed the old freedom, and now show the refusal and its ends. About ten other tests wrote alone after a failed transaction, and now begin one or resume first. One is the listed failure case that the next write works after a conflict: it does, in a transaction.
+The till of `tests/independent` resumes after each rollback, as the manual now says. Its checks are unchanged.
 The test of two loads inside the audit hook went with that hook.
 
 ## A lone write with `RETURNING` needs an opt-in

@@ -81,6 +81,7 @@ class Extension:
                 failure = Failure(failure.code, f"{error}: {cause}")
             try:
                 self._db.rollback()
+                self._db.execute("PRAGMA fencepost_resume")
                 if failure.code.startswith("SQLITE_CONSTRAINT"):
                     self._confirm(self._db)
             except sqlite3.Error as later:

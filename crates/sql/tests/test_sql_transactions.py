@@ -101,7 +101,7 @@ def test_sales_mix_with_the_extension(till, stream, binary, cluster, volume):
         return [stream(node).one(sale) for _ in range(60)]
 
     def through_extension(node):
-        uri = f"file:{volume}?vfs=fencepost&node={cluster.urls[node]}"
+        uri = f"file:{volume}?vfs=fencepost&node={cluster.urls[node]}&returning=1"
         with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
             return [db.execute(sale).fetchall()[0][0] for _ in range(60)]
 
