@@ -640,6 +640,10 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A volume's URI was taken for a local file's name](uri-taken-for-a-file.md)
 - [A `VACUUM` that lost its turn gave `SQLITE_BUSY`](vacuum-shortens-its-code.md)
 - [With a wrong region a node waited for ever](wrong-region-waits.md)
+- [With the bucket's name in its endpoint a node waited for ever](endpoint-with-the-buckets-name.md)
+- [A bucket that caps a key's versions stopped cursors, and then sales](versioned-bucket-runs-out.md)
+- [The status showed nobody waiting in a stopped shop](status-shows-nobody-waiting.md)
+- [Healthy tills counted as errors](healthy-tills-count-as-errors.md)
 - [An empty `FENCEPOST_ERASE_LSN` erased up to the head](empty-variable-erases-all-history.md)
 - [A proxy that could not pass a call on was taken for an outage](proxy-passes-for-an-outage.md)
 - [Workers that appended to one file joined their lines](workers-join-their-lines.md)

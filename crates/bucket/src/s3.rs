@@ -1,5 +1,6 @@
 //! Requests to one S3-compatible server.
 
+use std::sync::Once;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -25,6 +26,9 @@ use crate::{
 /// A later page of a listing is asked for again this often, each time after a longer pause.
 const PAGE_REPEATS_MAX: u32 = 8;
 const PAGE_BACKOFF: Duration = Duration::from_millis(50);
+const VERSIONING_ADVICE: &str = "the bucket has versioning, and some of its keys are replaced every \
+    second; some servers refuse puts to a key that has 10,000 versions, so turn versioning off, or \
+    make sure that a lifecycle rule limits their number with NewerNoncurrentVersions";
 
 pub(crate) fn split_url(url: &str) -> Result<(&str, String)> {
     let invalid = || Error::Invalid(format!("a store is named s3://BUCKET/PREFIX; got {url:?}"));
@@ -52,6 +56,7 @@ pub struct S3Bucket {
     has_role: bool,
     sends_md5: bool,
     transfers: Transfers,
+    warning_of_versions: Once,
 }
 
 impl S3Bucket {
@@ -71,6 +76,7 @@ impl S3Bucket {
             has_role: options.keys.is_none(),
             sends_md5: options.sends_md5(),
             transfers: Transfers::default(),
+            warning_of_versions: Once::new(),
         })
     }
 
@@ -168,7 +174,12 @@ impl Bucket for S3Bucket {
             options.extensions.insert(Arc::new(self.transfers.begin(TransferId::of(key, 0))));
         }
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
-        version(put.map_err(|error| self.classify_put(error.into()))?.e_tag)
+        let put = put.map_err(|error| self.classify_put(error.into()))?;
+        // A bucket whose versioning is suspended gives every object the version `null`.
+        if put.version.is_some_and(|version| version != "null") {
+            self.warning_of_versions.call_once(|| tracing::warn!("{VERSIONING_ADVICE}"));
+        }
+        version(put.e_tag)
     }
 
     async fn keeps_damaged(&self, key: &str, bytes: Bytes) -> Result<bool, BucketError> {

@@ -162,6 +162,10 @@ impl Failure {
                  delete and list objects"
             }
             (413, _) | (_, "EntityTooLarge") => BucketError::TOO_LARGE,
+            // Callers take a key that is missing for that, so this answers a listing.
+            (404, "NoSuchKey") => {
+                "it took a listing for a read, so take the bucket's name out of AWS_ENDPOINT_URL"
+            }
             (404 | 405, _) => "check that AWS_ENDPOINT_URL is an S3 server",
             (400, "InvalidArgument" | "InvalidRequest")
                 if message.to_lowercase().contains("checksum") =>

@@ -54,6 +54,14 @@ pub async fn probe_size(store: &Store) -> Result<()> {
     Ok(())
 }
 
+/// Fails only if the store refuses listings, as it does when puts and gets work one folder too deep.
+pub async fn probe_listing(store: &Store) -> Result<()> {
+    match timeout(LARGE_TIME_MAX, store.bucket().list("probes/none/")).await {
+        Ok(Err(BucketError::Denied(why))) => Err(denied(&why)),
+        _ => Ok(()),
+    }
+}
+
 fn delete_later(store: &Store, keys: Vec<String>) {
     let store = store.clone();
     store.host().clone().detach(async move { drop(store.delete(&keys).await) });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fencepost_core::Shard;
+use fencepost_core::{Shard, VolumeName};
 use rustc_hash::FxHashMap;
 
 use crate::step::{Agenda, Owner, Step};
@@ -41,6 +41,11 @@ impl Edge {
     /// When [`Input::Tick`] is due, if nothing else happens.
     pub fn due_at(&self) -> Option<Duration> {
         self.agenda.timers.first().map(|(at, _)| *at)
+    }
+
+    /// How many of this node's transactions wait to run on the volume.
+    pub fn waiting(&self, volume: &VolumeName) -> usize {
+        self.volumes.get(volume).map_or(0, |turns| turns.waiting())
     }
 
     /// Whether it holds nothing and waits for nothing.

@@ -105,6 +105,14 @@ impl Turns {
         Self { volume, phase: Phase::Idle, waiters, kept, pages, pace, whole_grants_until, peekers }
     }
 
+    /// How many transactions wait for a turn, or for a seat in the one that is held.
+    pub fn waiting(&self) -> usize {
+        match &self.phase {
+            Phase::Holding(_, table) => self.waiters.len() + table.standing.len(),
+            _ => self.waiters.len(),
+        }
+    }
+
     pub fn is_unused(&self) -> bool {
         self.due_at().is_none() && self.peekers == 0
     }

@@ -297,6 +297,10 @@ impl Service for Engine {
         self.replicas.get(volume)?.rows_wanted_at()
     }
 
+    fn waiting(&self, volume: &VolumeName) -> usize {
+        self.transactions.waiting(volume)
+    }
+
     fn homes(&self) -> Option<&dyn Homes> {
         Some(&self.homes)
     }

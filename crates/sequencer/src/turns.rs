@@ -123,6 +123,15 @@ impl Turns {
         (self.held.iter().map(|held| held.link).collect(), self.queue.len())
     }
 
+    /// The links whose nodes wait for a turn.
+    pub fn waiting_nodes(&self) -> Vec<LinkId> {
+        let link = |(_, waiter): &(PageSet, Waiter)| match waiter {
+            Waiter::Node(asker, _) => Some(asker.link),
+            Waiter::Commit(_) => None,
+        };
+        self.queue.iter().filter_map(link).collect()
+    }
+
     /// Whether a turn on all pages is held.
     pub fn lock_the_volume(&self) -> bool {
         self.held.iter().any(|held| held.pages == PageSet::all())

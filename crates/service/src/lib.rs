@@ -203,6 +203,9 @@ pub trait Service: Send + Sync {
         None
     }
 
+    /// How many transactions wait on this node for the volume's turn.
+    fn waiting(&self, volume: &VolumeName) -> usize;
+
     /// Where volumes' SQL runs. With `None`, all of it runs here.
     fn homes(&self) -> Option<&dyn Homes> {
         None

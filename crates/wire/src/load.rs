@@ -3,6 +3,8 @@
 use fencepost_core::{Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::Added;
+
 /// A lane's recent load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
@@ -52,4 +54,6 @@ pub struct Activity {
     pub turn_holders: Vec<String>,
     /// How many nodes and commits wait for those.
     pub waiting: usize,
+    /// Those nodes. Each asks once for all the transactions that wait on it.
+    pub waiting_nodes: Added<Vec<String>>,
 }

@@ -251,6 +251,7 @@ fn answers() -> Vec<Answer> {
             writers: vec!["b".into()],
             turn_holders: vec!["c".into()],
             waiting: 4,
+            waiting_nodes: fencepost_wire::encoding::Added(vec!["d".into()]),
         }),
     ]
 }

@@ -1,7 +1,7 @@
 //! The wait that keeps an application's attempt from reading an old state, or a commit that may
 //! yet be lost.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{cmp::Ordering, num::NonZeroU64, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -84,12 +84,15 @@ impl Client {
     /// Whether the volume's history gets the state `tip` by the deadline.
     async fn comes_to(&self, volume: &VolumeName, tip: &Head, deadline: Instant) -> Result<bool> {
         loop {
-            match self.snapshot(volume.as_str(), At::Lsn(tip.lsn)).await {
-                Ok(saved) => return Ok(saved.head().is_same(tip)),
-                Err(error) => match error.kind() {
-                    ErrorKind::NoSuchLsn { .. } | ErrorKind::NoSuchVolume { .. } => {}
-                    _ => return Err(error),
-                },
+            // To ask for an LSN that has yet to come would count as an error on the node.
+            let head = self.latest(volume.as_str()).await?;
+            match head.lsn.cmp(&tip.lsn) {
+                Ordering::Less => {}
+                Ordering::Equal => return Ok(head.is_same(tip)),
+                Ordering::Greater => {
+                    let saved = self.snapshot(volume.as_str(), At::Lsn(tip.lsn)).await?;
+                    return Ok(saved.head().is_same(tip));
+                }
             }
             if Instant::now() >= deadline {
                 return Ok(false);

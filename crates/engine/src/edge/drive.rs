@@ -128,6 +128,10 @@ impl Driver {
         Entry { driver: self.clone(), id, has_ended: false }
     }
 
+    pub fn waiting(&self, volume: &VolumeName) -> usize {
+        self.state.lock().edge.waiting(volume)
+    }
+
     /// Deletes the upload of a proposal that no sequencer will ever accept.
     pub fn discard_upload(&self, proposal: &Proposal) {
         if let Some(bulk) = proposal.changes.bulk().cloned() {

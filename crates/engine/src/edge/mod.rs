@@ -13,6 +13,8 @@ mod transaction;
 
 use std::sync::Arc;
 
+use fencepost_core::VolumeName;
+
 use crate::{env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas};
 use drive::Driver;
 
@@ -35,5 +37,10 @@ impl Transactions {
     ) -> Arc<Self> {
         let driver = Driver::start(env.clone(), routes.clone(), replicas.clone(), pages.clone());
         Arc::new(Self { env, routes, replicas, reads, pages, driver })
+    }
+
+    /// How many of them wait for the volume's turn.
+    pub fn waiting(&self, volume: &VolumeName) -> usize {
+        self.driver.waiting(volume)
     }
 }

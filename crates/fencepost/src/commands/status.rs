@@ -74,19 +74,15 @@ async fn fetch(connect: &Connect, folder: &str) -> anyhow::Result<Value> {
 }
 
 fn diagnose(diagnosis: Diagnosis) -> String {
-    let Diagnosis { volume, head, page_count, activity, statements, silent, .. } = diagnosis;
+    let Diagnosis { volume, head, page_count, statements, silent, waiting, .. } = diagnosis;
     let list = |nodes: &[String]| if nodes.is_empty() { "none".into() } else { nodes.join(", ") };
     let rate = diagnosis.commits_per_s.map_or("unknown".into(), |rate| format!("{rate:.1}/s"));
     let mut lines = vec![
         format!("Volume     {volume}, LSN {head}, pages {page_count}, commits {rate}"),
         format!("Sequencer  {}", list(diagnosis.sequencer.as_slice())),
-        format!("Homes      {}", list(&activity.homes)),
-        format!("Writers    {}", list(&activity.writers)),
-        format!(
-            "Turn       held by {}; {} waiting",
-            list(&activity.turn_holders),
-            activity.waiting
-        ),
+        format!("Homes      {}", list(&diagnosis.homes)),
+        format!("Writers    {}", list(&diagnosis.writers)),
+        format!("Turn       held by {}; {waiting} waiting", list(&diagnosis.turn_holders)),
     ];
     lines.extend((!silent.is_empty()).then(|| format!("No answer  {}", list(&silent))));
     let rows = statements.iter().take(ROWS_MAX).map(|it| {

@@ -19,7 +19,7 @@ use super::{
 };
 use fencepost_access::Keys;
 
-use crate::{Parts, api::Node, http::Sql, http::diagnosis};
+use crate::{Parts, api::Node, http::Sql};
 
 /// Serves a request under [`ROUTES`](super::ROUTES).
 pub async fn answer(
@@ -61,7 +61,7 @@ fn serve(
             async move { peer.answer(question).await }
         }),
         SQL_ROUTE => serve_calls(request, until, move |it| sql.clone().answer_peer(it)),
-        COSTS_ROUTE => serve_calls(request, until, diagnosis::costs_for_peer),
+        COSTS_ROUTE => serve_calls(request, until, move |it| sql.clone().report_to_peer(it)),
         SAVES_ROUTE => serve_calls(request, until, move |it| node.clone().save_for_peer(it)),
         ENDED_ROUTE => serve_calls(request, until, move |_| ready(gate.tell(&keys))),
         _ => return Err(Error::Invalid("there is no such route for peers".into())),

@@ -291,6 +291,10 @@ impl Service for Scripted {
         Ok(stream::iter([started]).chain(commits).map(Ok).boxed())
     }
 
+    fn waiting(&self, _: &VolumeName) -> usize {
+        0
+    }
+
     fn status(&self) -> Status {
         Status::default()
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
-use fencepost_wire::{Activity, segments::ShardHistory};
+use fencepost_wire::{Activity, encoding::Added, segments::ShardHistory};
 
 use super::{Asker, Sequencer, deferred::Deferred};
 use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
@@ -69,7 +69,9 @@ impl Sequencer {
         let activity = |volume: &Volume| {
             let (holders, waiting) = volume.turns.holders();
             let (homes, turn_holders) = (named(volume.homes.seated(self.now)), named(holders));
-            Activity { homes, writers: named(volume.writers.to_vec()), turn_holders, waiting }
+            let writers = named(volume.writers.to_vec());
+            let waiting_nodes = Added(named(volume.turns.waiting_nodes()));
+            Activity { homes, writers, turn_holders, waiting, waiting_nodes }
         };
         Answer::Activity(
             self.shards[&name.shard()].volumes.peek(name, activity).unwrap_or_default(),

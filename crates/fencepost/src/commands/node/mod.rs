@@ -15,7 +15,9 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use fencepost_access::{Gate, Keys, Tokens};
-use fencepost_bucket::{Identity, Store, check_format, probe_size, prove_conditions};
+use fencepost_bucket::{
+    Identity, Store, check_format, probe_listing, probe_size, prove_conditions,
+};
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
@@ -166,7 +168,10 @@ async fn join(
 ) -> anyhow::Result<(Identity, Tokens, Arc<last_witness::Note>)> {
     let (manifest, mut wait) = (Manifest::key(Lane::FIRST), RETRY_WAIT);
     loop {
-        let settle = try_join(Identity::establish(store), Tokens::read(store));
+        let settle = async {
+            probe_listing(store).await?;
+            try_join(Identity::establish(store), Tokens::read(store)).await
+        };
         let (format, trial, size, settled) = tokio::join!(
             check_format(store, &manifest),
             prove_conditions(store),

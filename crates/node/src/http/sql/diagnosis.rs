@@ -5,8 +5,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use fencepost_core::{Error, Lsn, Timestamp, VolumeName};
-use fencepost_service::{Activity, At};
+use fencepost_service::{Activity, At, Service};
 use fencepost_sql::costs::{self, Cost};
+use fencepost_wire::encoding::Added;
 use futures::future::{OptionFuture, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -28,10 +29,26 @@ pub struct Diagnosis {
     pub page_count: u32,
     pub commits_per_s: Option<f64>,
     pub sequencer: Option<String>,
-    #[serde(flatten)]
-    pub activity: Activity,
+    pub homes: Vec<String>,
+    pub writers: Vec<String>,
+    pub turn_holders: Vec<String>,
+    pub waiting: usize,
     pub statements: Vec<Cost>,
     pub silent: Vec<String>,
+}
+
+/// One volume, as one node sees it.
+#[derive(Default, Serialize, Deserialize)]
+struct NodeReport {
+    statements: Vec<Cost>,
+    /// The transactions that wait there for the volume's turn.
+    waiting: Added<usize>,
+}
+
+impl NodeReport {
+    fn of(service: &dyn Service, volume: &VolumeName) -> Self {
+        Self { statements: costs::of(volume), waiting: Added(service.waiting(volume)) }
+    }
 }
 
 pub async fn report(
@@ -49,12 +66,12 @@ pub async fn report(
     Ok(Json(since(Instant::now(), sql.diagnose(&caller, volume)).await?))
 }
 
-pub async fn costs_for_peer(question: Bytes) -> Bytes {
-    let costs = postcard::from_bytes(&question).map(|volume| costs::of(&volume));
-    postcard::to_stdvec(&costs.unwrap_or_default()).expect("costs are plain data").into()
-}
-
 impl Sql {
+    pub async fn report_to_peer(self: Arc<Self>, question: Bytes) -> Bytes {
+        let report = postcard::from_bytes(&question).map(|it| NodeReport::of(&*self.service, &it));
+        postcard::to_stdvec(&report.unwrap_or_default()).expect("a report is plain data").into()
+    }
+
     async fn diagnose(&self, caller: &Caller, volume: VolumeName) -> Result<Diagnosis, Error> {
         let head = caller.head(&volume, At::Head).await?;
         let activity = OptionFuture::from(self.service.homes().map(|it| it.activity(&volume)));
@@ -70,13 +87,20 @@ impl Sql {
         let mut lanes = self.service.status().lanes.into_iter();
         let lane = lanes.find(|lane| lane.shard_numbers.contains(&volume.shard()));
 
-        let (mut statements, mut silent) = (costs::of(&volume), Vec::new());
-        let others = activity.homes.iter().chain(&activity.writers).chain(&activity.turn_holders);
-        let others = BTreeSet::from_iter(others.filter(|node| **node != self.address));
-        let asked = Vec::from_iter(others.iter().map(|node| self.costs_at(node, &volume)));
-        for (node, costs) in others.into_iter().zip(join_all(asked).await) {
-            silent.extend(costs.is_none().then(|| node.clone()));
-            costs.into_iter().flatten().for_each(|cost| costs::add(&mut statements, cost));
+        let Activity { homes, writers, turn_holders, mut waiting, waiting_nodes } = activity;
+        let nodes = [&homes, &writers, &turn_holders, &waiting_nodes.0].into_iter().flatten();
+        let nodes = BTreeSet::from_iter(nodes.chain([&self.address]));
+        let asked = Vec::from_iter(nodes.iter().map(|node| self.report_of(node, &volume)));
+        let (mut statements, mut silent) = (Vec::new(), Vec::new());
+        for (node, report) in nodes.into_iter().zip(join_all(asked).await) {
+            let Some(report) = report else {
+                silent.push(node.clone());
+                continue;
+            };
+            report.statements.into_iter().for_each(|cost| costs::add(&mut statements, cost));
+            // The sequencer has counted one for all that wait on a node which asks it for a turn.
+            let counted = usize::from(waiting_nodes.0.contains(node));
+            waiting += report.waiting.0.saturating_sub(counted);
         }
         let (page_count, sequencer) = (head.page_count, lane.map(|lane| lane.sequencer));
         Ok(Diagnosis {
@@ -85,13 +109,19 @@ impl Sql {
             page_count,
             commits_per_s,
             sequencer,
-            activity,
+            homes,
+            writers,
+            turn_holders,
+            waiting,
             statements,
             silent,
         })
     }
 
-    async fn costs_at(&self, node: &str, volume: &VolumeName) -> Option<Vec<Cost>> {
+    async fn report_of(&self, node: &str, volume: &VolumeName) -> Option<NodeReport> {
+        if node == self.address {
+            return Some(NodeReport::of(&*self.service, volume));
+        }
         let question = postcard::to_stdvec(volume).ok()?.into();
         let answer = self.network.post(COSTS_ROUTE, node, question, PEER_TIME_MAX);
         postcard::from_bytes(&timeout(PEER_TIME_MAX, answer).await.ok()?.ok()?).ok()

@@ -1,0 +1,47 @@
+"""A node that starts on a bucket which will give trouble says so."""
+
+import socket
+import subprocess
+import threading
+from contextlib import suppress
+
+
+def test_an_endpoint_with_the_buckets_name_ends_the_node(start_cluster, binary, tmp_path):
+    cluster = start_cluster(nodes=0)
+    env = cluster.env | {"AWS_ENDPOINT_URL": f"{cluster.store.url}/test"}
+    place = ["--store", cluster.store_url, "--listen", "127.0.0.1:0", "--cache-dir", tmp_path]
+    node = subprocess.run(
+        [binary, "node", *place], env=env, capture_output=True, text=True, timeout=60
+    )
+    assert node.returncode == 1
+    assert "take the bucket's name out of AWS_ENDPOINT_URL" in node.stderr
+
+
+def add_versions(listener, port):
+    """Passes connections on to the store, and gives each object in its answers a version."""
+
+    def pump(source, target):
+        with suppress(OSError), source, target:
+            while data := source.recv(1 << 16):
+                if data.startswith(b"HTTP/1.1 200"):
+                    data = data.replace(b"\r\n", b"\r\nx-amz-version-id: 7\r\n", 1)
+                target.sendall(data)
+
+    with suppress(OSError):
+        while True:
+            ends = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            for way in ends, ends[::-1]:
+                threading.Thread(target=pump, args=way, daemon=True).start()
+
+
+def test_only_a_bucket_with_versioning_gets_a_warning_and_only_one(start_cluster):
+    cluster = start_cluster(nodes=1)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        args = listener, cluster.store.port
+        threading.Thread(target=add_versions, args=args, daemon=True).start()
+        cluster.env["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        cluster.add_node()
+        for node in cluster.nodes:
+            node.stop()
+    logs = [node.log.read_text() for node in cluster.nodes]
+    assert [log.count("NewerNoncurrentVersions") for log in logs] == [0, 1]
