@@ -1,0 +1,125 @@
+// Times interactive transactions on one shop. `--help` has the options.
+
+import { fork } from "node:child_process";
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { connect } from "./drivers.js";
+import { IDIOMS } from "./idioms.js";
+import { parseOptions } from "./options.js";
+import { SALES } from "./sales.js";
+import { startFencepost, startPostgres } from "./servers.js";
+import { value } from "./workload.js";
+
+/**
+ * @typedef {import("./drivers.js").Connection} Connection
+ * @typedef {import("./tills.js").Results} Results
+ */
+
+const WARM_UP_MS = 2000;
+const POLL_GAP_MS = 20;
+/** @type {Record<string, import("./workload.js").Workload>} */
+const WORKLOADS = { ...SALES, ...IDIOMS };
+const options = parseOptions(process.argv.slice(2));
+
+/** Starts the tills, and gives a way to let them go. @param {string} name @param {string[]} urls */
+async function startTills(name, urls) {
+  const tills = Array.from({ length: options.tills }, (_, till) => urls[options.spread ? till % urls.length : 0]);
+  const children = Array.from({ length: options.processes }, (_, place) => {
+    const child = fork(new URL("tills.js", import.meta.url));
+    child.send({ options, name, urls: tills.filter((_, till) => till % options.processes === place) });
+    return child.on("exit", (code) => code && child.emit("error", new Error("a process of tills failed")));
+  });
+  const answers = () => Promise.all(children.map(async (child) => (await once(child, "message"))[0]));
+  await answers();
+  /** @param {number} startsAt @returns {Promise<Results[]>} */
+  return (startsAt) => {
+    children.forEach((child) => child.send(startsAt));
+    return answers();
+  };
+}
+
+/**
+ * Follows a table with `WHERE id > last` until the tills have ended, and counts the rows that it missed.
+ * @param {Connection} db @param {string} table @param {Promise<unknown>} selling
+ */
+async function poll(db, table, selling) {
+  let [last, seen, hasEnded] = [0, 0, false];
+  const end = () => (hasEnded = true);
+  selling.then(end, end);
+  for (let isLast = false; !isLast; await sleep(POLL_GAP_MS)) {
+    isLast = hasEnded;
+    const [row] = (await db.run(`SELECT count(*) AS added, max(id) AS top FROM ${table} WHERE id > ?`, last)).rows;
+    [last, seen] = [row.top ?? last, seen + row.added];
+  }
+  return (await value(db, `SELECT count(*) FROM ${table}`)) - seen;
+}
+
+/** Writes a row that no till uses, and is then silent. @param {Connection} db @param {number} at */
+async function stall(db, at) {
+  await sleep(at - Date.now());
+  const work = async (/** @type {import("./drivers.js").Transaction} */ tx) => {
+    await tx.run("UPDATE office SET visits = visits + 1");
+    await sleep(options.stall * 1000);
+  };
+  return db.transact(work).then(() => "saved", (error) => error.code);
+}
+
+/** @param {string} name @param {import("./servers.js").Server} server */
+async function measure(name, server) {
+  const workload = WORKLOADS[name];
+  const near = () => connect(server.urls[0], { ...options, rtt: 0, "own-fetch": true });
+  const [db, office] = [await near(), await near()];
+  const tables = `${workload.schema(Boolean(options.postgres))} CREATE TABLE office AS SELECT 0 AS visits;`;
+  await db.script(`BEGIN; ${tables} COMMIT;`);
+
+  const go = await startTills(name, server.urls);
+  const [startsAt, cpuBefore] = [Date.now() + WARM_UP_MS, server.cpuSeconds()];
+  const selling = go(startsAt);
+  const [results, stalled, ...missed] = await Promise.all([
+    selling,
+    options.stall ? stall(office, startsAt) : undefined,
+    ...(workload.polled ?? []).map((table) => poll(db, table, selling)),
+  ]);
+  const cpuSeconds = (server.cpuSeconds() ?? NaN) - (cpuBefore ?? NaN);
+
+  const told = results.flatMap((it) => it.told);
+  const wrong = Object.entries(await workload.audit(db, told)).filter(([, count]) => count !== 0);
+  await Promise.all([db.close(), office.close()]);
+  const timesMs = results.flatMap((it) => it.timesMs).toSorted((a, b) => a - b);
+  const quantile = (/** @type {number} */ share) => Math.round(timesMs[Math.ceil(timesMs.length * share) - 1]);
+  /** @type {Record<string, number>} */
+  const failed = {};
+  for (const code of results.flatMap((it) => it.errors)) failed[code] = (failed[code] ?? 0) + 1;
+  return {
+    workload: name,
+    per_s: Math.round(timesMs.length / options.seconds),
+    p50_ms: quantile(0.5),
+    p99_ms: quantile(0.99),
+    longest_ms: quantile(1),
+    node_cpu_us: Math.round((cpuSeconds * 1e6) / told.length),
+    saved: told.length,
+    failed,
+    stalled,
+    missed_by_polling: missed.reduce((sum, rows) => sum + rows, 0),
+    wrong: Object.fromEntries(wrong),
+  };
+}
+
+if (options.help || options.workloads.length === 0) {
+  const list = Object.entries(WORKLOADS).map(([name, { about }]) => `  ${name.padEnd(17)}${about}`);
+  console.log(`${options.usage}\n\nWorkloads:\n${list.join("\n")}`);
+  process.exit();
+}
+for (const name of options.workloads) {
+  if (!WORKLOADS[name]) throw new Error(`there is no workload "${name}"; --help lists them`);
+  if (options.postgres && WORKLOADS[name].isSqliteOnly) throw new Error(`PostgreSQL cannot run ${name}`);
+}
+for (const name of options.workloads) {
+  const server = await (options.postgres ? startPostgres(options.postgres, options.tills) : startFencepost(options));
+  const figures = await measure(name, server).finally(server.stop);
+  console.log(JSON.stringify(figures));
+  // PostgreSQL does not promise that ids are saved in their order.
+  const hasMissed = figures.missed_by_polling > 0 && !options.postgres;
+  if (hasMissed || Object.keys(figures.wrong).length > 0) process.exitCode = 1;
+}
