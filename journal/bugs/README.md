@@ -139,6 +139,8 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [A request that was refused unread left its transaction open](refused-request-leaves-a-transaction-open.md)
 - [A refused `ROLLBACK` stopped a connection of Turso's driver for good](refused-rollback-stops-a-connection.md)
 - [The rest of a sale committed alone after SQLite had rolled it back](rest-of-a-rolled-back-sale-commits.md)
+- [After a failed script, later sales succeeded and were never saved](failed-script-swallows-later-sales.md)
+- [Named arguments were saved in each other's columns](named-arguments-are-swapped.md)
 - [A rollback to a savepoint emptied a shop over HTTP](savepoint-empties-a-shop-over-http.md)
 - [A rollback to a savepoint emptied a volume, in the extension](savepoint-empties-a-volume-in-the-extension.md)
 - [A script committed the open transaction under `autocommit = False`](script-commits-without-autocommit.md)

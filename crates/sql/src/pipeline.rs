@@ -14,6 +14,7 @@ use crate::costs;
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
 use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
+use crate::nesting::Nesting;
 use crate::session::{LeftOpen, Session};
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
@@ -200,10 +201,11 @@ impl Pipeline<'_> {
     }
 
     fn batch(&mut self, batch: &hrana::Batch) -> Result<hrana::BatchResult, Failure> {
-        let mut done = hrana::BatchResult::default();
-        for step in &batch.steps {
+        let (mut done, mut began_at) = (hrana::BatchResult::default(), None);
+        for (at, step) in batch.steps.iter().enumerate() {
             let is_due =
                 step.condition.as_ref().is_none_or(|condition| self.holds(condition, &done));
+            began_at = if self.session.connection.is_autocommit() { Some(at) } else { began_at };
             let result = is_due.then(|| self.execute(&step.stmt)).transpose();
             let (result, error) = match self.outcome(result)? {
                 Ok(result) => (result, None),
@@ -212,7 +214,35 @@ impl Pipeline<'_> {
             done.step_results.push(result);
             done.step_errors.push(error);
         }
+        if let Some(at) = began_at.filter(|_| !self.session.connection.is_autocommit())
+            && done.step_errors[at..].iter().any(Option::is_some)
+            && self.mean_to_commit(&batch.steps[at..])
+        {
+            self.abort()?;
+        }
         Ok(done)
+    }
+
+    /// Whether the steps have the end of the transaction that the first begins. Drivers also send
+    /// BEGIN with a program's first statement, whose error the program may handle.
+    fn mean_to_commit(&self, steps: &[hrana::BatchStep]) -> bool {
+        let mut nesting = Nesting::default();
+        steps.iter().any(|hrana::BatchStep { stmt, .. }| {
+            let stored = self.stored(&stmt.sql, stmt.sql_id).unwrap_or_default();
+            let sql = stmt.sql.as_deref().unwrap_or(&stored);
+            if !is_rollback(sql) {
+                nesting.follow(sql);
+            }
+            !nesting.is_open()
+        })
+    }
+
+    /// Rolls back the transaction of a script or batch that has failed. Its client may not know of
+    /// that transaction, and would write on into it.
+    fn abort(&mut self) -> Result<(), Failure> {
+        self.execute(&hrana::Stmt::new("ROLLBACK", false)).map_err(Stop::into_failure)?;
+        (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (true, true);
+        Ok(())
     }
 
     /// Drivers go by this to send a ROLLBACK, and to leave out a BEGIN of their own.
@@ -297,8 +327,9 @@ impl Pipeline<'_> {
     fn sequence(&mut self, sql: &str) -> Result<(), Stop> {
         check_text(sql)?;
         let ended = format!("{sql}\0");
-        let mut sql = ended.as_str();
+        let (mut sql, mut is_own) = (ended.as_str(), false);
         loop {
+            is_own |= self.session.connection.is_autocommit();
             let before = self.before_statement()?;
             let outcome = self.run_first(sql);
             let rest = match outcome {
@@ -308,6 +339,9 @@ impl Pipeline<'_> {
             };
             let step = || Step::Script(sql[..sql.len() - rest.len()].into());
             self.after_statement(before, sql, step, told(&outcome, |_| None)?)?;
+            if outcome.is_err() && is_own && !self.session.connection.is_autocommit() {
+                self.abort()?;
+            }
             outcome?;
             sql = rest;
         }
@@ -347,6 +381,14 @@ impl Pipeline<'_> {
         if given > count || (given < count && stmt.named_args.is_empty()) {
             return Err(invalid(format!(
                 "the statement has {count} parameters, and {given} values"
+            )));
+        }
+        // A driver may have dropped the names, and sent the values in another order.
+        let needs_name = |index| statement.parameter_name(index).filter(|it| !is_place(it, index));
+        if let Some(name) = (0..given).filter(|_| count > 1).find_map(needs_name) {
+            return Err(invalid(format!(
+                "the parameter {name} has a name, but its value came by position; send values \
+                 by name, or write ? if your driver drops the names"
             )));
         }
         if stmt.named_args.is_empty() {
@@ -393,9 +435,14 @@ impl Pipeline<'_> {
     }
 
     /// Lets nothing commit until the client has given up the transaction that never began. A request
-    /// that begins another and goes on shows that too. A lone BEGIN may be its driver's own.
+    /// that begins another and goes on shows that too. A lone BEGIN may be its driver's own, unless
+    /// the driver was answered, and so takes the transaction to be open.
     fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Stop> {
         let (sql, is_open) = (statement.sql(), !self.session.connection.is_autocommit());
+        if self.stream.settings.was_aborted && !is_open && starts(&sql, &["BEGIN"]) {
+            (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (false, false);
+            return Ok(());
+        }
         if !is_rollback(&sql) && (!is_open || self.session.goes_on) {
             let frames = is_commit(&sql) || starts(&sql, &["SAVEPOINT"]);
             if !frames && (!statement.writes() || starts(&sql, &["BEGIN"])) {
@@ -403,7 +450,7 @@ impl Pipeline<'_> {
             }
             return Err(if self.stream.settings.was_aborted {
                 let message = "an earlier statement's error has rolled this transaction back; \
-                               send ROLLBACK";
+                               send ROLLBACK, or BEGIN another";
                 Stop::statement("SQLITE_ABORT_ROLLBACK", message)
             } else {
                 Failure::never_began().into()
@@ -499,6 +546,11 @@ impl Pipeline<'_> {
         };
         self.count(ITEM_BYTES + bytes).map(|()| value)
     }
+}
+
+/// Whether a parameter's name only gives its place, as `?2` or `$2` does for the second.
+fn is_place(name: &str, index: usize) -> bool {
+    name[1..].parse() == Ok(index + 1)
 }
 
 /// Tools for libSQL send its `ALTER TABLE t ALTER COLUMN a TO ...`, and some show only the message.

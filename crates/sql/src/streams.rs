@@ -66,7 +66,7 @@ impl Baton {
     #[must_use]
     pub fn spent(mut self) -> Self {
         match &mut self {
-            Self::Free(settings) => settings.lacks_begin = true,
+            Self::Free(settings) => (settings.lacks_begin, settings.was_aborted) = (true, false),
             Self::Held { number, .. } => *number = number.step(-1),
         }
         self

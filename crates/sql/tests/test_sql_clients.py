@@ -112,28 +112,41 @@ def test_the_shell_stops_at_an_error_and_leaves_nothing_open(shell, till):
     assert till.one(TEA) == 10
 
 
+@pytest.fixture
+def prompt(binary, cluster, volume):
+    """Types lines on a terminal, between a setting and a look at that setting."""
+
+    def prompt(*typed):
+        keys, terminal = pty.openpty()
+        lines = ["PRAGMA foreign_keys = OFF;", *typed, "PRAGMA foreign_keys;", ".quit\n"]
+        os.write(keys, "\n".join(lines).encode())
+        command = [binary, "sql", volume, "--node", cluster.urls[0]]
+        done = subprocess.run(command, stdin=terminal, env=cluster.env, capture_output=True)
+        os.close(keys)
+        os.close(terminal)
+        assert done.stdout.split() == [b"foreign_keys", b"0"]
+        return done.stderr.decode()
+
+    return prompt
+
+
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
 @pytest.mark.parametrize(
-    "start",
-    [
-        f"BEGIN;\n{SELL};\nSELECT 9e999;",
-        f"BEGIN; {SELL}; SELECT 9e999;",
-        f"BEGIN;\n{SELL};\nINSERT OR ROLLBACK INTO stock VALUES ('tea', 1);",
-    ],
+    "start", [f"BEGIN;\n{SELL};\nSELECT 9e999;", f"BEGIN; {SELL}; SELECT 9e999;"]
 )
-def test_the_prompt_runs_nothing_of_a_transaction_that_has_failed(
-    binary, cluster, volume, till, start, ending
-):
-    keys, terminal = pty.openpty()
-    lines = ["PRAGMA foreign_keys = OFF;", start, f"{SELL};", f"{ending};", "PRAGMA foreign_keys;"]
-    os.write(keys, "\n".join([*lines, ".quit\n"]).encode())
-    command = [binary, "sql", volume, "--node", cluster.urls[0]]
-    done = subprocess.run(command, stdin=terminal, env=cluster.env, capture_output=True, text=True)
-    os.close(keys)
-    os.close(terminal)
-    assert "nothing runs until you type ROLLBACK" in done.stderr
-    assert ("the transaction had failed" in done.stderr) == (ending == "COMMIT")
-    assert (done.stdout.split(), till.one(TEA)) == (["foreign_keys", "0"], 10)
+def test_the_prompt_runs_nothing_of_a_transaction_that_has_failed(prompt, till, start, ending):
+    told = prompt(start, f"{SELL};", f"{ending};")
+    assert "nothing runs until you type ROLLBACK" in told
+    assert ("the transaction had failed" in told) == (ending == "COMMIT")
+    assert till.one(TEA) == 10
+
+
+@pytest.mark.parametrize(("ending", "refusals"), [("COMMIT", 2), ("ROLLBACK", 1)])
+def test_nor_of_one_that_an_error_has_rolled_back(prompt, till, ending, refusals):
+    clash = "INSERT OR ROLLBACK INTO stock VALUES ('tea', 1);"
+    told = prompt("BEGIN;", f"{SELL};", clash, f"{SELL};", f"{ending};")
+    assert told.count("has rolled this transaction back; send ROLLBACK") == refusals
+    assert till.one(TEA) == 10
 
 
 def test_the_python_client_raises_a_refusal_of_its_commit(cluster, volume, till):

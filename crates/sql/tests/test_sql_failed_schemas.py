@@ -25,10 +25,10 @@ def test_a_change_that_failed_is_gone(till, end):
 @pytest.mark.parametrize(
     "end",
     [
-        batch("ROLLBACK"),
-        batch("ROLLBACK TO before"),
-        batch("INSERT OR ROLLBACK INTO stock(item) VALUES ('tea')"),
-        {"type": "close"},
+        [batch("ROLLBACK")],
+        [batch("ROLLBACK TO before")],
+        [batch("INSERT OR ROLLBACK INTO stock(item) VALUES ('tea')"), batch("BEGIN")],
+        [{"type": "close"}],
     ],
     ids=["rollback", "savepoint", "conflict", "close"],
 )
@@ -36,5 +36,5 @@ def test_so_is_an_earlier_one_that_is_then_rolled_back(till, end):
     till.run("BEGIN IMMEDIATE", "SAVEPOINT before", "ALTER TABLE stock ADD vat")
     fail(till, "ALTER TABLE stock RENAME count TO item")
     assert till.run(ALL) == [[("tea", 10, None)]]
-    till.send(end)
+    till.send(*end)
     assert till.run(JAM, ALL)[-1] == [("tea", 10), ("jam", 1)]

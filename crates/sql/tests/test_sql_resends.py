@@ -90,7 +90,9 @@ def test_a_transaction_keeps_other_writers_out_from_its_id_on(till, stream):
 def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
     till.run(*sale("a")[:3], "ROLLBACK")
     with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):
-        till.run(*sale("a")[:3], "INSERT OR ROLLBACK INTO stock VALUES ('tea', 1)", SELL)
+        till.run(
+            *sale("a")[:3], "INSERT OR ROLLBACK INTO stock VALUES ('tea', 1)", "ROLLBACK", SELL
+        )
     till.send({"type": "sequence", "sql": ";".join(sale("a")[:3])}, {"type": "close"})
     assert till.one(TEA) == 9
     till.run("BEGIN", naming("a"), "COMMIT")

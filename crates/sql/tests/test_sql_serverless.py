@@ -120,7 +120,6 @@ def test_nothing_commits_by_itself_if_the_begin_after_a_rollback_is_refused_too(
     assert till.run(ITEMS, TEA) == [[("tea",)], [(9,)]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the driver ignores what it is told")
 def test_the_compat_driver_saves_no_rest_of_a_rolled_back_sale(cluster, volume, till):
     script = f"""import {{ createClient }} from "@tursodatabase/serverless/compat";
         const client = createClient({{ url: "{cluster.urls[0]}/v1/volumes/{volume}/sql/" }});

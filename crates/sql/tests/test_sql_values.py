@@ -13,7 +13,7 @@ from contextlib import closing
 import duckdb
 import libsql
 import pytest
-from hrana import COUNT_TO, HTTP
+from hrana import COUNT_TO, HTTP, SqlError
 
 import fencepost
 
@@ -159,3 +159,25 @@ def test_a_statements_statistics_are_true_or_absent(till):
         assert (result["affected_row_count"], result["rows_written"]) == (1, 2)
         assert 1 < result["query_duration_ms"] < took_ms and "rows_read" not in result
     assert one["replication_index"] == batch["replication_index"] == str(till.lsn)
+
+
+def by_position(till, parameters, count, **named):
+    args = [{"type": "integer", "value": str(n + 1)} for n in range(count)]
+    named = [{"name": it, "value": {"type": "text", "value": named[it]}} for it in named]
+    stmt = {"sql": f"SELECT concat({parameters})", "args": args, "named_args": named}
+    return till.send({"type": "execute", "stmt": stmt})[0]["rows"][0][0]["value"]
+
+
+@pytest.mark.parametrize("parameters", [":a, :b", "@a, @b", "$a, $b", "?, :b", "$2, $1"])
+def test_a_value_by_position_is_refused_for_a_name(till, parameters):
+    with pytest.raises(SqlError, match=r"ARGS_INVALID.*came by position"):
+        by_position(till, parameters, 2)
+    with pytest.raises(SqlError, match=r"ARGS_INVALID.*came by position"):
+        by_position(till, f"{parameters}, :c", 2, c="c")
+
+
+def test_a_value_by_position_is_taken_where_no_order_can_be_wrong(till):
+    assert by_position(till, "?, ?", 2) == by_position(till, "$1, $2", 2) == "12"
+    assert by_position(till, "?2, ?1", 2) == "21"
+    assert by_position(till, ":a, :a", 1) == "11"
+    assert by_position(till, "?, :b", 1, b="b") == "1b"

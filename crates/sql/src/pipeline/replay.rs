@@ -47,9 +47,9 @@ impl Pipeline<'_> {
             let has_triggered = changed > connection.changes().0;
             session.mixing.note_end(sql, has_triggered, before.counts, connection.disk().counts());
         }
-        // As by `ON CONFLICT ROLLBACK`. Only later versions of the protocol let a client see that.
+        // As by `ON CONFLICT ROLLBACK`. A client that could see that may still write on.
         let has_ended = !before.is_autocommit && connection.is_autocommit();
-        if has_ended && told.is_err() && self.may_drop_stream && !is_commit(sql) {
+        if has_ended && told.is_err() && !is_commit(sql) {
             (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (true, true);
         }
         session.left_open = match told {
