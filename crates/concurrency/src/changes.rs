@@ -1,0 +1,49 @@
+//! What recent commits have changed, so that nobody is told of it from an older snapshot.
+
+use fencepost_core::Lsn;
+use rustc_hash::FxHashMap;
+
+use crate::{Claims, Item};
+
+/// When the newer of two generations has this many items, the older is forgotten.
+const GENERATION_ITEMS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Changes {
+    newer: Generation,
+    older: Generation,
+    /// A snapshot before this may lack a change that is forgotten.
+    forgotten: Lsn,
+}
+
+/// For each item, the columns that have changed, and the last commit that changed any.
+type Generation = FxHashMap<Item, (u64, Lsn)>;
+
+impl Changes {
+    pub fn note(&mut self, claims: &Claims, saved: Lsn) {
+        for (item, claim) in claims.iter().filter(|(_, claim)| claim.write != 0) {
+            if self.newer.len() >= GENERATION_ITEMS_MAX {
+                let dropped = std::mem::replace(&mut self.older, std::mem::take(&mut self.newer));
+                self.forgotten = dropped.values().map(|it| it.1).fold(self.forgotten, Lsn::max);
+            }
+            let (columns, lsn) = self.newer.entry(item).or_default();
+            (*columns, *lsn) = (*columns | claim.write, saved.max(*lsn));
+        }
+    }
+
+    /// Whether anything that `claims` read may have changed after `snapshot`.
+    pub fn outdate(&self, claims: &Claims, snapshot: Lsn) -> bool {
+        claims.iter().filter(|(item, claim)| claim.read != 0 && *item != Item::Gate).any(
+            |(item, claim)| {
+                let mut changes =
+                    [&self.newer, &self.older].into_iter().flat_map(|it| it.get(&item));
+                snapshot < self.forgotten
+                    || changes.any(|(columns, lsn)| columns & claim.read != 0 && *lsn > snapshot)
+            },
+        )
+    }
+
+    pub fn entries(&self) -> usize {
+        self.newer.len() + self.older.len()
+    }
+}

@@ -1,0 +1,33 @@
+//! Decides which of a volume's concurrent SQL transactions waits. This crate does no I/O and reads
+//! no clock.
+//!
+//! A concurrent transaction runs on a saved snapshot, and its COMMIT replays it on the tip. It
+//! commits only if every result is the same there, and each id that it drew is above its table's
+//! largest. So nothing here is needed for serializability: these rules make the replay succeed.
+//!
+//! | part | rule |
+//! |---|---|
+//! | [`Claims`] | Nobody commits a change to what an open transaction was told. |
+//! | the order | A transaction that draws an id or the time takes a *place*. Commits go by place. |
+//! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
+//! | [`Scheduler`] | All waits are in one wait-for graph. It breaks deadlocks, and evicts silent clients. |
+//! | [`Habits`] | What a statement has led to decides whether its locks are shared, and who takes the gate. |
+//!
+//! `journal/concurrent-transactions.md` has the reasons, and `tests/scheduler.rs` checks the rules.
+
+mod changes;
+mod claims;
+mod habits;
+mod ids;
+mod order;
+mod scheduler;
+
+pub use claims::{Claim, Claims, Item, MEMBERS, Tree};
+pub use habits::{Habits, Shape};
+pub use ids::Refusal;
+pub use order::Tip;
+pub use scheduler::{Kind, Need, SILENCE_MAX, Scheduler, Verdict};
+
+/// One transaction of a [`Scheduler`]. A later one has a larger number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransactionNo(u64);

@@ -1,0 +1,71 @@
+# Interactive transactions side by side
+
+A sale as an ORM sends it (BEGIN, a few statements, COMMIT) held its shop's turn through every round trip, and its results waited for the
+commits under it. So one shop made 16 sales a second with a bucket of 20-80 ms, whatever the number of tills. PostgreSQL, with a commit as slow, makes about 115.
+
+## The design
+
+**An open transaction runs on a saved snapshot, with no turn. Its COMMIT replays it on the tip, as a batch.** SQLite keeps changed pages in its own cache until
+COMMIT, so the private copy is free. The replay commits only if every result is the same. Serializability rests on that alone, and no answer rests on an unsaved commit.
+
+All else only makes the replay succeed, so a fault there costs a failed sale and never a wrong one. Those rules are pure machines, in `crates/concurrency`.
+
+### Ids that a poller never misses
+
+A program that polls `WHERE id > last` needs ids to rise with commits, in every table. SQLite's `max(rowid) + 1` would give all open transactions the same id.
+
+- **The check.** A generated id is *pinned*: the replay gets it back, but only if it is above the table's largest. Otherwise the result differs, and the transaction fails. That holds through a takeover and beside any other writer, as it needs no memory of the home.
+- **The order.** A transaction takes a *place* with its first id, and commits go by place.
+- **Blocks.** A transaction may come to a table after one that is behind it. So whoever draws there first leaves a block for each place ahead. A block is twice the most that a recent transaction took, and at most three times the mean. A table that always gets the same number of rows has blocks of just that size, and no gaps.
+- **Credit.** Each committed row earns its table four ids, and each block is paid for in advance. So ids never grow more than four times as fast as rows, even if most transactions roll back.
+- **Where no block fits,** as in a new table, a rarely used one, or one with a few very large transactions, a transaction draws only at the front of the order. It waits, and does not fail.
+- **A transaction that outgrows its block** cannot commit: its first table puts it before its neighbour, and this one after. It fails, and the table has no blocks for the next 512 to 1,024 commits, so that its next try succeeds.
+
+| option | why not |
+|---|---|
+| One counter for each table, and the order by first id, as in the prototype | Only the first table's ids rise with commits. |
+| Ids in any order, as PostgreSQL has | 66-77% of the prototype's sales committed after a higher id. SQLite's programs count on the order. |
+| Always draw at the front | A sale then holds its shop from its first insert to its COMMIT: about 16 a second from 10 ms away. |
+| Fail those behind when a block overflows | One large sale would fail dozens. |
+
+### Times
+
+A poller of `WHERE updated_at > last` needs the same of times. A statement that writes and asks for the time takes a place. It gets the clock's time,
+but none later than a place behind it has been told. A writer without a place counts as ahead of all. Equal times become more common than before, so a poller needs `>=`, as it always did within one millisecond.
+
+A time that the client was not told could be taken at the replay, and need no place. But a later statement may read it back, and the replay would then differ.
+So it needs the reads of each cell, and until then every time is pinned. Times that an application makes itself are beyond any of this.
+
+### Locks
+
+Hooks tell which cells a statement returned or tested, which keys it looked for, and which trees it scanned. Before its results leave, it *claims* those.
+A commit claims what it changes. Two writes never clash, since `count = count - 1` is simply made again in the replay.
+A statement that would tell of a change after its snapshot moves to a later one, by a replay, and runs again.
+
+- **`BEGIN IMMEDIATE` is a lock.** Two tills must not both read "unpaid". So what it is told is exclusive, until that statement has led to 32 commits in a row that wrote nothing which it read. One such write makes it exclusive for the next 100,000.
+- **A deferred transaction** locks exclusively only with a statement that has led to such a write.
+- **Row locks and the gate.** Row locks let transactions on different rows pass each other, but can deadlock. One gate for the shop cannot deadlock, but serializes all. A deadlock needs two transactions that each wait while they hold something. So the home counts such waits, by a transaction's first statement. If more than one transaction in 16 has one, those transactions take the gate before all else. Twenty counters never wait while holding, rows that rarely collide seldom do, and unsorted baskets of best sellers do all the time.
+- **One wait-for graph** has the waits for locks, for earlier askers and for the order. The prototype kept the order apart, and so deadlocked with the gate until a timeout. A cycle through a queue is cured by letting one pass. Otherwise the victim is a batch, or else a deferred transaction, or else the youngest.
+- **A client that is silent** for 0.5 s while another waits for it loses its locks and its place. With a place it fails, as it must not commit after those behind it. Without one it goes on at its own risk.
+- **Memory.** A set of claims widens to whole trees at 2,048 items. Recent changes are kept in two generations, and a snapshot that is older than both counts as outdated.
+
+### A lost tip
+
+Commits that were sent may be lost with their sequencer. They keep their places until they are saved, and are replayed in the same order.
+One that has not been sent could overtake them before they learn of the loss. So it compares its tip's tenure with theirs, and waits again if they differ.
+
+### The rest
+
+| matter | rule |
+|---|---|
+| Resends | `fencepost_id` is looked for on the snapshot, so that a resend is refused early, and again in the replay's turn, which decides. |
+| Notes, savepoints, triggers | The replay runs the same statements, so they come out the same. |
+| Feeds' origins | The replay counts as the request's own statements, so a sale still cannot share a migration's commit. |
+| A change of the schema, or a transaction too large to replay | It moves to the turn before that statement, and goes on as a serial one. |
+| Writers on other nodes, and the extension | They take `max(rowid) + 1` and know of no claims, so they fail sales, though never wrongly. The home is to hold one turn for all its open transactions. When another asks for it, the home admits no more, lets those finish, and hands it over. |
+| A quiet shop | It is to keep the serial path, until writers queue. |
+
+## The model
+
+`crates/concurrency/tests/scheduler.rs` runs seeded clients against the scheduler and a plain volume, with stalls, rollbacks, a clock that steps back and lost tips.
+Eleven planted faults are each caught by it.
