@@ -98,6 +98,25 @@ void fencepost_call_built_in(sqlite3_context *context, int count, sqlite3_value 
 }
 ";
 
+/// Lets the node say what a local time is, or why it cannot. SQLite would ask the C library.
+const LOCAL_TIME: (&str, &str) = (
+    "  if( osLocaltime(&t, &sLocal) ){",
+    "if( fencepost_local_time ){
+       sqlite3_int64 iShifted = t;
+       const char *zRefusal = fencepost_local_time(&iShifted);
+       if( zRefusal ){
+         sqlite3_result_error(pCtx, zRefusal, -1);
+         return SQLITE_ERROR;
+       }
+       t = iShifted;
+       gmtime_r(&t, &sLocal);
+     }else @",
+);
+const SET_LOCAL_TIME: &str = "
+static const char *(*fencepost_local_time)(long long*);
+void fencepost_set_local_time(const char *(*shift)(long long*)){ fencepost_local_time = shift; }
+";
+
 /// SQLite evens out an overfull page with two siblings. That rewrites all three and leaves them
 /// nearly full, so it soon happens again. With these, the page is split by itself: in halves, or
 /// after its last cell if it is its parent's last child and keys are being appended.
@@ -128,13 +147,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let original = PathBuf::from(env::var("DEP_SQLITE3_INCLUDE")?).join("sqlite3.c");
     println!("cargo::rerun-if-changed={}", original.display());
     let mut source = fs::read_to_string(original)?;
-    let single = [JOURNAL_PIECES, VIEWS_READ_THE_SCHEMA];
+    let single = [JOURNAL_PIECES, VIEWS_READ_THE_SCHEMA, LOCAL_TIME];
     for (old, new) in EDITS.into_iter().chain(SPLIT_ALONE).chain(single) {
         assert_eq!(source.matches(old).count(), 1, "this SQLite needs another edit for `{old}`");
         source = source.replace(old, &new.replace('@', old));
     }
     let edited = PathBuf::from(env::var("OUT_DIR")?).join("sqlite3.c");
-    fs::write(&edited, [IS_STOPPED, &source, TRIM_CACHE, SET_CHANGES, CALL_BUILT_IN].concat())?;
+    let parts = [IS_STOPPED, SET_LOCAL_TIME, &source, TRIM_CACHE, SET_CHANGES, CALL_BUILT_IN];
+    fs::write(&edited, parts.concat())?;
     let mut build = cc::Build::new();
     for option in OPTIONS {
         build.define(option, "1");

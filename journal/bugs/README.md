@@ -191,6 +191,8 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [A shop in UTF-16 got other results on a node than on a file](utf16-shop-gets-other-results.md)
 - [A node's `VACUUM` undid `ANALYZE`, and failed on some FTS4 tables](vacuum-undoes-analyze.md)
 - [A worker of 0.5 did not notice that a skip had moved its snapshot](old-worker-misses-a-moved-snapshot.md)
+- [One LSN gave different takings on two nodes, through `localtime`](localtime-of-the-machine.md)
+- [An erased customer stayed in a full-text index](replaced-row-stays-in-an-index.md)
 
 ## A history that was copied, put back or removed
 

@@ -22,6 +22,7 @@
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words`, `nesting` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
+//! | `time_zone` | The cluster's setting for `localtime`. |
 //! | `costs` | Each volume's costliest statements. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
@@ -45,6 +46,7 @@ mod source;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 mod sqlite;
 mod streams;
+pub mod time_zone;
 mod transcript;
 mod unsaved;
 mod volumes;

@@ -20,6 +20,7 @@ mod sql;
 mod status;
 mod store;
 mod store_options;
+mod time_zone;
 mod token;
 mod upgrade;
 mod values;
@@ -56,6 +57,8 @@ pub enum Command {
     Erase(erase::Args),
     /// Show or set how a store's lanes are planned.
     Lanes(lanes::Args),
+    /// Shows or sets the time zone of SQL's 'localtime' and 'utc', for all nodes.
+    TimeZone(time_zone::Args),
     /// Shows the cluster's lanes, load and lag.
     Status(status::Args),
     /// Runs SQL on a volume: a statement, a script, or a shell.
@@ -97,6 +100,7 @@ impl Command {
             Self::Retention(args) => retention::run(args),
             Self::Erase(args) => erase::run(args),
             Self::Lanes(args) => lanes::run(args),
+            Self::TimeZone(args) => time_zone::run(args),
             Self::Sql(args) => sql::run(args),
             Self::Migrate(args) => migrate::run(args),
             Self::Status(args) => status::run(args),

@@ -5,6 +5,7 @@ use fencepost_access::Tokens;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
 use fencepost_log::{MIXED_TIMES, Report};
+use fencepost_sql::time_zone::TimeZone;
 use serde_json::{Value, json};
 
 use super::schemas::{self, Findings};
@@ -75,6 +76,7 @@ async fn check(args: &Args) -> anyhow::Result<(Report, Findings)> {
     retention(&store).await?;
     Tokens::read(&store).await?;
     LanePlan::read(&store).await?;
+    TimeZone::load(&store).await?;
     check_expiry(&store).await?;
     Consumers::new(store.clone()).list().await?;
     let report = fencepost_log::verify(&store).await?;

@@ -10,6 +10,7 @@ mod drops;
 mod guard;
 mod intent;
 mod lengths;
+mod local_time;
 mod naming;
 mod noting;
 mod savepoints;
@@ -36,6 +37,7 @@ pub fn initialize() {
     ONCE.call_once(|| {
         memory::install();
         vfs::register();
+        local_time::install();
     });
 }
 

@@ -22,6 +22,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::{Membership, Parts, PeerNetwork, Server, hear_of_ended_tokens};
+use fencepost_sql::time_zone;
 use futures::future::try_join;
 
 pub use options::Args;
@@ -82,6 +83,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let keys = Keys::new(&identity);
     let tls = args.tls(&keys)?;
     tokio::spawn(store.clone().follow_clock());
+    tokio::spawn(time_zone::follow(store.clone()));
     tokio::spawn(hangups.reload(tls.clone()));
     let network = PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
     let network = Arc::new(network);
@@ -172,11 +174,12 @@ async fn join(
             probe_listing(store).await?;
             try_join(Identity::establish(store), Tokens::read(store)).await
         };
-        let (format, trial, size, settled) = tokio::join!(
+        let (format, trial, size, settled, ()) = tokio::join!(
             check_format(store, &manifest),
             prove_conditions(store),
             probe_size(store),
-            settle
+            settle,
+            time_zone::refresh(store)
         );
         let trial = size.and(trial);
         let errors = [format.as_ref().err(), trial.as_ref().err(), settled.as_ref().err()];

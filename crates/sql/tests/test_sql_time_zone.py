@@ -1,0 +1,78 @@
+"""`localtime` goes by the cluster's setting, and never by a node's machine."""
+
+import json
+import subprocess
+import time
+
+import pytest
+
+TIMES = """SELECT datetime('2027-01-05 20:00', 'localtime') winter,
+    datetime('2027-07-05 20:00', 'localtime') summer, datetime('2027-07-05 20:00', 'utc') back"""
+IN_UTC = {
+    "winter": "2027-01-05 20:00:00",
+    "summer": "2027-07-05 20:00:00",
+    "back": "2027-07-05 20:00:00",
+}
+IN_NEW_YORK = {
+    "winter": "2027-01-05 15:00:00",
+    "summer": "2027-07-05 16:00:00",
+    "back": "2027-07-06 00:00:00",
+}
+
+
+@pytest.fixture
+def in_three_zones(start_cluster):
+    """The last zone is level with UTC in winter."""
+    cluster = start_cluster(nodes=0)
+    for zone in "UTC0", "JST-9", "GMT0BST,M3.5.0/1,M10.5.0":
+        cluster.env["TZ"] = zone
+        cluster.add_node()
+    cluster.run("sql", "shop", "CREATE TABLE t(a)")
+    return cluster
+
+
+def run(cluster, *args):
+    env = cluster.env | {"FENCEPOST_STORE": cluster.store_url}
+    return subprocess.run([cluster.release, *args], env=env, capture_output=True, text=True)
+
+
+def times(cluster, node):
+    """At an LSN, which each node reads by itself."""
+    done = run(cluster, "sql", "shop", TIMES, "--lsn", "1", "--json", "--node", node.url)
+    return json.loads(done.stdout) if done.returncode == 0 else done.stdout + done.stderr
+
+
+def test_without_the_setting_only_a_node_in_utc_answers(in_three_zones):
+    cluster = in_three_zones
+    first, *others = (times(cluster, node) for node in cluster.nodes)
+    assert first == IN_UTC
+    assert all("fencepost time-zone NAME" in refusal for refusal in others), others
+    mistyped = run(cluster, "time-zone", "Europe/Lodnon")
+    assert mistyped.returncode == 1 and "such as Europe/London" in mistyped.stderr
+    assert "not set" in cluster.run("time-zone")
+
+
+@pytest.mark.long
+def test_every_node_goes_by_the_setting_and_one_that_missed_it_refuses(in_three_zones):
+    cluster = in_three_zones
+    cut_off = cluster.nodes[0]
+    assert times(cluster, cut_off) == IN_UTC
+    cut_off.pause()
+    assert cluster.run("time-zone", "america/new york") == "time zone: America/New_York\n"
+    assert [times(cluster, node) for node in cluster.nodes[1:]] == [IN_NEW_YORK] * 2
+
+    cluster.set_store_faults({"kind": "hang", "path": "time-zone"})
+    cut_off.resume()
+    assert "cannot read the cluster's time zone" in times(cluster, cut_off)
+    cluster.set_store_faults()
+    deadline = time.monotonic() + 60
+    while (answer := times(cluster, cut_off)) != IN_NEW_YORK and time.monotonic() < deadline:
+        assert answer != IN_UTC
+        time.sleep(0.2)
+    assert answer == IN_NEW_YORK
+
+    cluster.run("backup", "--to", "s3://test/backup")
+    cluster.store_url = "s3://test/recovered"
+    cluster.run("recover", "--from", "s3://test/backup")
+    cluster.add_node()
+    assert times(cluster, cluster.nodes[-1]) == IN_NEW_YORK
