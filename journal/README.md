@@ -95,6 +95,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A `connect` that cannot lose an update](python-connect.md)
 - [Python's blocks do not nest](blocks-do-not-nest.md)
 - [The extension refuses, and does not inspect its host](extension-rules.md)
+- [The search for a segmentation fault](segmentation-fault.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md). **Replaced in part:** a sale now runs [on its request's thread](sale-in-sql.md), and in a quiet shop [without a turn](no-turn.md).
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
 - [SQL: which results are final, and which settings last](sql-final-results.md). **Replaced in part:** only clients that [opt in](unsaved-commits.md#sql-over-http) get provisional results.

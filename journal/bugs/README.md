@@ -311,6 +311,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [A recovery called a sound backup damaged](expired-generation-passes-for-damage.md)
 - [An old log was applied to an exported file](export-under-a-new-wal.md)
 - [A forked child spoiled its parent's journal](forked-child-spoils-the-journal.md)
+- [A forked child crashed as it wrote inside its parent's read](forked-child-crashes-at-a-write.md)
 - [Forked children took each other's places in the queue](forked-children-share-a-place.md)
 - [An import from a pipe saved half a transaction (open for changes in place)](import-from-a-pipe-is-torn.md)
 - [An import missed a journal that it could not see](import-misses-a-journal.md)

@@ -52,6 +52,12 @@ impl Remote {
         Ok(())
     }
 
+    /// Fails in a child that has its parent's lock. The parent's driver points into the stack of a
+    /// thread that the child does not have, and whose memory it uses again.
+    pub fn refuse_fork(&mut self) -> Result<()> {
+        self.client.get().map(drop)
+    }
+
     pub fn head(&mut self, at: At) -> Result<Head> {
         self.call(async |client, volume| head(client, volume, at).await)
     }

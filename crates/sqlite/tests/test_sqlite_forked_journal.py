@@ -2,9 +2,10 @@
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 
-from volumes import assert_sound, fill, one
+from volumes import assert_sound, fill, one, tea, uri
 
 
 def test_a_child_that_closes_the_connection_does_not_spoil_a_rollback(connect):
@@ -24,6 +25,30 @@ def test_a_child_that_closes_the_connection_does_not_spoil_a_rollback(connect):
     db.execute("COMMIT")
     assert one(connect(1), "SELECT count(DISTINCT substr(x, -16)) FROM t") == 100
     assert_sound(db)
+
+
+READS_AND_FORKS = """
+import os, sqlite3, sys, threading, volumes
+volumes.load(sys.argv[1])
+db = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None)
+db.execute("BEGIN")
+volumes.tea(db)
+if os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+# This thread gets the stack of the extension's, and fills it.
+threading.stack_size(2 << 20)
+thread = threading.Thread(target=eval, args=["repr(" + "[" * 150 + "]" * 150 + ")"])
+thread.start()
+thread.join()
+with volumes.fails("SQLITE_IOERR"):
+    volumes.sell(db)
+"""
+
+
+def test_a_child_that_writes_in_its_parents_read_crashes_nothing(extension, cluster, volume, shop):
+    command = [sys.executable, "-c", READS_AND_FORKS, extension, uri(volume, cluster.urls[0])]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True, timeout=60)
+    assert tea(shop) == 10
 
 
 def test_the_extension_is_built_without_tokios_signals():

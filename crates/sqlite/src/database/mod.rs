@@ -348,6 +348,7 @@ impl Database {
         if self.claim.is_some() {
             return Ok(());
         }
+        self.remote.refuse_fork()?;
         self.check_returning()?;
         // A backup cannot start again, and need not: it commits before any `ROLLBACK TO` can come.
         if std::mem::take(&mut self.sqlite_is_mistaken)
