@@ -51,6 +51,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [How catch-up reads are shared](catch-up-reads.md). **Replaced in part:** [one queue](cold-loads.md) took the place of its windows, and of the pace of feeds.
 - [A damaged shard must not hold its lane](quarantine.md)
 - [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md)
+- [An erasure ends with a roll call](roll-call.md)
 - [Collection compares, and erasing has a command](collection-compares.md)
 - [Rotation, subjects and a till's token](keys.md)
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.

@@ -151,3 +151,24 @@ def test_erase_drops_nothing_while_a_fork_would_keep_the_row(start_cluster):
     for volumes in (["shop"], ["copy", "shop"]):
         with pytest.raises(AssertionError, match="nothing was erased: copy is or was a fork"):
             cluster.run("erase", *volumes, "--wait", "1s")
+
+
+def test_erase_waits_for_a_silent_node_until_it_answers_or_is_named_as_gone(start_cluster, binary):
+    cluster = start_cluster(nodes=1)
+    for _ in range(2):
+        cluster.add_node("--no-lanes")
+    hub, paused, dead = cluster.nodes
+    for sql in "CREATE TABLE customers AS SELECT 'ann' name", "DELETE FROM customers":
+        cluster.run("sql", "shop", sql, "--node", paused.url)
+    paused.pause()
+    dead.kill()
+    command = [binary, "erase", "shop", "--store", cluster.store_url, "--gone", dead.url]
+    with subprocess.Popen(command, env=cluster.env, stderr=subprocess.PIPE, text=True) as erase:
+        waiting = next(line for line in erase.stderr if "have not confirmed" in line)
+        assert f"memory: 127.0.0.1:{paused.port};" in waiting
+        paused.resume()
+    assert erase.returncode == 0
+    for node in hub, paused:
+        with pytest.raises(HTTPError, match="410"):
+            urlopen(f"{node.url}/v1/volumes/shop/export?lsn=1")
+    assert f":{dead.port} " not in cluster.run("upgrade")

@@ -84,6 +84,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [Errors came from an old schema (partly open)](error-from-an-old-schema.md)
 - [Exclusive locking mode kept an attached volume stale](exclusive-mode-inside-a-read.md)
 - [Nodes served expired commits from memory](expired-commits-served-from-memory.md)
+- [A node that returned after an erasure was sent the erased commits](returning-node-gets-erased-commits.md)
 - [FTS5 kept what it knew of an earlier state](fts5-keeps-an-old-state.md)
 - [After an import in another text encoding, open connections fail](import-in-another-encoding-stops-connections.md)
 - [`fencepost_lsn()` after VACUUM gave another writer's LSN](lsn-after-vacuum.md)
@@ -642,6 +643,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A till's transaction of over 32 MiB was forbidden](till-cannot-commit-a-large-transaction.md)
 - [Two refusals pointed the wrong way](two-refusals-point-the-wrong-way.md)
 - [An upgrade missed a running node, and waited for one that was gone](upgrade-counts-nodes-by-address.md)
+- [A clone of a disk hid a running node from `erase` and `upgrade`](clone-hides-a-running-node.md)
 - [A volume's URI was taken for a local file's name](uri-taken-for-a-file.md)
 - [A `VACUUM` that lost its turn gave `SQLITE_BUSY`](vacuum-shortens-its-code.md)
 - [With a wrong region a node waited for ever](wrong-region-waits.md)

@@ -15,4 +15,4 @@
 - **Fix:** For 10 s after a pause of over 4 s, a read at an LSN, a read of the log and the start of a feed first ask the sequencer for the shard's current segments, and go by their ledger.
 - **Test:** `a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped`.
 - **Cost:** One look at the clock and one lock for each such read. In those 10 s, a fresh question as well, so they fail while no sequencer answers.
-- **Left:** A node cannot tell that it was paused if its clock stood still too, so only a round trip for every read at an LSN would cure that. `nor_does_one_whose_clock_stood_still` is expected to fail. The manual's step for nodes' caches covers it.
+- **Replaced:** A node cannot tell that it was paused if its clock stood still too. So release 0.7 drops this guess, and `erase` [waits until every node has confirmed](../roll-call.md). `nor_does_one_whose_clock_stood_still` passes since.

@@ -15,5 +15,5 @@
 - **Cause:** Release 0.5 notes no marks on its disk, and `--gone` was only a filter.
 - **Fix:** `erase --gone` and `upgrade --finish --gone` replace the content of other releases' marks at that address with a line of text. The key stays, so a node that lives after all is still a peer. A node of 0.5 that starts there later has a new mark, and counts.
 - **Why it must be named once:** The bucket looks the same if a second node of 0.5 is running at that address.
-- **Test:** `test_a_node_of_its_that_has_crashed_is_named_as_gone_only_once`.
+- **Test:** `test_erase_waits_for_the_upgrade_and_a_crashed_node_of_its_is_named_as_gone_once`.
 - **Cost:** A node that is named by mistake stays off the list until it restarts.

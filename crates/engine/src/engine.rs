@@ -131,6 +131,12 @@ impl Engine {
         }
     }
 
+    /// Drops from memory every state in these volumes' shards that the bucket has dropped.
+    pub async fn forget_erased(self: Arc<Self>, volumes: Vec<VolumeName>) -> Result<()> {
+        let each = volumes.iter().map(|volume| in_time(self.reads.forget_erased(volume)));
+        futures::future::try_join_all(each).await.map(drop)
+    }
+
     fn lane_status(&self, lane: Lane) -> LaneStatus {
         let Some(link) = self.routes.link_of(lane) else {
             let damage = self.routes.damage(lane).as_ref().map(ToString::to_string);

@@ -23,5 +23,5 @@ mod socket;
 pub use bounds::Budgets;
 pub use front::Parts;
 pub use http::diagnosis::Diagnosis;
-pub use peer::{Enrolled, Membership, PeerNetwork, hear_of_ended_tokens};
+pub use peer::{Membership, PeerNetwork, hear_of_ended_tokens};
 pub use server::Server;

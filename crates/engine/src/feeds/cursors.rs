@@ -186,7 +186,6 @@ impl Feeds {
             let head = fresh_head.await?;
             return Ok((replica, head.into(), head.deleted));
         };
-        Box::pin(self.reads.forget_if_waking(&volume)).await?;
         let head = match known {
             known if covers(&known) => known,
             _ => fresh_head.await?,

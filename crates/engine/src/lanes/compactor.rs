@@ -316,6 +316,7 @@ impl Compactor {
         self.jobs.collect_epochs(&self.manifest.ended);
         self.edited.clear();
         for shard in mem::take(&mut self.trimmed) {
+            drop(self.lane.with(|core| core.sequencer.forget_compacted(shard)));
             let news = FromLane::Trimmed(shard);
             self.lane.with(|core| core.roster.broadcast_from(Versions::SWEEPS, &news));
             self.sweep_soon(shard);

@@ -8,8 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Commit, Error, Head, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question};
-use fencepost_service::{At, Pauses};
-use parking_lot::Mutex;
+use fencepost_service::At;
 use tokio::time::timeout;
 
 use crate::deadline::unexpected;
@@ -26,13 +25,11 @@ pub struct Reads {
     routes: Arc<Routes>,
     replicas: Arc<Replicas>,
     listings: listings::Listings,
-    pauses: Mutex<Pauses>,
 }
 
 impl Reads {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
-        let pauses = Mutex::new(Pauses::since(env.host.uptime()));
-        Arc::new(Self { env, routes, replicas, listings: Default::default(), pauses })
+        Arc::new(Self { env, routes, replicas, listings: Default::default() })
     }
 
     /// The volume's replica, and the latest state that it knows.
@@ -99,9 +96,6 @@ impl Reads {
                 self.head_reaching(volume, Lsn::EMPTY).await.map(|_| Head::default())
             }
             At::Lsn(lsn) => {
-                if let Some(oldest) = self.forget_if_waking(volume).await?.filter(|it| lsn < *it) {
-                    return Err(Error::Expired { oldest });
-                }
                 let replica = self.replicas.get(volume);
                 if let Some(state) = replica.as_ref().and_then(|replica| replica.state_at(lsn)) {
                     return Ok(state);
@@ -123,7 +117,6 @@ impl Reads {
         after: Lsn,
         limit: usize,
     ) -> Result<Vec<Arc<Commit>>> {
-        self.forget_if_waking(volume).await?;
         if let Some(replica) = self.replicas.get(volume)
             && let After::Commits(commits, _) = replica.after(after, limit, COMMITS_BYTES_MAX)
             && !commits.is_empty()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use fencepost_bucket::Store;
+use fencepost_bucket::{Mark, RollCall, Store, StoredMark};
 use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_history::Pin;
@@ -11,11 +11,16 @@ use fencepost_log::{Holder, Remains, lasting_fork, read_states};
 use tokio::time::{Instant, sleep};
 
 use super::migrate::dry_runs_fork;
-use super::output::{printable, remark, show_setting};
+use super::output::{remark, show_setting};
 use super::store_options::{self, StoreOptions};
-use super::{signals::interruption, upgrade::Roll, values};
+use super::upgrade::{Roll, addresses};
+use super::{signals::interruption, values};
 
 const LOOK_GAP: Duration = Duration::from_secs(3);
+const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
+/// A running node confirms within this time. Until then nobody is called silent, and no mark is
+/// struck, as a node that is gone may have left its address to one that runs.
+const CONFIRMING_TIME: Duration = Mark::LOOK_GAP.saturating_mul(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,8 +54,14 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(fork) = lasting_fork(&store, &states).await?.map(Holder::Fork) {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
     }
+    let began = Instant::now();
+    let is_late = || began.elapsed() > args.wait;
+    let everywhere = async {
+        erase_in_bucket(&store, &states, &mut remains, is_late).await?;
+        erase_in_nodes(&store, &states, &args.roll, is_late).await
+    };
     tokio::select! {
-        ended = erase(&store, &states, &mut remains, args.wait) => ended?,
+        ended = everywhere => ended?,
         () = interruption()? => bail!(
             "interrupted, but the nodes may go on erasing, and nothing takes that back; run this \
              again to see it through"
@@ -69,17 +80,17 @@ pub async fn run(args: Args) -> Result<()> {
     show_setting(&lines.join("\n"), true)
 }
 
-async fn erase(
+async fn erase_in_bucket(
     store: &Store,
     states: &Erased,
     remains: &mut Remains,
-    wait: Duration,
+    is_late: impl Fn() -> bool,
 ) -> Result<()> {
-    let (began, mut told) = (Instant::now(), None);
+    let mut told = None;
     while let Some(holder) = remains.holder().await? {
-        let is_final = matches!(holder, Holder::Fork(_)) || began.elapsed() > wait;
+        let is_final = matches!(holder, Holder::Fork(_)) || is_late();
         match holder {
-            // Each time, since a command of release 0.5 drops it from the setting.
+            // Each time, since another command that ends takes its own states off the setting.
             Holder::History(..) => store_options::change(begin_erasing(store, states)).await?,
             _ if is_final => end_erasing(store, states).await?,
             _ => begin_erasing(store, states).await?,
@@ -98,17 +109,57 @@ async fn erase(
     Ok(end_erasing(store, states).await?)
 }
 
-/// Those of release 0.5 serve erased states from memory, and their retention drops the receipts.
+/// Waits until every node has forgotten the erased states. One that is paused would serve them when
+/// it wakes, so only the operator may say that a silent node is gone.
+async fn erase_in_nodes(
+    store: &Store,
+    states: &Erased,
+    roll: &Roll,
+    is_late: impl Fn() -> bool,
+) -> Result<()> {
+    let mut call = RollCall::begin(store, states.keys()).await?;
+    let (began, mut told) = (Instant::now(), None);
+    loop {
+        let silent = call.silent().await?;
+        if silent.is_empty() {
+            return Ok(());
+        }
+        if began.elapsed() > CONFIRMING_TIME {
+            let (gone, awaited): (Vec<_>, _) = silent.iter().partition(|it| roll.is_gone(&it.node));
+            for mark in gone {
+                mark.strike(store).await?;
+            }
+            let awaited = addresses(awaited.into_iter().map(|mark| &mark.node));
+            if !awaited.is_empty() {
+                let why = format!(
+                    "these nodes have not confirmed the erasure, and may have old states in \
+                     memory: {awaited}; name once with --gone each that has died, or has crashed \
+                     and come back after a reboot or without its disk"
+                );
+                ensure!(!is_late(), "the bucket has no old states, but {why}");
+                if told.replace(awaited) != told {
+                    remark(format_args!("Waiting: {why}."));
+                }
+            }
+        }
+        sleep(ROLL_CALL_GAP).await;
+    }
+}
+
+/// They would never confirm the erasure.
 async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
-    let old = roll.nodes(store).await?.into_iter().filter(|node| node.release.starts_with("0.5."));
-    let old = Vec::from_iter(old.map(|node| node.address)).join(",");
+    let mut old = StoredMark::list(store).await?;
+    old.retain(|mark| !mark.node.confirms_erasures);
+    let running = addresses(old.iter().map(|mark| &mark.node).filter(|node| !roll.is_gone(node)));
     ensure!(
-        old.is_empty(),
-        "nothing was erased, as these nodes are of release 0.5: {}; upgrade them, or name once \
-         with --gone each that has died, or crashed at any time before its upgrade",
-        printable(&old)
+        running.is_empty(),
+        "nothing was erased, as these nodes are of release 0.6 or earlier: {running}; upgrade \
+         them, or name once with --gone each that has died, or crashed before its upgrade"
     );
-    roll.strike_gone(store).await
+    for mark in old {
+        mark.strike(store).await?;
+    }
+    Ok(())
 }
 
 /// They include those of dry runs' forks, whose histories have the same rows.
@@ -167,7 +218,7 @@ async fn describe(store: &Store, states: &Erased, holder: &Holder) -> String {
                     )
                 }
                 None => format!(
-                    "{volume} has its history from LSN {oldest} on, until a node of release 0.6 or later drops it"
+                    "{volume} has its history from LSN {oldest} on, until a node drops it"
                 ),
             }
         }

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 
-use anyhow::ensure;
+use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use fencepost_bucket::envelope::{FORMAT_VERSION, written_format};
-use fencepost_bucket::{Identity, Store};
-use fencepost_node::Enrolled;
+use fencepost_bucket::{Identity, Mark, Store, StoredMark};
 
 use super::output::{printable, show_setting};
 use super::store_options::{self, StoreOptions};
@@ -34,44 +33,42 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub async fn nodes(&self, store: &Store) -> anyhow::Result<BTreeSet<Enrolled>> {
-        let mut nodes = Enrolled::list(store).await?;
-        nodes.retain(|node| !self.is_gone(node));
-        Ok(nodes)
+    /// Those that are not named as gone.
+    pub async fn nodes(&self, store: &Store) -> Result<Vec<Mark>> {
+        let nodes = StoredMark::list(store).await?.into_iter().map(|mark| mark.node);
+        Ok(nodes.filter(|node| !self.is_gone(node)).collect())
     }
 
-    /// Sees that no later command has to name them again.
-    pub async fn strike_gone(&self, store: &Store) -> anyhow::Result<()> {
-        Ok(Enrolled::strike(store, |node| self.is_gone(node)).await?)
-    }
-
-    fn is_gone(&self, node: &Enrolled) -> bool {
+    pub fn is_gone(&self, node: &Mark) -> bool {
         self.gone.iter().any(|gone| bare(gone) == bare(&node.address))
     }
 }
 
+/// As `--gone` takes them.
+pub fn addresses<'a>(nodes: impl IntoIterator<Item = &'a Mark>) -> String {
+    let addresses = BTreeSet::from_iter(nodes.into_iter().map(|node| node.address.as_str()));
+    printable(&Vec::from_iter(addresses).join(","))
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     let (store, _) = args.store.open_to_change().await?;
     let nodes = args.roll.nodes(&store).await?;
-    for Enrolled { address, release, format } in &nodes {
-        let line = format!("{address}  release {release}  reads up to format {format}");
+    let line = |Mark { address, release, format, .. }: &Mark| {
+        format!("{address}  release {release}  reads up to format {format}")
+    };
+    for line in BTreeSet::from_iter(nodes.iter().map(line)) {
         writeln!(stdout(), "{}", printable(&line))?;
     }
     let finishes = args.finish && written_format() < FORMAT_VERSION;
     if finishes {
-        let behind = nodes.iter().filter(|node| node.format < FORMAT_VERSION);
-        let behind = Vec::from_iter(behind.map(|node| node.address.as_str())).join(",");
+        let behind = addresses(nodes.iter().filter(|node| node.format < FORMAT_VERSION));
         ensure!(
             behind.is_empty(),
-            "nothing was changed, as these nodes cannot read format {FORMAT_VERSION}: {}; upgrade \
-             them, or name those that have died with --gone",
-            printable(&behind)
+            "nothing was changed, as these nodes cannot read format {FORMAT_VERSION}: {behind}; \
+             upgrade them, or name those that have died with --gone"
         );
         store_options::change(Identity::raise_format(&store)).await?;
-    }
-    if args.finish {
-        args.roll.strike_gone(&store).await?;
     }
     let text = match written_format() {
         FORMAT_VERSION => {

@@ -22,7 +22,7 @@ use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{
     INTRODUCTION, Membership, VERSION_HEADER, frames,
     idle::{IdleLines, Purpose},
-    membership::{Card, Mark},
+    membership::{Card, MarkId},
     trust::Trust,
 };
 use crate::socket::Socket;
@@ -126,7 +126,7 @@ impl PeerNetwork {
         &self,
         route: &str,
         to: &str,
-        found: Option<Mark>,
+        found: Option<MarkId>,
     ) -> io::Result<Response<Incoming>> {
         let (name, card) = Card { found, ..self.membership.card() }.header();
         let request = Request::post(route)

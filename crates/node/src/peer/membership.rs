@@ -12,13 +12,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::{sync::Arc, time::Duration};
 
 use axum::http::{HeaderMap, HeaderValue};
-use fencepost_bucket::Store;
+use fencepost_bucket::{Mark, Store};
 use fencepost_core::{Error, Result};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use super::roll::{Enrolled, FOLDER};
 
 const CARD_HEADER: &str = "fencepost-peer-card";
 /// A process keeps the oldest groups that it hears of, so all come to have the same.
@@ -28,7 +26,7 @@ const LOOKS_MAX: usize = 4096;
 /// A mark that stays behind does no harm, so a stop waits no longer for its delete.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(1);
 
-pub(super) type Mark = u128;
+pub(super) type MarkId = u128;
 /// When it was founded, and a random number.
 type Group = (u64, u64);
 type Look = Shared<BoxFuture<'static, Result<bool>>>;
@@ -36,10 +34,10 @@ type Look = Shared<BoxFuture<'static, Result<bool>>>;
 /// What a process says of itself when it dials another, or is dialled.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Card {
-    pub mark: Mark,
+    pub mark: MarkId,
     pub groups: BTreeSet<Group>,
     /// The other side's mark, if this side has found that in its bucket.
-    pub found: Option<Mark>,
+    pub found: Option<MarkId>,
 }
 
 impl Card {
@@ -56,10 +54,10 @@ impl Card {
 /// This process, as one of those that use its bucket.
 pub struct Membership {
     store: Store,
-    mark: Mark,
+    mark: MarkId,
     groups: Mutex<BTreeSet<Group>>,
     /// Reads of marks that are under way, or have found them.
-    looks: Mutex<HashMap<Mark, Look>>,
+    looks: Mutex<HashMap<MarkId, Look>>,
 }
 
 impl Membership {
@@ -71,7 +69,7 @@ impl Membership {
 
     /// Leaves this process's mark in the bucket. It may be repeated.
     pub async fn enter(&self, address: &str) -> Result<()> {
-        self.store.create(&key(self.mark), Enrolled::own_mark(address)).await.map(drop)
+        Mark::new(address).enter(&self.store, self.mark).await
     }
 
     /// Deletes the mark.
@@ -86,7 +84,7 @@ impl Membership {
 
     /// Deletes the marks of processes that have ended, and says whether they are gone.
     pub async fn delete(&self, marks: &[u128]) -> bool {
-        let keys = Vec::from_iter(marks.iter().copied().map(key));
+        let keys = Vec::from_iter(marks.iter().copied().map(Mark::key));
         matches!(tokio::time::timeout(LEAVE_PATIENCE, self.store.delete(&keys)).await, Ok(Ok(_)))
     }
 
@@ -130,7 +128,7 @@ impl Membership {
     /// a dial that is given up, or nodes with a slow bucket would never meet.
     pub(super) fn confirm(
         self: &Arc<Self>,
-        mark: Mark,
+        mark: MarkId,
     ) -> impl Future<Output = Result<()>> + use<> {
         let mut looks = self.looks.lock();
         if looks.len() >= LOOKS_MAX {
@@ -146,21 +144,17 @@ impl Membership {
                 Error::Forbidden(format!(
                     "the two nodes use different copies of one store, as only one of those has {}; \
                      if they are meant to be one cluster, give them the same --store",
-                    key(mark)
+                    Mark::key(mark)
                 ))
             })
         })
     }
 
-    async fn look(self: Arc<Self>, mark: Mark) -> Result<bool> {
-        let found = self.store.get(&key(mark)).await.map(|object| object.is_some());
+    async fn look(self: Arc<Self>, mark: MarkId) -> Result<bool> {
+        let found = self.store.get(&Mark::key(mark)).await.map(|object| object.is_some());
         if found != Ok(true) {
             self.looks.lock().remove(&mark);
         }
         found
     }
-}
-
-fn key(mark: Mark) -> String {
-    format!("{FOLDER}{mark:032x}")
 }

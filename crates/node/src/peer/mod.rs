@@ -9,7 +9,6 @@ mod ended;
 mod frames;
 mod idle;
 mod membership;
-mod roll;
 mod saves;
 mod trust;
 
@@ -18,7 +17,6 @@ pub use calls::patience;
 pub use dial::{PeerNetwork, Unanswered};
 pub use ended::hear_of_ended_tokens;
 pub use membership::Membership;
-pub use roll::Enrolled;
 pub use saves::Savers;
 
 /// Every route of peers starts with this.

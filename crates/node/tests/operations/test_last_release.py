@@ -193,6 +193,27 @@ def test_a_node_without_the_bucket_asks_its_peers_which_tokens_have_ended(
     assert is_refused()
 
 
+def test_erase_waits_for_the_upgrade_and_a_crashed_node_of_its_is_named_as_gone_once(
+    start_cluster, binary
+):
+    cluster = start_cluster(nodes=1, release=OLD)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
+    node.kill()
+    node.start()
+    for release, gone, cause in [
+        (binary, [], "nothing was erased.*release 0.6"),
+        (None, ["--gone", node.url], "nodes go on"),
+        (None, [], "nodes go on"),
+        (OLD, [], "nothing was erased.*release 0.6"),
+        (binary, [], "nodes go on"),
+    ]:
+        if release:
+            replace(node, release)
+        with pytest.raises(AssertionError, match=cause):
+            cluster.run("erase", "shop", "--wait", "1ms", *gone)
+
+
 def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_cluster, binary):
     cluster, same_shard = start_cluster(nodes=1), "n7"
     [node], env = cluster.nodes, cluster.env | {"FENCEPOST_STORE": cluster.store_url}

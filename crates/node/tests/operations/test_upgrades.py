@@ -1,5 +1,6 @@
 """Nodes are replaced one at a time, by a build that is one ahead in protocol and format."""
 
+import shutil
 import subprocess
 import time
 from urllib.error import HTTPError
@@ -141,3 +142,20 @@ def test_a_node_that_reads_its_bucket_but_has_no_sequencer_is_not_ready(start_cl
     with pytest.raises(HTTPError, match="503") as refusal:
         Access().http.open(f"{cluster.urls[0]}/readyz")
     assert b"no sequencer" in refusal.value.read()
+
+
+def test_a_clone_of_a_disk_leaves_its_running_original_on_the_list(start_cluster, eventually):
+    cluster = start_cluster(nodes=1)
+    for _ in range(2):
+        cluster.add_node("--no-lanes", "--advertise", f"127.0.0.1:{cluster.store.port}")
+    _, original, clone = cluster.nodes
+    clone.stop()
+    marks = set(cluster.keys("nodes/"))
+    # Paused, the original can neither object nor store its mark again.
+    original.pause()
+    note = "fencepost-marks"
+    shutil.copy(cluster.folder / "node-1" / note, cluster.folder / "node-2" / note)
+    clone.start()
+    # A node has dealt with earlier marks once its note has only its own.
+    eventually(lambda: len((cluster.folder / "node-2" / note).read_text().splitlines()) == 1)
+    assert marks < set(cluster.keys("nodes/"))

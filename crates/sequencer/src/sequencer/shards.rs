@@ -135,6 +135,17 @@ impl Sequencer {
         !is_accepted
     }
 
+    /// Forgets a shard's commits that are in segments, as retention may have dropped them there. A
+    /// quiet lane would otherwise keep them, and send them to a follower that returns.
+    pub fn forget_compacted(&mut self, shard: Shard) -> Vec<Arc<Commit>> {
+        let mut forgotten = Vec::new();
+        let carried = self.shards.get_mut(&shard).into_iter();
+        for volume in carried.flat_map(|carried| carried.volumes.awake.values_mut()) {
+            volume.recent.move_through(volume.forgettable(), &mut forgotten);
+        }
+        forgotten
+    }
+
     /// Memory in durable commits that are not in segments yet.
     pub fn uncompacted_bytes(&self) -> usize {
         self.uncompacted_bytes

@@ -1,7 +1,8 @@
 //! Erasing leaves nothing behind, and sweeps delete nothing that is needed.
 
-use std::rc::Rc;
+use std::{rc::Rc, sync::Arc};
 
+use fencepost_bucket::{Mark, RollCall, Store, StoredMark};
 use fencepost_consumers::{Consumers, begin_erasing, end_erasing, retention, set_prefix_retention};
 use fencepost_core::{
     Attributes, Changes, Error, Lsn, Proposal, Receipt, Resize, Result, VolumeName, Write,
@@ -10,7 +11,7 @@ use fencepost_core::{
 use fencepost_log::{Holder, Remains, list_traffic, read_states};
 use fencepost_service::{At, Follow, ForkRequest, Service};
 use fencepost_sim::world::{Fate, Kind, ms, now, trace};
-use fencepost_sim::{Clients, Cluster, Setup, sale, trial};
+use fencepost_sim::{Clients, Cluster, Setup, address, sale, trial};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -451,51 +452,137 @@ fn an_object_that_cannot_be_deleted_is_named() {
     });
 }
 
-#[test]
-fn a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped() {
-    for (sales_meanwhile, way) in [0, 2].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+/// Has each node keep a mark, as the binary does.
+async fn enrol(cluster: &Cluster) {
+    for number in cluster.numbers() {
+        let (node, id) = (cluster.node(number), number as u128);
+        let store = Store::new(cluster.store.bucket(&node.process), Arc::new(node.process.clone()));
+        let mark = Mark::new(&address(number));
+        mark.enter(&store, id).await.unwrap();
+        store.host().clone().detach(async move {
+            mark.keep(&store, id, |volumes| node.engine.clone().forget_erased(volumes)).await;
+        });
+    }
+}
+
+/// Gives the nodes that are still silent after a minute. It returns as soon as none is.
+async fn silent_nodes(call: &mut RollCall) -> Vec<String> {
+    let deadline = now() + ms(60_000);
+    loop {
+        let silent = call.silent().await.unwrap();
+        if silent.is_empty() || now() > deadline {
+            return silent.into_iter().map(|mark| mark.node.address).collect();
+        }
+        sleep(ms(10)).await;
+    }
+}
+
+/// What node 1 says when it is asked for the shop's state at `lsn`, its log from there, and a feed.
+async fn refusals(cluster: &Cluster, lsn: u64) -> [Option<Error>; 3] {
+    let (node, cursors) = (cluster.node(1), vec![(shop(), Some(Lsn(lsn).into()))]);
+    let feed = async {
+        let mut feed = node.engine.follow(Follow { cursors, ..Follow::default() }).await?;
+        feed.next().await.unwrap()
+    };
+    [
+        read(cluster, &shop(), lsn).await.err(),
+        node.wait(node.engine.commits(&shop(), Lsn(lsn), 1)).await.unwrap().err(),
+        node.wait(feed).await.unwrap().err(),
+    ]
+}
+
+/// Node 1 follows the shop up to LSN 8. While `lose` keeps it away, the shop sells and is erased.
+async fn erase_without_node_1(cluster: &Cluster, lose: impl Fn(), sales: u64) -> RollCall {
+    enrol(cluster).await;
+    open(cluster, &shop()).await;
+    read(cluster, &shop(), 5).await.unwrap();
+    for base in 5..8 {
+        commit(cluster, sale(&shop(), Lsn(base))).await.unwrap();
+    }
+    read(cluster, &shop(), 7).await.unwrap();
+    lose();
+    for base in 8..8 + sales {
+        let (hub, sale) = (cluster.node(0), sale(&shop(), Lsn(base)));
+        hub.wait(hub.engine.commit(sale)).await.unwrap().unwrap();
+    }
+    assert_eq!(erase(cluster, &[("shop", 8 + sales)]).await, None);
+    let mut call = RollCall::begin(&cluster.operator(), [&shop()]).await.unwrap();
+    assert_eq!(silent_nodes(&mut call).await, [address(1)]);
+    call
+}
+
+fn holds_an_erasure_up_until_it_has_forgotten(lose: fn(&Cluster), regain: fn(&Cluster)) {
+    for sales in [0, 2] {
         story(async move |_, cluster| {
-            open(cluster, &shop()).await;
-            read(cluster, &shop(), 5).await.unwrap();
-            for base in 5..8 {
-                commit(cluster, sale(&shop(), Lsn(base))).await.unwrap();
+            let mut call = erase_without_node_1(cluster, || lose(cluster), sales).await;
+            regain(cluster);
+            assert_eq!(silent_nodes(&mut call).await, [""; 0]);
+            let oldest = Lsn(8 + sales);
+            for lsn in 6..oldest.0 {
+                let expired = [(); 3].map(|()| Some(Error::Expired { oldest }));
+                assert_eq!(refusals(cluster, lsn).await, expired, "LSN {lsn}");
             }
-            read(cluster, &shop(), 7).await.unwrap();
-            let (node, oldest) = (cluster.node(1), 8 + sales_meanwhile);
-            cluster.process(1).pause();
-            for base in 8..oldest {
-                let (hub, sale) = (cluster.node(0), sale(&shop(), Lsn(base)));
-                hub.wait(hub.engine.commit(sale)).await.unwrap().unwrap();
-            }
-            assert_eq!(erase(cluster, &[("shop", oldest)]).await, None);
-            cluster.process(1).resume();
-            let cursors = vec![(shop(), Some(Lsn(6).into()))];
-            let refusal = match way {
-                0 => read(cluster, &shop(), 8.min(oldest - 1)).await.err(),
-                1 => node.wait(node.engine.commits(&shop(), Lsn(6), 1)).await.unwrap().err(),
-                _ => {
-                    let feed = node.engine.follow(Follow { cursors, ..Follow::default() });
-                    node.wait(feed).await.unwrap().err()
-                }
-            };
-            assert_eq!(refusal, Some(Error::Expired { oldest: Lsn(oldest) }), "way {way}");
-            read(cluster, &shop(), oldest).await.unwrap();
+            read(cluster, &shop(), oldest.0).await.unwrap();
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "it served an erased state")]
+fn a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped() {
+    holds_an_erasure_up_until_it_has_forgotten(
+        |cluster| cluster.process(1).pause(),
+        |cluster| cluster.process(1).resume(),
+    );
+}
+
+#[test]
 fn nor_does_one_whose_clock_stood_still() {
+    holds_an_erasure_up_until_it_has_forgotten(
+        |cluster| cluster.process(1).pause_with_its_clock(),
+        |cluster| cluster.process(1).resume(),
+    );
+}
+
+#[test]
+fn a_node_that_was_wrongly_named_as_gone_gets_no_erased_commit_and_is_listed_again() {
     story(async |_, cluster| {
-        open(cluster, &shop()).await;
-        read(cluster, &shop(), 5).await.unwrap();
-        commit(cluster, sale(&shop(), Lsn(5))).await.unwrap();
-        read(cluster, &shop(), 5).await.unwrap();
-        cluster.process(1).pause_with_its_clock();
-        assert_eq!(erase(cluster, &[("shop", 6)]).await, None);
+        let store = cluster.operator();
+        enrol(cluster).await;
+        let hub = cluster.node(0);
+        let sell = async |base| hub.wait(hub.engine.commit(sale(&shop(), Lsn(base)))).await;
+        sell(0).await.unwrap().unwrap();
+        cluster.node(1).wait(cluster.node(1).engine.read(&shop(), At::Head, &[0])).await;
+        sleep(ms(10_000)).await;
+        cluster.process(1).pause();
+        sleep(ms(25_000)).await;
+        for base in 1..4 {
+            sell(base).await.unwrap().unwrap();
+        }
+        assert_eq!(erase(cluster, &[("shop", 4)]).await, None);
+        let mut call = RollCall::begin(&store, [&shop()]).await.unwrap();
+        assert_eq!(silent_nodes(&mut call).await, [address(1)]);
+        call.silent().await.unwrap()[0].strike(&store).await.unwrap();
+        assert_eq!(silent_nodes(&mut call).await, [""; 0]);
+        assert_eq!(StoredMark::list(&store).await.unwrap().len(), 1);
+
         cluster.process(1).resume();
-        assert!(read(cluster, &shop(), 5).await.is_err(), "it served an erased state");
+        for _ in 0..250 {
+            assert_eq!(read(cluster, &shop(), 2).await, Err(Error::Expired { oldest: Lsn(4) }));
+            sleep(ms(100)).await;
+        }
+        assert_eq!(StoredMark::list(&store).await.unwrap().len(), 2);
+    });
+}
+
+#[test]
+fn two_erasures_at_once_are_both_confirmed() {
+    story(async |_, cluster| {
+        enrol(cluster).await;
+        open(cluster, &shop()).await;
+        let confirm = async |volume| {
+            silent_nodes(&mut RollCall::begin(&cluster.operator(), [&volume]).await.unwrap()).await
+        };
+        assert_eq!(futures::join!(confirm(shop()), confirm(name("other"))), (vec![], vec![]));
     });
 }
 

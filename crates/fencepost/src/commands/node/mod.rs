@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, bail};
 use fencepost_access::{Gate, Keys, Tokens};
 use fencepost_bucket::{
-    Identity, Store, check_format, probe_listing, probe_size, prove_conditions,
+    Identity, Mark, Store, check_format, probe_listing, probe_size, prove_conditions,
 };
 use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
@@ -24,6 +24,7 @@ use fencepost_log::Manifest;
 use fencepost_node::{Membership, Parts, PeerNetwork, Server, hear_of_ended_tokens};
 use fencepost_sql::time_zone;
 use futures::future::try_join;
+use tokio::task::JoinHandle;
 
 pub use options::Args;
 
@@ -74,8 +75,8 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let (membership, address) = (Membership::new(store.clone()), args.address(server.address()));
-    // A node without a disk does without it, and an upgrade may then need --gone.
-    let mut note = last_mark::Note::open(&args.cache_dir, &address, &membership);
+    // A node without a disk does without it, and after a crash it must be named with --gone.
+    let mut note = last_mark::Note::open(&args.cache_dir, &membership);
     let (identity, tokens, witness) = tokio::select! {
         joined = join(&args, &store, &membership, &address) => joined?,
         () = &mut stop => return Ok(()),
@@ -93,6 +94,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let gate = Arc::new(Gate::new(store.clone(), tokens, args.is_guarded()));
     first_token::remember(&args.cache_dir, &identity, &gate);
     tokio::spawn(hear_of_ended_tokens(network, engine.clone(), gate.clone(), keys.clone()));
+    let keeping = keep_mark(&address, membership.mark(), &store, &engine);
     server.open(Parts {
         service,
         peer,
@@ -107,7 +109,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let scheme = if args.demands_tls() { "https" } else { "http" };
     tracing::info!("serving {} at {scheme}://{}", args.store.store, server.address());
     if let Ok(note) = &mut note {
-        _ = note.delete_earlier(&membership).await;
+        _ = note.delete_ended(&membership).await;
     }
     let ending = tokio::select! {
         () = stop => Ok(()),
@@ -119,8 +121,15 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     tracing::info!("stopping: handing lanes over and finishing the requests in flight");
     engine.stop().await;
     server.stop().await;
+    keeping.abort();
+    _ = keeping.await;
     tokio::join!(membership.leave(), witness.close());
     ending
+}
+
+fn keep_mark(address: &str, id: u128, store: &Store, engine: &Arc<Engine>) -> JoinHandle<()> {
+    let (mark, store, engine) = (Mark::new(address), store.clone(), engine.clone());
+    tokio::spawn(async move { mark.keep(&store, id, |it| engine.clone().forget_erased(it)).await })
 }
 
 fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity) -> Config {
@@ -156,8 +165,7 @@ fn machine(args: &Args) -> Option<u32> {
     if args.listen.ip().to_canonical().is_loopback() {
         return None;
     }
-    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    u32::from_str_radix(id.get(..8)?, 16).ok()
+    u32::from_str_radix(last_mark::boot_id().ok()?.get(..8)?, 16).ok()
 }
 
 /// Waits for the store, however long it is away. It gives up on one that is unfit or too new, or

@@ -1,0 +1,207 @@
+//! Each node keeps an object in the bucket, its *mark*, from its start until it stops cleanly.
+//!
+//! The marks are the list of all nodes that may be running, even those that are paused or cut off.
+//! An upgrade reads them to see who would be left behind. An erasure writes a request into each,
+//! and waits until its node has answered there, since a node cannot tell that it has missed news.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fencepost_core::{Result, VolumeName};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::format::{FORMAT_VERSION, written_format};
+use crate::{Condition, Store, Version};
+
+const FOLDER: &str = "nodes/";
+const GONE: &str = "An operator has named this node as gone.\n";
+const READS_AT_ONCE: usize = 64;
+
+/// What a node says of itself. It is stored as JSON, so that every release reads the fields it knows.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    /// What it advertises.
+    pub address: String,
+    /// Its release.
+    pub release: String,
+    /// The newest format that it reads.
+    pub format: u16,
+    /// Whether it answers requests in its mark, which release 0.6 does not.
+    #[serde(default)]
+    pub confirms_erasures: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    request: Option<Request>,
+    /// The nonce of the last request that it has carried out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    confirmed: Option<u64>,
+}
+
+/// Asks a node to forget all that the bucket no longer has of these volumes' shards.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Request {
+    nonce: u64,
+    volumes: Vec<VolumeName>,
+}
+
+impl Mark {
+    /// A node reads its own mark this often.
+    pub const LOOK_GAP: Duration = Duration::from_secs(5);
+
+    /// That of a node of this release.
+    pub fn new(address: &str) -> Self {
+        Self {
+            address: address.into(),
+            release: env!("CARGO_PKG_VERSION").into(),
+            format: FORMAT_VERSION,
+            confirms_erasures: true,
+            request: None,
+            confirmed: None,
+        }
+    }
+
+    /// The key of the mark that has this random id.
+    pub fn key(id: u128) -> String {
+        format!("{FOLDER}{id:032x}")
+    }
+
+    /// Stores it. That may be repeated.
+    pub async fn enter(&self, store: &Store, id: u128) -> Result<()> {
+        store.create(&Self::key(id), self.to_bytes()).await.map(drop)
+    }
+
+    /// Never ends. Has `forget` carry out each request, and stores the mark again if somebody has
+    /// taken this node for dead.
+    pub async fn keep<F: Future<Output = Result<()>>>(
+        &self,
+        store: &Store,
+        id: u128,
+        forget: impl Fn(Vec<VolumeName>) -> F,
+    ) -> ! {
+        loop {
+            sleep(Self::LOOK_GAP).await;
+            if let Err(error) = self.look(store, id, &forget).await {
+                tracing::debug!("this node's mark will be looked at again: {error}");
+            }
+        }
+    }
+
+    async fn look<F: Future<Output = Result<()>>>(
+        &self,
+        store: &Store,
+        id: u128,
+        forget: &impl Fn(Vec<VolumeName>) -> F,
+    ) -> Result<()> {
+        let key = Self::key(id);
+        let Some(found) = store.get(&key).await? else { return self.enter(store, id).await };
+        let confirmed = match Self::parse(&found.bytes).map(|stored| stored.request) {
+            Some(None) => return Ok(()),
+            Some(Some(Request { nonce, volumes })) => match forget(volumes).await {
+                Ok(()) => Some(nonce),
+                // The request goes, so that it holds up no other erasure. Its command asks again.
+                Err(error) => {
+                    tracing::warn!("cannot confirm an erasure yet: {error}");
+                    None
+                }
+            },
+            None => None,
+        };
+        let answer = Self { confirmed, ..self.clone() }.to_bytes();
+        store.put(&key, answer, Condition::Is(found.version)).await.map(drop)
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        serde_json::from_slice(bytes).ok()
+    }
+
+    fn to_bytes(&self) -> Bytes {
+        serde_json::to_vec(self).expect("a mark is plain JSON").into()
+    }
+}
+
+/// A mark as it was read from the bucket.
+#[derive(Clone, Debug)]
+pub struct StoredMark {
+    /// Its content.
+    pub node: Mark,
+    key: String,
+    version: Version,
+}
+
+impl StoredMark {
+    /// One for each node that may be running. Those that cannot read the store have exited.
+    pub async fn list(store: &Store) -> Result<Vec<Self>> {
+        let keys = store.list(FOLDER).await?.into_iter().map(|listed| listed.key);
+        let mut marks = Self::read(store, keys.collect()).await?;
+        marks.retain(|mark| mark.node.format >= written_format());
+        Ok(marks)
+    }
+
+    /// Leaves out those that have been deleted or struck.
+    async fn read(store: &Store, keys: Vec<String>) -> Result<Vec<Self>> {
+        let read = async |key: String| {
+            let Some(found) = store.get(&key).await? else { return Ok(None) };
+            let node = Mark::parse(&found.bytes);
+            Result::<_>::Ok(node.map(|node| Self { node, key, version: found.version }))
+        };
+        let reads = stream::iter(keys).map(read).buffered(READS_AT_ONCE);
+        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Takes the node off the list, unless its mark has changed since it was read. The key stays, so
+    /// a node that lives after all is still a peer.
+    pub async fn strike(&self, store: &Store) -> Result<()> {
+        self.replace(store, GONE.into()).await
+    }
+
+    async fn replace(&self, store: &Store, bytes: Bytes) -> Result<()> {
+        store.put(&self.key, bytes, Condition::Is(self.version.clone())).await.map(drop)
+    }
+}
+
+/// Asks every node to forget erased states. Begin it once the bucket has dropped them, as a node
+/// that starts later can then never get them.
+pub struct RollCall {
+    store: Store,
+    request: Request,
+    /// The keys of the marks that have no answer yet.
+    open: Vec<String>,
+}
+
+impl RollCall {
+    /// Lists the nodes, and asks none yet.
+    pub async fn begin<'a>(
+        store: &Store,
+        erased: impl IntoIterator<Item = &'a VolumeName>,
+    ) -> Result<Self> {
+        // A node looks at a whole shard, so one name for each keeps the marks small.
+        let by_shard = BTreeMap::from_iter(erased.into_iter().map(|it| (it.shard(), it.clone())));
+        let volumes = by_shard.into_values().collect();
+        let request = Request { nonce: store.host().random(), volumes };
+        let open = StoredMark::list(store).await?.into_iter().map(|mark| mark.key).collect();
+        Ok(Self { store: store.clone(), request, open })
+    }
+
+    /// The nodes that have neither confirmed nor stopped. It asks those that are not busy with
+    /// another request, so call it until none is left.
+    pub async fn silent(&mut self) -> Result<Vec<StoredMark>> {
+        let mut silent = StoredMark::read(&self.store, self.open.clone()).await?;
+        silent.retain(|mark| mark.node.confirmed != Some(self.request.nonce));
+        self.open = silent.iter().map(|mark| mark.key.clone()).collect();
+        let idle = silent.iter().filter(|mark| mark.node.request.is_none());
+        let ask = async |mark: &StoredMark| {
+            let asked = Mark { request: Some(self.request.clone()), ..mark.node.clone() };
+            // It fails if the node has just stopped. The next call sees that, or asks again.
+            if let Err(error) = mark.replace(&self.store, asked.to_bytes()).await
+                && !error.is_transient()
+            {
+                return Err(error);
+            }
+            Ok(())
+        };
+        stream::iter(idle).map(Ok).try_for_each_concurrent(READS_AT_ONCE, ask).await?;
+        Ok(silent)
+    }
+}
