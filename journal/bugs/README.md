@@ -85,6 +85,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [Exclusive locking mode kept an attached volume stale](exclusive-mode-inside-a-read.md)
 - [Nodes served expired commits from memory](expired-commits-served-from-memory.md)
 - [A node that returned after an erasure was sent the erased commits](returning-node-gets-erased-commits.md)
+- [`erase` gave up on passing troubles, and waited for sweeps that were far off](erase-gives-up-or-waits-too-long.md)
 - [FTS5 kept what it knew of an earlier state](fts5-keeps-an-old-state.md)
 - [After an import in another text encoding, open connections fail](import-in-another-encoding-stops-connections.md)
 - [`fencepost_lsn()` after VACUUM gave another writer's LSN](lsn-after-vacuum.md)

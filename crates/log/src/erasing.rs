@@ -9,12 +9,9 @@ use fencepost_wire::segments::{ObjectId, Role};
 use futures::future::try_join_all;
 
 use crate::collect::{list_traffic, slots_among};
-use crate::{Depth, Manifest, overlap::REACH, read_shards, survey::View};
+use crate::{Depth, Manifest, overlap::REACH, read_shards, survey::View, survey::beside_nodes};
 
 const CACHE_BYTES: usize = 64 << 20;
-
-/// Running nodes may merge the segments that a read uses.
-const TRIES_MAX: usize = 4;
 
 /// Each volume's state at an LSN, or its head. The oldest state stands in for one that has expired.
 /// Volumes that have never had a commit are left out.
@@ -75,16 +72,6 @@ pub async fn lasting_fork(store: &Store, kept: &BTreeMap<VolumeName, Head>) -> R
         Ok(None)
     };
     beside_nodes(read).await
-}
-
-async fn beside_nodes<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
-    for _ in 1..TRIES_MAX {
-        match read().await {
-            Err(Error::Damaged { .. }) => {}
-            found => return found,
-        }
-    }
-    read().await
 }
 
 /// Something that keeps an earlier state in the bucket.

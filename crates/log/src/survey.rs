@@ -170,6 +170,21 @@ impl View {
     }
 }
 
+/// Repeats a read that loads the manifests itself. Nodes may merge away the segments that it uses, but
+/// later manifests do not name those again. So damage is real only if two reads in a row meet it.
+pub(crate) async fn beside_nodes<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let mut last = None;
+    for _ in 0..TRIES_MAX {
+        match read().await {
+            Err(damage @ Error::Damaged { .. }) if last.as_ref() != Some(&damage) => {
+                last = Some(damage);
+            }
+            found => return found,
+        }
+    }
+    Err(overtaken())
+}
+
 fn overtaken() -> Error {
     let why = "running nodes change the bucket faster than it can be read from here; stop them, \
                or use a faster link";
@@ -223,4 +238,29 @@ async fn read_log(store: &Store, manifest: &Manifest, depth: Depth) -> Result<Wa
         }
     }
     Err(overtaken())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// The outcome of reads that miss these objects in turn, and then succeed.
+    async fn after_missing(keys: impl Iterator<Item = usize> + Clone) -> Result<()> {
+        let tries = Cell::new(0);
+        let read = async || match keys.clone().nth(tries.replace(tries.get() + 1)) {
+            Some(key) => Err(Error::damaged(key.to_string(), "it is missing")),
+            None => Ok(()),
+        };
+        beside_nodes(read).await
+    }
+
+    #[tokio::test]
+    async fn a_read_that_merges_keep_overtaking_calls_nothing_damaged() {
+        assert_eq!(after_missing(0..10).await, Ok(()));
+        assert_eq!(after_missing(0..).await, Err(overtaken()));
+        let lost = Err(Error::damaged("7", "it is missing"));
+        assert_eq!(after_missing([6, 7, 7].into_iter()).await, lost);
+    }
 }

@@ -34,8 +34,9 @@ const FIRST_TENURE: Tenure = Tenure { moves: 0, epoch: 1 };
 /// How the sweeping of one shard stands in this tenure.
 pub struct Sweeps {
     due_at: Instant,
-    /// When it is due during an erasure, if it keeps states for forks. One may be the erased volume's.
-    hurried_at: Option<Instant>,
+    /// When it is due during an erasure, if retention has ever trimmed it. The erasure waits for the
+    /// leftovers of every such shard, as they may have a state that the erased volume was forked from.
+    hurried_at: Instant,
     is_running: bool,
     /// Whether the next is there only to finish the work of the last. A busy shard always has suspects.
     is_sequel: bool,
@@ -57,9 +58,10 @@ impl Compactor {
     /// Starts to sweep a shard that has arrived, with how far its volumes had come.
     pub(super) fn plan_sweeps(&mut self, shard: Shard, inherited: Reach) {
         let Some(held) = self.holding(shard) else { return };
+        let (now, gap) = (Instant::now(), self.sweep_gap(&held));
         let sweeps = Sweeps {
-            due_at: Instant::now() + self.sweep_gap(&held),
-            hurried_at: None,
+            due_at: now + gap,
+            hurried_at: now + gap / GAP_LOOKS,
             is_running: false,
             is_sequel: false,
             inherited: Some(inherited),
@@ -90,9 +92,13 @@ impl Compactor {
             return;
         }
         let now = Instant::now();
-        let is_hurried = |at| at <= now && !self.retention.erasing().is_empty();
-        let is_due = |it: &Sweeps| it.due_at <= now || it.hurried_at.is_some_and(is_hurried);
-        let due = self.sweeps.iter().filter(|(_, it)| !it.is_running && is_due(it));
+        let is_erasing = !self.retention.erasing().is_empty();
+        let is_trimmed = |held: Holding| held.history.segments.iter().any(|it| it.trim.is_some());
+        let is_due = |shard, it: &Sweeps| {
+            it.due_at <= now
+                || (is_erasing && it.hurried_at <= now && self.holding(shard).is_some_and(is_trimmed))
+        };
+        let due = self.sweeps.iter().filter(|(shard, it)| !it.is_running && is_due(**shard, it));
         for held in Vec::from_iter(due.filter_map(|(shard, _)| self.holding(*shard))) {
             let is_sound = !self.damaged.contains_key(&held.shard) && !held.history.is_in_doubt();
             if is_sound && !self.edited.contains(&held.shard) {
@@ -135,11 +141,12 @@ impl Compactor {
 
     pub(super) fn end_sweep(&mut self, swept: Swept) {
         let (shard, now) = (swept.held.shard, Instant::now());
-        let held = self.holding(shard).filter(|held| held.tenure == swept.held.tenure);
-        let hurried_at = held.as_ref().map(|held| now + self.sweep_gap(held) / GAP_LOOKS);
-        let Some((held, sweeps)) = held.zip(self.sweeps.get_mut(&shard)) else { return };
-        sweeps.is_running = false;
-        sweeps.hurried_at = hurried_at.filter(|_| swept.keeps_pinned_states);
+        let Some(held) = self.holding(shard).filter(|it| it.tenure == swept.held.tenure) else {
+            return;
+        };
+        let hurried_at = now + self.sweep_gap(&held) / GAP_LOOKS;
+        let Some(sweeps) = self.sweeps.get_mut(&shard) else { return };
+        (sweeps.is_running, sweeps.hurried_at) = (false, hurried_at);
         match swept.suspects {
             Ok(suspects) => {
                 let since = |it| (it, sweeps.suspects.get(&it).copied().unwrap_or(now));

@@ -48,14 +48,15 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(args.lsn.is_none() || args.volumes.len() == 1, "--lsn is for one volume");
     let (store, _) = args.store.open_to_change().await?;
     refuse_old_nodes(&store, &args.roll).await?;
-    let states = states_to_keep(&store, &args).await?;
-    let mut remains =
-        Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
-    if let Some(fork) = lasting_fork(&store, &states).await?.map(Holder::Fork) {
-        bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
-    }
     let began = Instant::now();
     let is_late = || began.elapsed() > args.wait;
+    let states = states_to_keep(&store, &args, is_late).await?;
+    let mut remains =
+        Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
+    let fork = patiently(is_late, async || lasting_fork(&store, &states).await).await?;
+    if let Some(fork) = fork.map(Holder::Fork) {
+        bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
+    }
     let everywhere = async {
         erase_in_bucket(&store, &states, &mut remains, is_late).await?;
         erase_in_nodes(&store, &states, &args.roll, is_late).await
@@ -73,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
             "The bucket has no state of {volume} before LSN {}.",
             states[volume].lsn
         ));
-        for Pin { parent, at, .. } in remains.parents(volume).await? {
+        for Pin { parent, at, .. } in patiently(is_late, async || remains.parents(volume).await).await? {
             lines.push(format!("It is a fork, so {parent} keeps what it had at LSN {at}."));
         }
     }
@@ -87,7 +88,7 @@ async fn erase_in_bucket(
     is_late: impl Fn() -> bool,
 ) -> Result<()> {
     let mut told = None;
-    while let Some(holder) = remains.holder().await? {
+    while let Some(holder) = patiently(&is_late, async || remains.holder().await).await? {
         let is_final = matches!(holder, Holder::Fork(_)) || is_late();
         match holder {
             // Each time, since another command that ends takes its own states off the setting.
@@ -117,10 +118,10 @@ async fn erase_in_nodes(
     roll: &Roll,
     is_late: impl Fn() -> bool,
 ) -> Result<()> {
-    let mut call = RollCall::begin(store, states.keys()).await?;
+    let mut call = patiently(&is_late, async || RollCall::begin(store, states.keys()).await).await?;
     let (began, mut told) = (Instant::now(), None);
     loop {
-        let silent = call.silent().await?;
+        let silent = patiently(&is_late, async || call.silent().await).await?;
         if silent.is_empty() {
             return Ok(());
         }
@@ -146,6 +147,25 @@ async fn erase_in_nodes(
     }
 }
 
+/// Repeats a read for as long as it fails in a way that may pass, such as on a shard that is in doubt.
+async fn patiently<T>(
+    is_late: impl Fn() -> bool,
+    mut read: impl AsyncFnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    let mut told = None;
+    loop {
+        match read().await {
+            Err(error) if error.is_transient() && !is_late() => {
+                if told.replace(error.clone()) != told {
+                    remark(format_args!("Waiting: {error}."));
+                }
+            }
+            outcome => return outcome,
+        }
+        sleep(LOOK_GAP).await;
+    }
+}
+
 /// They would never confirm the erasure.
 async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
     let mut old = StoredMark::list(store).await?;
@@ -163,13 +183,13 @@ async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
 }
 
 /// They include those of dry runs' forks, whose histories have the same rows.
-async fn states_to_keep(store: &Store, args: &Args) -> Result<Erased> {
+async fn states_to_keep(store: &Store, args: &Args, is_late: impl Fn() -> bool) -> Result<Erased> {
     let mut wanted = BTreeMap::new();
     for volume in &args.volumes {
         wanted.insert(dry_runs_fork(volume).parse()?, None);
         wanted.insert(volume.clone(), args.lsn.map(Lsn));
     }
-    let states = read_states(store, &wanted).await?;
+    let states = patiently(is_late, async || read_states(store, &wanted).await).await?;
     for volume in &args.volumes {
         ensure!(
             states.contains_key(volume),

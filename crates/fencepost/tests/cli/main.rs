@@ -4,6 +4,7 @@ mod aside;
 mod backup;
 mod commands;
 mod copies;
+mod erase;
 mod files;
 mod format;
 mod migrate;

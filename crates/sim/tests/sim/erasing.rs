@@ -575,10 +575,14 @@ fn a_node_that_was_wrongly_named_as_gone_gets_no_erased_commit_and_is_listed_aga
 }
 
 #[test]
-fn two_erasures_at_once_are_both_confirmed() {
+fn two_erasures_at_once_are_both_confirmed_after_one_that_cannot_be() {
     story(async |_, cluster| {
         enrol(cluster).await;
         open(cluster, &shop()).await;
+        open(cluster, &name("other")).await;
+        // Nobody can carry this one out, and its command has ended.
+        let mut hopeless = RollCall::begin(&cluster.operator(), [&name("absent")]).await.unwrap();
+        assert_eq!(hopeless.silent().await.unwrap().len(), 2);
         let confirm = async |volume| {
             silent_nodes(&mut RollCall::begin(&cluster.operator(), [&volume]).await.unwrap()).await
         };
@@ -726,4 +730,26 @@ fn a_clock_that_was_ahead_in_one_erasure_holds_up_no_later_one() {
 #[test]
 fn nor_does_one_that_is_behind() {
     erases_twice_by_clocks_that_are_off_by([0, -1]);
+}
+
+#[test]
+fn a_leftover_in_another_trimmed_shard_does_not_hold_an_erasure_up_until_its_regular_sweep() {
+    let setup = Setup::nodes(2).configured(|node, config| config.sequences = node == 0);
+    trial(0, setup, async |clients| {
+        let (cluster, other) = (&clients.cluster, name("other"));
+        assert_ne!(other.shard(), shop().shard());
+        cluster.start_all().await;
+        open(cluster, &other).await;
+        open(cluster, &shop()).await;
+        let folder = format!("{SEGMENTS}{}/", other.shard());
+        assert_eq!(erase(cluster, &[("other", 3)]).await, None);
+        let key = &cluster.store.keys(&folder).into_iter().find(|it| it.ends_with("old")).unwrap();
+        let bytes = cluster.store.read(key);
+        assert_eq!(erase(cluster, &[("other", 5)]).await, None);
+        // The sweeps of those erasures end, and a repeat of an old put lands.
+        sleep(ms(150_000)).await;
+        cluster.store.tamper(key, bytes);
+        assert_eq!(erase(cluster, &[("shop", 5)]).await, None);
+        assert_eq!(cluster.store.read(key), None);
+    });
 }
