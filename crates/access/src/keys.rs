@@ -55,7 +55,7 @@ impl Secret {
 
 impl Ring {
     fn new(identity: &Identity) -> Self {
-        let rotation = &identity.rotation.0;
+        let rotation = &identity.rotation;
         let former = rotation.former.iter().map(|it| (&it.secret, it.retires_at));
         let secrets = (rotation.count - rotation.former.len() as u32..)
             .zip(former.chain([(&identity.secret, Timestamp(u64::MAX))]))

@@ -42,7 +42,7 @@ pub async fn rotate(store: &Store, before: &Identity, overlap: Duration) -> Resu
             // An earlier put may have won unseen, or that of another rotation.
             if identity.secret == before.secret {
                 let secret = std::mem::replace(&mut identity.secret, secret);
-                let rotation = &mut identity.rotation.0;
+                let rotation = &mut identity.rotation;
                 rotation.former.push(FormerSecret { secret, retires_at });
                 (rotation.count, rotation.known_at) = (rotation.count + 1, known_at);
                 retire_by(identity, retires_at, now);
@@ -65,7 +65,7 @@ pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
         let secret = before.secret;
         let clear = Identity::change(store, |identity| {
             if identity.secret == secret {
-                identity.rotation.0.former.clear();
+                identity.rotation.former.clear();
             }
         });
         before = clear.await?;
@@ -78,7 +78,7 @@ pub async fn retire(store: &Store, before: &Identity) -> Result<()> {
 
 /// Waits until the nodes accept a token of this identity's secret.
 pub async fn await_known(identity: &Identity, now: Timestamp) {
-    let left = identity.rotation.0.known_at.0.saturating_sub(now.0);
+    let left = identity.rotation.known_at.0.saturating_sub(now.0);
     sleep(Duration::from_micros(left).min(NOTICE)).await;
 }
 
@@ -87,7 +87,7 @@ async fn later_time(store: &Store) -> Result<Timestamp> {
 }
 
 fn retire_by(identity: &mut Identity, latest: Timestamp, now: Timestamp) {
-    let former = &mut identity.rotation.0.former;
+    let former = &mut identity.rotation.former;
     former.iter_mut().for_each(|it| it.retires_at = it.retires_at.min(latest));
     former.retain(|it| it.retires_at > now);
 }
@@ -118,7 +118,7 @@ mod tests {
                 }
             };
             let secrets = async || {
-                let rotation = Identity::load(&store).await.unwrap().unwrap().rotation.0;
+                let rotation = Identity::load(&store).await.unwrap().unwrap().rotation;
                 (rotation.count, rotation.former.len())
             };
             let look = async {

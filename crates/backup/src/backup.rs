@@ -258,7 +258,7 @@ impl Backup {
     /// Which copy the source is, and whether it is about to take the backup over from another.
     async fn origin(&self, newest: &Generation) -> Result<(Origin, bool)> {
         let origin = Origin::of(&self.source, &self.options.place).await?;
-        match origin.check(newest.making.0.origin.as_ref()) {
+        match origin.check(newest.making.origin.as_ref()) {
             _ if newest.number == 0 => Ok((origin, false)),
             Err(refusal) if !self.options.takes_over => Err(refusal),
             checked => Ok((origin, checked.is_err())),
@@ -301,9 +301,9 @@ impl Backup {
         }
         let (origin, takes_over) = self.origin(&draft.generation).await?;
         let (earlier, was_changed) = (draft.generation.shards.clone(), draft.is_changed);
-        let is_wary = takes_over || draft.generation.making.0.is_ahead;
+        let is_wary = takes_over || draft.generation.making.is_ahead;
         let next = draft.generation.number + 1;
-        let taken_over_in = if takes_over { next } else { draft.generation.taken_over_in.0 };
+        let taken_over_in = if takes_over { next } else { draft.generation.taken_over_in };
         let manner = (depth, began, is_wary, taken_over_in);
         let lacks = self.copy_shards(draft, shards, manner, faults).await;
         let is_ahead = lacks || (is_wary && !faults.is_empty());
@@ -325,8 +325,8 @@ impl Backup {
             settings = draft.generation.settings.clone().with_lasting(&settings);
             versions.clone_from(&draft.versions);
         }
-        draft.generation.taken_over_in.0 = taken_over_in;
-        let making = &mut draft.generation.making.0;
+        draft.generation.taken_over_in = taken_over_in;
+        let making = &mut draft.generation.making;
         let origin = if is_ahead { making.origin.clone() } else { Some(origin) };
         draft.is_changed |= making.is_ahead != is_ahead || making.origin != origin;
         (making.began, making.origin, making.is_ahead) = (Some(began), origin, is_ahead);

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_bucket::{Listed, Race, Store, envelope::Stored};
+use fencepost_bucket::envelope::{Decoder, Encoder, Stored};
+use fencepost_bucket::{Listed, Race, Store};
 use fencepost_core::{Error, Result, Shard, Timestamp};
 use fencepost_history::ShardHistory;
 use fencepost_wire::encoding::Added;
@@ -25,9 +26,9 @@ pub struct Generation {
     /// A stored generation has every shard.
     pub shards: BTreeMap<Shard, Entry>,
     pub settings: Settings,
-    pub making: Added<Making>,
+    pub making: Making,
     /// The number of the last take-over's generation, or 0.
-    pub taken_over_in: Added<u64>,
+    pub taken_over_in: u64,
 }
 
 /// How a generation came to be. Those from before 0.6 do not say.
@@ -71,6 +72,25 @@ pub struct Entry {
 
 impl Stored for Generation {
     const KIND: [u8; 4] = *b"FPBG";
+
+    fn encode(&self, to: &mut Encoder) {
+        if to.format >= 6 {
+            return to.put(self);
+        }
+        let Self { number, nonce, cluster, is_complete, shards, settings, making, taken_over_in } =
+            self;
+        to.put(&(number, nonce, cluster, is_complete, shards, settings));
+        to.put(&(Added(making), Added(taken_over_in)));
+    }
+
+    fn decode(from: Decoder<'_>) -> Result<Self> {
+        if from.format >= 6 {
+            return from.take();
+        }
+        let (first, Added(making), Added(taken_over_in)) = from.take()?;
+        let (number, nonce, cluster, is_complete, shards, settings) = first;
+        Ok(Self { number, nonce, cluster, is_complete, shards, settings, making, taken_over_in })
+    }
 }
 
 impl Generation {
@@ -94,7 +114,7 @@ impl Generation {
 
     /// Stores this state under the next number. False if another backup has been faster.
     pub async fn publish(&mut self, store: &Store) -> Result<bool> {
-        self.making.0.stored = Some(store.time().await?);
+        self.making.stored = Some(store.time().await?);
         (self.number, self.nonce) = (self.number + 1, store.host().random());
         let key = Self::key(self.number);
         if let Race::Lost(_) = store.create(&key, self.seal()).await? {
@@ -120,7 +140,7 @@ impl Generation {
     /// When its round began, by the backup's clock.
     pub fn began(&self) -> Timestamp {
         let latest = || self.shards.values().map(|entry| entry.as_of).max();
-        self.making.0.began.or_else(latest).unwrap_or_default()
+        self.making.began.or_else(latest).unwrap_or_default()
     }
 
     /// The time of its latest commit.

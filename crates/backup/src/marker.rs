@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use fencepost_access::merge_revoked;
-use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
+use fencepost_bucket::envelope::{Decoder, Encoder, Stored};
+use fencepost_bucket::{Condition, Race, Store, Version};
 use fencepost_core::{Error, Result, Timestamp};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
@@ -28,8 +29,8 @@ pub struct Marker {
     pub stage: Stage,
     pub nonce: u64,
     /// The generation's nonce. Another backup of the cluster has the same numbers.
-    pub generation_nonce: Added<Option<u64>>,
-    pub traces: Added<Traces>,
+    pub generation_nonce: Option<u64>,
+    pub traces: Traces,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,23 @@ pub struct Traces {
 
 impl Stored for Marker {
     const KIND: [u8; 4] = *b"FPBR";
+
+    fn encode(&self, to: &mut Encoder) {
+        if to.format >= 6 {
+            return to.put(self);
+        }
+        let Self { cluster, time, generation, stage, nonce, generation_nonce, traces } = self;
+        to.put(&(cluster, time, generation, stage, nonce, Added(generation_nonce), Added(traces)));
+    }
+
+    fn decode(from: Decoder<'_>) -> Result<Self> {
+        if from.format >= 6 {
+            return from.take();
+        }
+        let (cluster, time, generation, stage, nonce, Added(generation_nonce), Added(traces)) =
+            from.take()?;
+        Ok(Self { cluster, time, generation, stage, nonce, generation_nonce, traces })
+    }
 }
 
 impl Marker {
@@ -68,7 +86,7 @@ impl Marker {
     /// Shuts out any earlier recovery that had begun to finish.
     pub async fn writer<'a>(&self, store: &'a Store) -> Result<Writer<'a>> {
         let mut hold = None;
-        while self.traces.0.replaces && hold.is_none() {
+        while self.traces.replaces && hold.is_none() {
             // In this order, one that has been followed cannot take the hold back.
             let held = check_unused(store).await?;
             if store.load::<Self>(MARKER).await?.is_none_or(|(it, _)| it.nonce != self.nonce) {

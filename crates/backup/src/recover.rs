@@ -13,7 +13,6 @@ use fencepost_consumers::mark_copied;
 use fencepost_core::{Error, Lane, Result, Timestamp};
 use fencepost_history::{History, NOT_RECOVERED, Part};
 use fencepost_log::Manifest;
-use fencepost_wire::encoding::Added;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use crate::copier::{self, Copier, SEAL_BYTES};
@@ -103,7 +102,7 @@ impl Source {
                 return Err(overtaken());
             }
         }
-        let Traces { parts, replaces, .. } = marker.traces.0;
+        let Traces { parts, replaces, .. } = marker.traces;
         let strays = self.strays(store, parts).await?;
         // Neither a node nor a later recovery had written anything before the listing.
         writer.check().await?;
@@ -143,7 +142,7 @@ impl Source {
         store: &Store,
         (marker, version): (Marker, Version),
     ) -> Result<(Marker, Version)> {
-        let names = |it: &Generation| marker.generation_nonce.0 == Some(it.nonce);
+        let names = |it: &Generation| marker.generation_nonce == Some(it.nonce);
         let is_abandoned = marker.stage == Stage::Abandoned;
         if !is_abandoned && marker.time == self.time && names(&self.chosen) {
             return Ok((marker, version));
@@ -155,9 +154,9 @@ impl Source {
             None => None,
         };
         let is_another = (marker.cluster, marker.time) != (self.chosen.cluster, self.time)
-            || (marker.generation_nonce.0.is_some()
+            || (marker.generation_nonce.is_some()
                 && namesake.as_ref().is_some_and(|it| !names(it)));
-        let mut traces = marker.traces.0;
+        let mut traces = marker.traces;
         traces.replaces |= marker.stage == Stage::Finishing;
         // A setting that an earlier try has stored, or may yet, can be replaced but not deleted.
         let is_later = self.chosen.number >= marker.generation
@@ -192,8 +191,8 @@ impl Source {
             generation: self.chosen.number,
             stage: Stage::Copying,
             nonce: store.host().random(),
-            generation_nonce: Added(Some(self.chosen.nonce)),
-            traces: Added(Traces { settings: self.settings.keys(), ..traces }),
+            generation_nonce: Some(self.chosen.nonce),
+            traces: Traces { settings: self.settings.keys(), ..traces },
         };
         match store.put(MARKER, marker.seal(), condition).await? {
             Race::Won(version) => Ok((marker, version)),

@@ -112,11 +112,11 @@ impl Settings {
 /// shortened. The source's may have been put back, and even been rotated again since.
 fn merge_identity(saved: &Bytes, found: Bytes) -> Result<Bytes> {
     let (old, new) = (Identity::open(IDENTITY, saved)?, Identity::open(IDENTITY, &found)?);
-    let (known, mut merged) = (&old.rotation.0, new.clone());
-    let Some(since) = new.rotation.0.count.checked_sub(known.count) else {
+    let (known, mut merged) = (&old.rotation, new.clone());
+    let Some(since) = new.rotation.count.checked_sub(known.count) else {
         return Ok(saved.clone());
     };
-    let former = &mut merged.rotation.0.former;
+    let former = &mut merged.rotation.former;
     // Only what a rotation of the saved secret has added can be new to the backup.
     let unknown_from = match former.len().checked_sub(since as usize) {
         None => 0,
@@ -147,7 +147,6 @@ async fn list(source: &Store, name: &str) -> Result<Vec<Listed>> {
 mod tests {
     use fencepost_bucket::{FormerSecret, Rotation};
     use fencepost_core::Timestamp;
-    use fencepost_wire::encoding::Added;
 
     use super::*;
 
@@ -158,7 +157,7 @@ mod tests {
             retires_at: Timestamp(end),
         };
         let former = former.iter().map(retiring).collect();
-        let rotation = Added(Rotation { count, former, ..Rotation::default() });
+        let rotation = Rotation { count, former, ..Rotation::default() };
         Identity { id: 1, secret: [secret; 32], rotation }.seal()
     }
 

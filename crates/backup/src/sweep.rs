@@ -113,7 +113,7 @@ impl Sweep {
         let (stored, began, shards) = match loaded {
             Err(Error::Damaged { .. }) if number != self.newest => (None, modified, Entries::new()),
             loaded => {
-                loaded.map(|it| (it.making.0.stored, it.began(), it.shards)).map_err(of_backup)?
+                loaded.map(|it| (it.making.stored, it.began(), it.shards)).map_err(of_backup)?
             }
         };
         let dates = Dates { stored: stored.unwrap_or(modified), began };

@@ -8,11 +8,13 @@
 //! | rest | that encoding, as one LZ4 block or as it is |
 //! | 8 | CRC-64/NVME of all before it, little-endian |
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use crate::format::{FORMAT_VERSION, written_format};
+pub use crate::format::{FORMAT_VERSION, raise_written_format, require_format, written_format};
 
 const HEADER_BYTES: usize = 6;
 /// The made-up format of the upgrade test has this after the header.
@@ -34,20 +36,38 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// The version that it is always written with, if it is for nodes of any release.
     const VERSION: Option<u16> = None;
 
+    /// The kinds that it had in earlier formats.
+    const EARLIER_KINDS: &[[u8; 4]] = &[];
+
+    /// Writes its fields. A type whose layout has changed writes that of [`Encoder::format`] here.
+    fn encode(&self, to: &mut Encoder) {
+        to.put(self);
+    }
+
+    /// Reads its fields. Such a type reads the layout of [`Decoder::format`] here.
+    fn decode(from: Decoder<'_>) -> Result<Self> {
+        from.take()
+    }
+
     /// The object's content.
     fn seal(&self) -> Bytes {
         self.seal_as(Self::VERSION.unwrap_or_else(written_format))
     }
 
     /// The same in a given version of the format.
-    fn seal_as(&self, version: u16) -> Bytes {
-        let header = [&Self::KIND[..], &version.to_le_bytes()].concat();
+    fn seal_as(&self, format: u16) -> Bytes {
+        let header = [&Self::KIND[..], &format.to_le_bytes()].concat();
+        let encode_after = |bytes| {
+            let mut encoder = Encoder { format, bytes };
+            self.encode(&mut encoder);
+            encoder.bytes
+        };
         let mut bytes = match Self::COMPRESSES {
-            true => [header, pack(self)].concat(),
-            false => encode(self, [&header[..], &PLAIN].concat()),
+            true => [header, compress(&encode_after(Vec::new()))].concat(),
+            false => encode_after([&header[..], &PLAIN].concat()),
         };
         #[cfg(feature = "next-release")]
-        if version == FORMAT_VERSION {
+        if format == FORMAT_VERSION {
             bytes.insert(HEADER_BYTES, NEXT_FORMATS_BYTE);
         }
         bytes.extend(checksum(&bytes).to_le_bytes());
@@ -56,37 +76,70 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     /// Reads the object that has `key`. Bad bytes are an error that names the key.
     fn open(key: &str, bytes: &[u8]) -> Result<Self> {
-        let Envelope { kind, version, packed } = Envelope::of(key, bytes)?;
-        check_version(key, version)?;
-        if kind != Self::KIND {
+        let Envelope { kind, version: format, packed } = Envelope::of(key, bytes)?;
+        accept_version(key, format)?;
+        if kind != Self::KIND && !Self::EARLIER_KINDS.contains(&kind) {
             return Err(Error::damaged(key, "its header is wrong"));
         }
-        unpack(key, packed)
+        Self::decode(Decoder { kind, format, key, plain: &decompress(key, packed)? })
     }
 }
 
-/// The size of a value's encoding, and then that encoding compressed.
-fn pack(value: &impl Serialize) -> Vec<u8> {
-    let plain = encode(value, Vec::new());
-    assert!(u32::try_from(plain.len()).is_ok(), "a stored value is far below 4 GiB");
-    lz4_flex::block::compress_prepend_size(&plain)
+/// Takes an object's fields. Postcard encodes a tuple as it does a struct with those fields.
+pub struct Encoder {
+    /// The version that the object will have.
+    pub format: u16,
+    bytes: Vec<u8>,
 }
 
-/// Reads the size of an encoding and then that encoding, compressed or not, from the object that has `key`.
-pub fn unpack<T: DeserializeOwned>(key: &str, packed: &[u8]) -> Result<T> {
-    let decode = |plain: &[u8]| postcard::from_bytes(plain).map_err(|e| Error::damaged(key, e));
+impl Encoder {
+    /// Appends fields.
+    pub fn put(&mut self, fields: &impl Serialize) {
+        postcard::to_io(fields, &mut self.bytes).expect("stored types have no unsized sequences");
+    }
+}
+
+/// Gives an object's fields.
+pub struct Decoder<'a> {
+    /// The object's first bytes.
+    pub kind: [u8; 4],
+    /// The version that it was written with.
+    pub format: u16,
+    key: &'a str,
+    plain: &'a [u8],
+}
+
+impl Decoder<'_> {
+    /// Reads them all.
+    pub fn take<T: DeserializeOwned>(self) -> Result<T> {
+        decode(self.key, self.plain)
+    }
+}
+
+/// The size of an encoding, and then that encoding compressed.
+fn compress(plain: &[u8]) -> Vec<u8> {
+    assert!(u32::try_from(plain.len()).is_ok(), "a stored value is far below 4 GiB");
+    lz4_flex::block::compress_prepend_size(plain)
+}
+
+fn decompress<'a>(key: &str, packed: &'a [u8]) -> Result<Cow<'a, [u8]>> {
     match packed.split_first_chunk() {
-        Some((&PLAIN, plain)) => decode(plain),
+        Some((&PLAIN, plain)) => Ok(plain.into()),
         Some((size, block)) if u32::from_le_bytes(*size) as usize <= block.len() * RATIO_MAX => {
             let plain = lz4_flex::block::decompress_size_prepended(packed);
-            decode(&plain.map_err(|e| Error::damaged(key, e))?)
+            Ok(plain.map_err(|e| Error::damaged(key, e))?.into())
         }
         _ => Err(Error::damaged(key, "its header is wrong")),
     }
 }
 
-fn encode(value: &impl Serialize, after: Vec<u8>) -> Vec<u8> {
-    postcard::to_io(value, after).expect("stored types have no unsized sequences")
+fn decode<T: DeserializeOwned>(key: &str, plain: &[u8]) -> Result<T> {
+    postcard::from_bytes(plain).map_err(|e| Error::damaged(key, e))
+}
+
+/// Reads the size of an encoding and then that encoding, compressed or not, from the object that has `key`.
+pub fn unpack<T: DeserializeOwned>(key: &str, packed: &[u8]) -> Result<T> {
+    decode(key, &decompress(key, packed)?)
 }
 
 /// An object whose checksum holds.
@@ -122,9 +175,11 @@ pub fn version(key: &str, bytes: &[u8]) -> Result<u16> {
     Ok(Envelope::of(key, bytes)?.version)
 }
 
-/// Refuses an object that a later release wrote.
-pub fn check_version(key: &str, version: u16) -> Result<()> {
+/// Refuses an object that a later release wrote. Otherwise this process writes no older format from
+/// now on.
+pub fn accept_version(key: &str, version: u16) -> Result<()> {
     if version <= FORMAT_VERSION {
+        raise_written_format(version);
         return Ok(());
     }
     Err(Error::Unavailable(format!(

@@ -1,15 +1,21 @@
 //! Which version of the stored format this process writes.
 //!
-//! It is that of the store's identity, which `fencepost upgrade --finish` raises. Until then a new
-//! release writes the format of the one before, so that old nodes can run beside it or come back.
-//! Code that stores something which the old release would misread must ask [`written_format`] first.
+//! A new release writes the format of the one before, so that old nodes can run beside it or come
+//! back. `fencepost upgrade --finish` ends that by storing the identity in the new format, and a new
+//! store starts so. No other object is in the new format before then. So a process writes the newest
+//! format that it has read, in any object, and never stores one again in a format older than it had.
+//!
+//! Each stored type chooses its layout in [`Stored::encode`](crate::envelope::Stored::encode). A
+//! feature that the old layout has no room for calls [`require_format`] before it changes anything.
 //!
 //! A process serves one store, so the version is not passed to every place that seals an object.
 
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
+use fencepost_core::{Error, Result};
+
 /// The newest version that this release reads and writes.
-pub const FORMAT_VERSION: u16 = 5 + cfg!(feature = "next-release") as u16;
+pub const FORMAT_VERSION: u16 = 6 + cfg!(feature = "next-release") as u16;
 /// The oldest that it can write.
 pub(crate) const WRITTEN_MIN: u16 = 5;
 
@@ -20,6 +26,22 @@ pub fn written_format() -> u16 {
     WRITTEN.load(Relaxed)
 }
 
-pub(crate) fn raise_written_format(version: u16) {
-    WRITTEN.fetch_max(version, Relaxed);
+/// Has this process write at least that version, as its store has an object of it.
+pub fn raise_written_format(version: u16) {
+    assert!(version <= FORMAT_VERSION, "a later release's objects are refused");
+    // Every read comes here, and a write would make the threads fight over the cache line.
+    if version > written_format() {
+        WRITTEN.fetch_max(version, Relaxed);
+    }
+}
+
+/// Refuses a `feature`, which is named as the subject of a sentence, until its format is written.
+pub fn require_format(version: u16, feature: &str) -> Result<()> {
+    match written_format() {
+        written if written < version => Err(Error::Invalid(format!(
+            "{feature} needs stored format {version}, and this cluster still writes format \
+             {written}; upgrade all nodes, and run `fencepost upgrade --finish`"
+        ))),
+        _ => Ok(()),
+    }
 }

@@ -4,7 +4,7 @@ use fencepost_core::{Error, Result, Timestamp};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{Envelope, Stored, check_version};
+use crate::envelope::{Decoder, Encoder, Envelope, Stored, accept_version};
 use crate::format::{FORMAT_VERSION, WRITTEN_MIN, raise_written_format};
 use crate::{Condition, Race, Store};
 
@@ -18,7 +18,7 @@ pub struct Identity {
     /// The key from which peers' proofs and tokens are derived.
     pub secret: [u8; 32],
     /// How the secret came to replace others.
-    pub rotation: Added<Rotation>,
+    pub rotation: Rotation,
 }
 
 /// What is left of a store's earlier secrets.
@@ -43,6 +43,20 @@ pub struct FormerSecret {
 
 impl Stored for Identity {
     const KIND: [u8; 4] = *b"FPID";
+
+    fn encode(&self, to: &mut Encoder) {
+        match to.format {
+            ..=5 => to.put(&(self.id, self.secret, Added(&self.rotation))),
+            _ => to.put(self),
+        }
+    }
+
+    fn decode(from: Decoder<'_>) -> Result<Self> {
+        match from.format {
+            ..=5 => from.take().map(|(id, secret, Added(rotation))| Self { id, secret, rotation }),
+            _ => from.take(),
+        }
+    }
 }
 
 impl Identity {
@@ -51,14 +65,7 @@ impl Identity {
 
     /// Reads the identity, if a node has set the prefix up.
     pub async fn load(store: &Store) -> Result<Option<Self>> {
-        store.get(KEY).await?.map(|object| Self::adopt(&object.bytes)).transpose()
-    }
-
-    /// Opens the stored identity, and has this process write its format from now on.
-    fn adopt(bytes: &[u8]) -> Result<Self> {
-        let identity = Self::open(KEY, bytes)?;
-        raise_written_format(Envelope::of(KEY, bytes)?.version);
-        Ok(identity)
+        store.get(KEY).await?.map(|object| Self::open(KEY, &object.bytes)).transpose()
     }
 
     /// Has the store's nodes write this release's format. Earlier releases refuse it from then on.
@@ -108,12 +115,12 @@ impl Identity {
         let fresh = Self {
             id: u128::from(random()) << 64 | u128::from(random()),
             secret: std::array::from_fn(|_| random() as u8),
-            rotation: Added::default(),
+            rotation: Rotation::default(),
         };
         let fresh = fresh.seal_as(FORMAT_VERSION);
         match store.create(KEY, fresh.clone()).await? {
-            Race::Won(_) => Self::adopt(&fresh),
-            Race::Lost(first) => Self::adopt(&first.bytes),
+            Race::Won(_) => Self::open(KEY, &fresh),
+            Race::Lost(first) => Self::open(KEY, &first.bytes),
         }
     }
 
@@ -121,7 +128,7 @@ impl Identity {
     pub async fn change(store: &Store, edit: impl Fn(&mut Self)) -> Result<Self> {
         loop {
             let found = store.get(KEY).await?.ok_or(Error::damaged(KEY, "it is missing"))?;
-            let (mut identity, version) = (Self::adopt(&found.bytes)?, found.version);
+            let (mut identity, version) = (Self::open(KEY, &found.bytes)?, found.version);
             edit(&mut identity);
             if let Race::Won(_) = store.put(KEY, identity.seal(), Condition::Is(version)).await? {
                 return Ok(identity);
@@ -151,7 +158,7 @@ pub async fn check_format(store: &Store, key: &str) -> Result<()> {
     let check = async |key| {
         let Some(object) = store.get(key).await? else { return Ok(()) };
         let Ok(envelope) = Envelope::of(key, &object.bytes) else { return Ok(()) };
-        check_version(key, envelope.version).map_err(|newer| Error::Invalid(newer.to_string()))
+        accept_version(key, envelope.version).map_err(|newer| Error::Invalid(newer.to_string()))
     };
     futures::try_join!(check(KEY), check(key)).map(drop)
 }

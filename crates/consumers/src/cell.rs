@@ -2,10 +2,10 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use bytes::Bytes;
-use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
+use fencepost_bucket::envelope::{Decoder, Encoder, Stored};
+use fencepost_bucket::{Condition, Race, Store, Version};
 use fencepost_core::{Error, Result, Timestamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::room::{Room, Taken};
@@ -20,6 +20,11 @@ const ROOM_WAIT_MAX: Duration = Duration::from_secs(4);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stamped<T> {
     pub value: T,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stamp {
     /// By the writer's clock. It only paces writes.
     written: Timestamp,
     /// A version is a hash of the bytes, and a put recognises itself by them. So no two writes
@@ -27,31 +32,49 @@ pub struct Stamped<T> {
     nonce: u64,
 }
 
-impl<T: Stored> Stored for Stamped<T> {
+impl<T: Value> Stored for Stamped<T> {
     const KIND: [u8; 4] = T::KIND;
+    const EARLIER_KINDS: &[[u8; 4]] = T::EARLIER_KINDS;
+
+    fn encode(&self, to: &mut Encoder) {
+        T::encode(self, to);
+    }
+
+    fn decode(from: Decoder<'_>) -> Result<Self> {
+        T::decode(from)
+    }
 }
 
 impl<T> Stamped<T> {
+    fn now(value: T, store: &Store) -> Self {
+        Self { value, stamp: Stamp { written: store.host().now(), nonce: store.host().random() } }
+    }
+
     pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Stamped<U> {
-        Stamped { value: change(self.value), written: self.written, nonce: self.nonce }
+        Stamped { value: change(self.value), stamp: self.stamp }
     }
 }
 
 /// What a cell can hold.
-pub trait Value: Stored + Default + Clone + PartialEq {
+pub trait Value: Serialize + DeserializeOwned + Default + Clone + PartialEq {
+    /// See [`Stored::KIND`].
+    const KIND: [u8; 4];
+    /// See [`Stored::EARLIER_KINDS`].
+    const EARLIER_KINDS: &[[u8; 4]] = &[];
+
     /// The memory that a write of it takes, if that can be much.
     fn writing_bytes(&self) -> usize {
         0
     }
 
-    /// A value that an earlier format stored otherwise reads both forms here.
-    fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
-        Stamped::open(key, bytes)
+    /// See [`Stored::encode`].
+    fn encode(stamped: &Stamped<Self>, to: &mut Encoder) {
+        to.put(stamped);
     }
 
-    /// A value that has gained a field since its format was released writes it here, after the stamp.
-    fn seal_stamped(stamped: &Stamped<Self>) -> Bytes {
-        stamped.seal()
+    /// See [`Stored::decode`].
+    fn decode(from: Decoder<'_>) -> Result<Stamped<Self>> {
+        from.take()
     }
 }
 
@@ -81,7 +104,7 @@ impl<T: Value> Cell<T> {
             taken: None,
         };
         if let Some(found) = found {
-            cell.adopt(T::open_stamped(&cell.key, &found.bytes)?, found.version);
+            cell.adopt(Stamped::<T>::open(&cell.key, &found.bytes)?, found.version);
         }
         Ok(cell)
     }
@@ -89,11 +112,10 @@ impl<T: Value> Cell<T> {
     /// Stores `fresh` in the place of an object that was found damaged, unless another has done so.
     pub async fn mend(store: &Store, key: &str, fresh: T) -> Result<()> {
         let found = store.get(key).await?;
-        if let Some(damaged) = found.filter(|found| T::open_stamped(key, &found.bytes).is_err()) {
-            let host = store.host();
-            let stamped = Stamped { value: fresh, written: host.now(), nonce: host.random() };
-            let race =
-                store.put(key, T::seal_stamped(&stamped), Condition::Is(damaged.version)).await?;
+        if let Some(damaged) = found.filter(|found| Stamped::<T>::open(key, &found.bytes).is_err())
+        {
+            let stamped = Stamped::now(fresh, store);
+            let race = store.put(key, stamped.seal(), Condition::Is(damaged.version)).await?;
             if matches!(race, Race::Won(_)) {
                 return Ok(());
             }
@@ -158,20 +180,15 @@ impl<T: Value> Cell<T> {
             if value == self.value {
                 return Ok(Ok(result));
             }
-            let host = self.store.host().clone();
-            let stamped = Stamped { value, written: host.now(), nonce: host.random() };
-            match self
-                .store
-                .put(&self.key, T::seal_stamped(&stamped), self.condition.clone())
-                .await?
-            {
+            let stamped = Stamped::now(value, &self.store);
+            match self.store.put(&self.key, stamped.seal(), self.condition.clone()).await? {
                 Race::Won(version) => {
                     self.adopt(stamped, version);
                     turn.note_write(self.condition.clone());
                     return Ok(Ok(result));
                 }
                 Race::Lost(found) => {
-                    self.adopt(T::open_stamped(&self.key, &found.bytes)?, found.version);
+                    self.adopt(Stamped::<T>::open(&self.key, &found.bytes)?, found.version);
                 }
             }
         }
@@ -192,8 +209,9 @@ impl<T: Value> Cell<T> {
     }
 
     fn adopt(&mut self, stamped: Stamped<T>, version: Version) {
-        self.age =
-            Duration::from_micros(self.store.host().now().0.saturating_sub(stamped.written.0));
+        self.age = Duration::from_micros(
+            self.store.host().now().0.saturating_sub(stamped.stamp.written.0),
+        );
         self.seen_at = Instant::now();
         self.value = stamped.value;
         self.condition = Condition::Is(version);

@@ -5,14 +5,14 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use fencepost_bucket::{Listed, Store, Version};
+use fencepost_bucket::{Listed, Store, Version, envelope::Stored};
 use fencepost_core::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::packed::{NameLists, Packed};
-use crate::{cell::Value, record::Record, room::Room};
+use crate::{cell::Stamped, record::Record, room::Room};
 
 pub const FOLDER: &str = "consumers/";
 /// As many as the store runs in the background. 6,000 consumers then take 94 round trips.
@@ -122,7 +122,8 @@ impl Census {
         let reads = stream::iter(objects).map(move |object| async move {
             let _room = self.reads.take(object.size_bytes as usize).await;
             let (found, key) = (store.get_unhurried(&object.key).await?, &object.key);
-            let opened = found.map(|found| Record::open_stamped(key, &found.bytes)).transpose()?;
+            let opened =
+                found.map(|found| Stamped::<Record>::open(key, &found.bytes)).transpose()?;
             let record = opened.map(|stamped| stamped.value).unwrap_or_default();
             Ok((object, record.into_standing().map(Packed::from)))
         });

@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_bucket::Store;
 use fencepost_core::{Error, Lsn, Result, Shard, VolumeName};
 use fencepost_history::Periods;
 use futures::future::try_join_all;
@@ -38,11 +38,9 @@ struct Pass {
     oldest: Oldest,
 }
 
-impl Stored for Expiry {
+impl Value for Expiry {
     const KIND: [u8; 4] = *b"FPEX";
 }
-
-impl Value for Expiry {}
 
 impl Expiry {
     async fn read(store: &Store, shard: Shard) -> Result<Cell<Self>> {

@@ -2,7 +2,7 @@
 
 use std::num::{NonZeroU8, NonZeroU32};
 
-use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_bucket::Store;
 use fencepost_core::{Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -23,11 +23,9 @@ pub struct LanePlan {
     pub shunned: Vec<(String, Timestamp)>,
 }
 
-impl Stored for LanePlan {
+impl Value for LanePlan {
     const KIND: [u8; 4] = *b"FPPL";
 }
-
-impl Value for LanePlan {}
 
 impl LanePlan {
     /// Reads it. A store that has none has the default.

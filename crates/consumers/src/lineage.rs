@@ -9,7 +9,7 @@
 //! Each node replaces the witness when it starts. A tool that copies only what differs must then
 //! write the copy's witness again too.
 
-use fencepost_bucket::{Store, envelope::Stored};
+use fencepost_bucket::Store;
 use fencepost_core::{Error, Result, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -59,11 +59,9 @@ struct Record {
     unconfirmed: Option<CopyId>,
 }
 
-impl Stored for Record {
+impl Value for Record {
     const KIND: [u8; 4] = *b"FPLI";
 }
-
-impl Value for Record {}
 
 impl Record {
     fn copied(store: &Store) -> Self {

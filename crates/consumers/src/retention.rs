@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fencepost_bucket::{Store, envelope, envelope::Stored};
+use fencepost_bucket::Store;
+use fencepost_bucket::envelope::{Decoder, Encoder};
 use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
 use fencepost_history::{Horizon, Period, Periods};
 use fencepost_wire::encoding::Added;
@@ -18,45 +19,33 @@ use crate::{
 const KEY: &str = "retention";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Retention(Period, BTreeMap<String, Period>, #[serde(skip)] Erased);
+struct Retention(Period, BTreeMap<String, Period>, Erased);
 
 /// For each volume, the state before which its history is to go.
 pub type Erased = BTreeMap<VolumeName, Head>;
 
-impl Stored for Retention {
-    const KIND: [u8; 4] = *b"FPRE";
-}
-
-/// Release 0.5 ignores the erasures.
-#[derive(Serialize, Deserialize)]
-struct WithErasures(Stamped<Retention>, Added<Erased>);
-
-impl Stored for WithErasures {
-    const KIND: [u8; 4] = Retention::KIND;
-}
-
-/// Formats 1 to 4 have no prefixes.
-#[derive(Serialize, Deserialize)]
-struct Plain(Period);
-
-impl Stored for Plain {
-    const KIND: [u8; 4] = Retention::KIND;
-}
-
 impl Value for Retention {
-    fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
-        if envelope::version(key, bytes)? >= 5 {
-            let WithErasures(stamped, Added(erased)) = WithErasures::open(key, bytes)?;
-            return Ok(stamped.map(|Self(usual, by_prefix, _)| Self(usual, by_prefix, erased)));
+    const KIND: [u8; 4] = *b"FPRE";
+
+    fn encode(stamped: &Stamped<Self>, to: &mut Encoder) {
+        let Stamped { value: Self(usual, by_prefix, erased), stamp } = stamped;
+        match to.format {
+            ..=5 => to.put(&(usual, by_prefix, stamp, Added(erased))),
+            _ => to.put(stamped),
         }
-        Ok(Stamped::open(key, bytes)?
-            .map(|Plain(usual)| Self(usual, BTreeMap::new(), Erased::new())))
     }
 
-    fn seal_stamped(stamped: &Stamped<Self>) -> bytes::Bytes {
-        match &stamped.value.2 {
-            none if none.is_empty() => stamped.seal(),
-            erased => WithErasures(stamped.clone(), Added(erased.clone())).seal(),
+    fn decode(from: Decoder<'_>) -> Result<Stamped<Self>> {
+        match from.format {
+            ..=4 => from.take().map(|(usual, stamp)| Stamped {
+                value: Self(usual, BTreeMap::new(), Erased::new()),
+                stamp,
+            }),
+            5 => from.take().map(|(usual, by_prefix, stamp, Added(erased))| Stamped {
+                value: Self(usual, by_prefix, erased),
+                stamp,
+            }),
+            _ => from.take(),
         }
     }
 }

@@ -96,7 +96,9 @@ impl Compactor {
         let is_trimmed = |held: Holding| held.history.segments.iter().any(|it| it.trim.is_some());
         let is_due = |shard, it: &Sweeps| {
             it.due_at <= now
-                || (is_erasing && it.hurried_at <= now && self.holding(shard).is_some_and(is_trimmed))
+                || (is_erasing
+                    && it.hurried_at <= now
+                    && self.holding(shard).is_some_and(is_trimmed))
         };
         let due = self.sweeps.iter().filter(|(shard, it)| !it.is_running && is_due(**shard, it));
         for held in Vec::from_iter(due.filter_map(|(shard, _)| self.holding(*shard))) {

@@ -31,7 +31,8 @@ impl Reads {
 
     /// Once this succeeds, no replica in the volume's shard has a state that had expired before the call.
     pub async fn forget_erased(&self, volume: &VolumeName) -> Result<()> {
-        self.forget_in_shard(Locate { fresh: true, ..between(volume, Lsn::EMPTY, Lsn::EMPTY) }).await
+        self.forget_in_shard(Locate { fresh: true, ..between(volume, Lsn::EMPTY, Lsn::EMPTY) })
+            .await
     }
 
     async fn forget_in_shard(&self, locate: Locate) -> Result<()> {

@@ -74,7 +74,9 @@ pub async fn run(args: Args) -> Result<()> {
             "The bucket has no state of {volume} before LSN {}.",
             states[volume].lsn
         ));
-        for Pin { parent, at, .. } in patiently(is_late, async || remains.parents(volume).await).await? {
+        for Pin { parent, at, .. } in
+            patiently(is_late, async || remains.parents(volume).await).await?
+        {
             lines.push(format!("It is a fork, so {parent} keeps what it had at LSN {at}."));
         }
     }
@@ -118,7 +120,8 @@ async fn erase_in_nodes(
     roll: &Roll,
     is_late: impl Fn() -> bool,
 ) -> Result<()> {
-    let mut call = patiently(&is_late, async || RollCall::begin(store, states.keys()).await).await?;
+    let mut call =
+        patiently(&is_late, async || RollCall::begin(store, states.keys()).await).await?;
     let (began, mut told) = (Instant::now(), None);
     loop {
         let silent = patiently(&is_late, async || call.silent().await).await?;
@@ -237,9 +240,9 @@ async fn describe(store: &Store, states: &Erased, holder: &Holder) -> String {
                         states[volume].lsn
                     )
                 }
-                None => format!(
-                    "{volume} has its history from LSN {oldest} on, until a node drops it"
-                ),
+                None => {
+                    format!("{volume} has its history from LSN {oldest} on, until a node drops it")
+                }
             }
         }
         Holder::Pinned(volume, at) => {

@@ -7,14 +7,18 @@
 //! | 4 | size of the whole frame |
 //! | 4 | size of the block before compression |
 //! | rest | the block, as one Zstandard frame |
-//! | 17 | the label, if any |
+//! | 8 | the label: CRC-64/NVME of the object's key |
+//! | 1 | whether another frame must follow |
 //! | 8 | CRC-64/NVME of all before it |
 //!
 //! The *label* says which object a frame was written for, since another object's frames have sound
-//! checksums too. It is a skippable frame to Zstandard, so releases before 0.6 pass over it.
+//! checksums too. Before format 6 it is optional, and has the header of a skippable Zstandard frame
+//! before it. A frame that is copied to another object keeps its version.
 
 use bytes::{Buf, BufMut, Bytes};
-use fencepost_bucket::envelope::{FORMAT_VERSION, check_version, checksum, written_format};
+use fencepost_bucket::envelope::{
+    FORMAT_VERSION, accept_version, checksum, raise_written_format, written_format,
+};
 use fencepost_core::{Result, VolumeName};
 use serde::Serialize;
 
@@ -22,9 +26,10 @@ use super::{Extent, ObjectId, zstandard};
 
 pub const HEADER_BYTES: usize = 11;
 const CHECKSUM_BYTES: usize = 8;
-const LABEL_BYTES: usize = 17;
+/// With the byte after it.
+const LABEL_BYTES: usize = 9;
 /// The magic number of a skippable frame, and the size of what follows it.
-const LABEL_START: [u8; 8] = [0x50, 0x2A, 0x4D, 0x18, 9, 0, 0, 0];
+const SKIPPABLE: [u8; 8] = [0x50, 0x2A, 0x4D, 0x18, 9, 0, 0, 0];
 
 /// The content of one frame.
 pub trait Block: Sized + Send + Sync + 'static {
@@ -67,7 +72,8 @@ impl Owner {
     }
 }
 
-/// Frames a block: `fields` in postcard, then the `data` whose lengths they give.
+/// Frames a block: `fields` in postcard, then the `data` whose lengths they give. It has no label
+/// until [`append`] puts it into an object.
 pub fn seal<'a, B: Block>(
     fields: &impl Serialize,
     data: impl IntoIterator<Item = &'a [u8]>,
@@ -75,13 +81,16 @@ pub fn seal<'a, B: Block>(
     let mut plain = postcard::to_stdvec(fields).expect("blocks have no unsized sequences");
     data.into_iter().for_each(|bytes| plain.extend_from_slice(bytes));
     let packed = zstandard::compress(&plain);
-    let len = HEADER_BYTES + packed.len() + CHECKSUM_BYTES;
+    let version = written_format();
+    let blank_label = if version >= 6 { LABEL_BYTES } else { 0 };
+    let len = HEADER_BYTES + packed.len() + blank_label + CHECKSUM_BYTES;
     let mut frame = Vec::with_capacity(len);
     frame.put_u8(B::KIND);
-    frame.put_u16_le(written_format());
+    frame.put_u16_le(version);
     frame.put_u32_le(len as u32);
     frame.put_u32_le(plain.len() as u32);
     frame.put_slice(&packed);
+    frame.put_bytes(0, blank_label);
     frame.put_u64_le(checksum(&frame));
     frame.into()
 }
@@ -91,7 +100,8 @@ pub fn seal<'a, B: Block>(
 pub fn append(bytes: &mut Vec<u8>, frame: &[u8], object: ObjectId, is_followed: bool) -> Extent {
     let start = bytes.len();
     bytes.put_slice(unlabelled(frame));
-    bytes.put_slice(&name(object));
+    bytes.put_slice(before_label(frame));
+    bytes.put_slice(&label(object));
     bytes.put_u8(is_followed.into());
     let len = (bytes.len() - start + CHECKSUM_BYTES) as u32;
     (&mut bytes[start + 3..]).put_u32_le(len);
@@ -101,18 +111,28 @@ pub fn append(bytes: &mut Vec<u8>, frame: &[u8], object: ObjectId, is_followed: 
 
 /// How many bytes [`append`] adds.
 pub fn stored_size(frame: &[u8]) -> usize {
-    unlabelled(frame).len() + LABEL_BYTES + CHECKSUM_BYTES
+    unlabelled(frame).len() + before_label(frame).len() + LABEL_BYTES + CHECKSUM_BYTES
 }
 
 /// A frame without its label and its checksum.
 fn unlabelled(frame: &[u8]) -> &[u8] {
     let covered = &frame[..frame.len() - CHECKSUM_BYTES];
-    &covered[..covered.len() - zstandard::after_frame(&covered[HEADER_BYTES..]).len()]
+    match version(frame) {
+        ..=5 => &covered[..covered.len() - zstandard::after_frame(&covered[HEADER_BYTES..]).len()],
+        _ => &covered[..HEADER_BYTES.max(covered.len() - LABEL_BYTES)],
+    }
 }
 
-/// A label without its last byte.
-fn name(object: ObjectId) -> Vec<u8> {
-    [LABEL_START, checksum(object.key().as_bytes()).to_le_bytes()].concat()
+fn before_label(frame: &[u8]) -> &'static [u8] {
+    if version(frame) <= 5 { &SKIPPABLE } else { &[] }
+}
+
+fn label(object: ObjectId) -> [u8; 8] {
+    checksum(object.key().as_bytes()).to_le_bytes()
+}
+
+fn version(frame: &[u8]) -> u16 {
+    (&frame[1..]).get_u16_le()
 }
 
 /// The size that the frame at the start of `bytes` says it has.
@@ -134,10 +154,17 @@ fn inspect(object: ObjectId, bytes: &[u8]) -> Result<(usize, bool)> {
     if checksum(covered) != sum.get_u64_le() {
         return Err(object.damaged("a block's checksum is wrong"));
     }
-    match zstandard::after_frame(&covered[HEADER_BYTES..]).split_last() {
-        None => Ok((frame.len(), false)),
-        Some((is_followed, found)) if found == name(object) => Ok((frame.len(), *is_followed != 0)),
-        Some(_) => Err(object.damaged("it has the bytes of another object")),
+    match version(frame) {
+        known @ ..=FORMAT_VERSION => raise_written_format(known),
+        later => accept_version(&object.key(), later)?,
+    }
+    let trailer = &covered[unlabelled(frame).len()..];
+    match trailer.strip_prefix(before_label(frame)).and_then(<[u8]>::split_last) {
+        None if trailer.is_empty() && version(frame) <= 5 => Ok((frame.len(), false)),
+        Some((&is_followed, found)) if found == label(object) => {
+            Ok((frame.len(), is_followed != 0))
+        }
+        _ => Err(object.damaged("it has the bytes of another object")),
     }
 }
 
@@ -155,12 +182,9 @@ pub fn check_all(object: ObjectId, mut bytes: &[u8]) -> Result<()> {
 /// Reads the frame that was stored at `at`.
 pub fn open<B: Block>(at: Extent, bytes: &[u8]) -> Result<B> {
     let len = check(at.object, bytes)?;
-    let (mut header, packed) = bytes[..len - CHECKSUM_BYTES].split_at(HEADER_BYTES);
-    let (kind, version) = (header.get_u8(), header.get_u16_le());
-    if version > FORMAT_VERSION {
-        check_version(&at.object.key(), version)?;
-    }
-    header.advance(4);
+    let (mut header, packed) = unlabelled(&bytes[..len]).split_at(HEADER_BYTES);
+    let kind = header.get_u8();
+    header.advance(6);
     let plain_len = header.get_u32_le() as usize;
     let plain = Bytes::from(zstandard::decompress(packed).map_err(|e| at.object.damaged(e))?);
     if len != bytes.len() || plain_len != plain.len() {

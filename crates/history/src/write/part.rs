@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use bytes::Bytes;
+use fencepost_bucket::envelope::written_format;
 use fencepost_core::{Result, Timestamp, VolumeName};
 use fencepost_wire::segments::{Index, Segment, Trim};
 
@@ -24,7 +25,8 @@ pub struct PartWriter {
 
 enum Body {
     Frame(Bytes),
-    /// A merge by release 0.5 copies a large block of the log unread, and would take its label along.
+    /// Only in format 5. A merge by release 0.6 copies a large block of the log unread, and would take
+    /// its label along.
     Unlabelled(Bytes),
     Elsewhere(Elsewhere),
 }
@@ -74,7 +76,8 @@ impl PartWriter {
     pub fn block(&mut self, section: Section, volume: &VolumeName, (about, frame): (About, Bytes)) {
         let is_copied =
             section == Section::Log && about.weight_bytes as usize >= self.tuning.block_bytes;
-        let body = if is_copied { Body::Unlabelled(frame) } else { Body::Frame(frame) };
+        let needs_no_label = is_copied && written_format() <= 5;
+        let body = if needs_no_label { Body::Unlabelled(frame) } else { Body::Frame(frame) };
         self.push(section, volume, (about, body));
     }
 

@@ -7,7 +7,7 @@ use fencepost_bucket::Pace;
 use fencepost_core::{Commit, Result, Shard, Tenure, VolumeCommit, VolumeName};
 use fencepost_wire::segments::Change;
 
-use crate::format::{Extent, Layout, QuarantineBlock, Role, frame};
+use crate::format::{Layout, QuarantineBlock, Role, frame};
 use crate::{Edit, History, ShardHistory};
 
 impl History {
@@ -28,11 +28,14 @@ impl History {
             };
             let block: Vec<_> = commits.iter().take_while(has_room).cloned().collect();
             commits = &commits[block.len()..];
-            let seal = move || frame::seal::<QuarantineBlock>(&block, []);
-            let bytes = self.store().host().compute(seal).await;
             let object = self.new_object(shard, tenure, Role::Quarantine);
-            blocks.push(Extent::start_of(object).next(bytes.len() as u32));
-            self.put(object, bytes, Pace::default()).await?;
+            let seal = move || {
+                let (frame, mut bytes) = (frame::seal::<QuarantineBlock>(&block, []), Vec::new());
+                (frame::append(&mut bytes, &frame, object, false), bytes)
+            };
+            let (extent, bytes) = self.store().host().compute(seal).await;
+            blocks.push(extent);
+            self.put(object, bytes.into(), Pace::default()).await?;
         }
         Ok(Edit { change: Change::Quarantine(blocks), garbage: Vec::new() })
     }

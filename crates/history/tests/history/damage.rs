@@ -253,11 +253,12 @@ async fn an_upload_of_0_5_with_the_bytes_of_another_gives_no_wrong_page() {
     assert_no_wrong_page(&world, &world.cold(), 0).await;
 }
 
-/// An object's first frame as before 0.6, with no label, which takes 17 bytes before the checksum's 8.
+/// An object's first frame as before 0.6, with no label, which takes 9 bytes before the checksum's 8.
 fn unlabelled(object: &[u8]) -> Bytes {
     let size = u32::from_le_bytes(object[3..7].try_into().unwrap());
-    let mut frame = object[..size as usize - 25].to_vec();
-    frame[3..7].copy_from_slice(&(size - 17).to_le_bytes());
+    let mut frame = object[..size as usize - 17].to_vec();
+    frame[1] = 5;
+    frame[3..7].copy_from_slice(&(size - 9).to_le_bytes());
     frame.extend(checksum(&frame).to_le_bytes());
     frame.into()
 }
@@ -273,25 +274,4 @@ impl World {
         replace(self, &key, Some(frame)).await;
         self.accept(0, Changes::Bulk(bulk.into()), &[write], Resize::Fit);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_block_that_release_0_5_merges_unread_is_sound_in_any_object() {
-    let mut world = World::new(8, 1, Tuning { fanout: 2, ..Tuning::default() });
-    let mut first_logs = Vec::new();
-    for _ in 0..2 {
-        for page in 0..20 {
-            let write = noise(&mut world, page);
-            world.commit(0, vec![write], Resize::Fit);
-        }
-        world.compact().await;
-        let [key] = world.keys().await.try_into().unwrap();
-        let mut rest = world.store.get(&key).await.unwrap().unwrap().bytes;
-        let mut frames = std::iter::repeat_with(|| {
-            rest.split_to(u32::from_le_bytes(rest[3..7].try_into().unwrap()) as usize)
-        });
-        first_logs.extend(frames.find(|frame| frame[0] == b'L'));
-    }
-    assert!(first_logs[0] == first_logs[1]);
-    world.assert_verifies().await;
 }

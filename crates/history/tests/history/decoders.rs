@@ -23,7 +23,7 @@ async fn real_blocks() -> Vec<Vec<u8>> {
         let mut rest = world.store.get(&key).await.unwrap().unwrap().bytes;
         while let Some(&[_, _, _, a, b, c, d]) = rest.first_chunk() {
             let frame = rest.split_to(u32::from_le_bytes([a, b, c, d]) as usize);
-            blocks.push(zstd::decode_all(&frame[11..frame.len() - 8]).unwrap());
+            blocks.push(zstd::decode_all(&frame[11..frame.len() - 17]).unwrap());
         }
     }
     blocks

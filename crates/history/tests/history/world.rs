@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use fencepost_bucket::envelope::{FORMAT_VERSION, raise_written_format};
 use fencepost_bucket::{Store, VirtualHost};
 use fencepost_core::{
     Changes, Fork, Lsn, PAGE_BYTES, Page, PageNo, Patch, Proposal, Resize, Result, Shard, Tenure,
@@ -39,6 +40,12 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, volume_count: usize, tuning: Tuning) -> Self {
+        Self::with_format(FORMAT_VERSION, seed, volume_count, tuning)
+    }
+
+    /// The whole process then writes at least that format.
+    pub fn with_format(format: u16, seed: u64, volume_count: usize, tuning: Tuning) -> Self {
+        raise_written_format(format);
         let latency_ms = ROUND_TRIP.as_millis() as u64;
         let bucket = Arc::new(SlowBucket::new(latency_ms..latency_ms + 1));
         let store = Store::new(bucket.clone(), Arc::new(VirtualHost::new(!seed)));

@@ -13,6 +13,7 @@ from unittest.mock import patch
 
 import pyarrow.parquet as pq
 import pytest
+from selling import Selling
 
 import fencepost
 
@@ -21,9 +22,9 @@ RELEASE = HERE.parents[3] / ".tools/release-0.6"
 OLD = RELEASE / "fencepost"
 TILLS = """
 import sys, time
-from selling import Selling
+from selling import Access, Selling
 
-with Selling(sys.argv[1:]) as selling:
+with Selling(sys.argv[3:], Access(*sys.argv[1:3])) as selling:
     for step in sys.stdin:
         while selling.ready != selling.urls:
             time.sleep(0.2)
@@ -34,13 +35,14 @@ pytestmark = pytest.mark.skipif(not OLD.exists(), reason="needs scripts/build-la
 
 
 @contextmanager
-def old_tills(urls):
+def old_tills(cluster):
     """Gives a function that waits for a new sale of each till. No sale may fail, or be lost."""
     env = {
         "PYTHONPATH": f"{RELEASE}/python:{HERE}",
         "FENCEPOST_EXTENSION": f"{RELEASE}/libfencepost_sqlite.so",
     }
-    command, pipe = [sys.executable, "-u", "-c", TILLS, *urls], subprocess.PIPE
+    access = cluster.env["FENCEPOST_TOKEN"], cluster.env["FENCEPOST_CA_FILE"]
+    command, pipe = [sys.executable, "-u", "-c", TILLS, *access, *cluster.urls], subprocess.PIPE
     with subprocess.Popen(command, env=env, stdin=pipe, stdout=pipe, text=True) as tills:
 
         def await_sales(step):
@@ -65,20 +67,109 @@ def replace(node, binary):
     node.start()
 
 
-def test_no_sale_of_its_clients_fails_in_the_upgrade_or_on_the_way_back(start_cluster, binary):
-    node_args = ["--drain", "1s", "--min-lanes", "2"]
+def contents(cluster):
+    """Leaves out what a node writes to try the store."""
+    keys = [key for key in cluster.keys("") if not key.startswith("probes/")]
+    return {key: cluster.s3("GET", key) for key in keys}
+
+
+def formats(cluster):
+    """Those of the identity and the first manifest."""
+    return [cluster.s3("GET", key)[4] for key in ("identity", "lanes/00/manifest")]
+
+
+def test_no_sale_of_its_clients_fails_in_the_upgrade_or_on_the_way_back(
+    start_cluster, eventually, binary
+):
+    node_args = ["--drain", "1s", "--min-lanes", "2", "--guard"]
     cluster = start_cluster(latency="20-80", node_args=node_args, release=OLD)
-    with old_tills(cluster.urls) as await_sales:
+    authority = cluster.folder / "ca.pem"
+    authority.write_text(run(cluster, OLD, "token", "--ca"))
+    token = run(cluster, OLD, "token", "--all", "--write").strip()
+    cluster.env |= {"FENCEPOST_CA_FILE": str(authority), "FENCEPOST_TOKEN": token}
+    for node in cluster.nodes:
+        node.url = node.url.replace("http:", "https:")
+
+    with old_tills(cluster) as await_sales:
         for version, release in [("0.7.", binary), ("0.6.", OLD), ("0.7.", binary)]:
             assert version not in cluster.run("upgrade")
             for node in cluster.nodes:
                 replace(node, release)
                 await_sales(f"{node.log.stem} to {version}")
             assert cluster.run("upgrade").count(version) == len(cluster.nodes)
+            run(cluster, OLD, "verify")
+        assert formats(cluster) == [5, 5]
+        cluster.run("upgrade", "--finish")
+        eventually(lambda: formats(cluster) == [6, 6])
+        await_sales("finish")
     for node in cluster.nodes:
         node.stop()
-    for release in OLD, binary:
-        run(cluster, release, "verify")
+    cluster.run("verify")
+
+
+def test_it_reads_every_setting_that_this_release_stores_before_the_finish_and_none_after(
+    start_cluster, binary
+):
+    cluster = start_cluster(nodes=1, release=OLD)
+    [node], backup = cluster.nodes, ["backup", "--to", "s3://test/vault"]
+    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
+    with pytest.raises(AssertionError, match=f"cannot read format 6: 127.0.0.1:{node.port};"):
+        cluster.run("upgrade", "--finish")
+    replace(node, binary)
+    cluster.run("retention", "90d")
+    cluster.run("lanes", "--min-lanes", "2")
+    cluster.run(*backup)
+    cluster.env["FENCEPOST_TOKEN"] = cluster.run("token", "--all", "--write").strip()
+    cluster.run("token", "--rotate", "--overlap", "30d")
+    replace(node, OLD)
+    run(cluster, OLD, "sql", "shop", "INSERT INTO sales VALUES (1)")
+    assert "90d" in run(cluster, OLD, "retention")
+    run(cluster, OLD, *backup)
+
+    replace(node, binary)
+    cluster.run("upgrade", "--finish")
+    cluster.run(*backup)
+    node.stop()
+    before = contents(cluster)
+    recover = ["recover", "--from", "s3://test/vault", "--store", "s3://test/new"]
+    for command in ["retention", "off"], ["token", "--all"], ["erase", "shop"], backup, recover:
+        with pytest.raises(AssertionError, match=r"has format version 6.*upgrade Fencepost"):
+            run(cluster, OLD, *command)
+    node.binary = OLD
+    with pytest.raises(pytest.fail.Exception, match=r"has format version 6.*upgrade Fencepost"):
+        node.start()
+    assert contents(cluster) == before
+    cluster.run(*recover)
+    cluster.run("verify", "--store", "s3://test/new")
+
+
+def test_no_sale_is_lost_in_a_finish_under_faults_and_no_manifest_goes_back(
+    start_cluster, eventually, binary
+):
+    cluster = start_cluster(nodes=1, latency="20-80", release=OLD)
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="late"):
+        cluster.add_node()
+    first, late = cluster.nodes
+    with Selling(cluster.urls, kinds=["pages"]) as selling:
+        # The lane ends up on the node that is replaced first.
+        for node in first, late:
+            replace(node, binary)
+        unseen = {"kind": "outage", "client": "late", "path": "identity"}
+        cluster.set_store_faults(unseen, {"kind": "lose_reply", "share": 0.1})
+        command = [binary, "upgrade", "--finish", "--store", cluster.store_url]
+        eventually(lambda: subprocess.run(command, env=cluster.env).returncode == 0)
+        selling.await_sales("finish")
+        cluster.set_store_faults(unseen)
+        eventually(lambda: formats(cluster) == [6, 6])
+        # Its successor has never read the new identity.
+        first.kill()
+        selling.await_sales("takeover")
+        assert formats(cluster) == [6, 6]
+        cluster.set_store_faults()
+        first.start()
+    for node in cluster.nodes:
+        node.stop()
+    cluster.run("verify")
 
 
 def test_its_node_takes_the_baton_of_a_rollback_that_this_release_has_refused(
@@ -147,7 +238,7 @@ def test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another(
     key, twin = (key for key in cluster.keys("shards/") if ".upload" in key)
     sound = cluster.s3("GET", key)
     cluster.s3("PUT", key, cluster.s3("GET", twin))
-    with pytest.raises(AssertionError, match=f"{key} is damaged: the upload has other writes"):
+    with pytest.raises(AssertionError, match=f"{key} is damaged: it has the bytes of another"):
         run(cluster, binary, *backup)
     cluster.s3("PUT", key, sound)
     run(cluster, binary, *backup)
@@ -168,7 +259,7 @@ def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
         client.commit("shop", 1, [fencepost.Write(1, b"c" * 4096)])
     node.stop()
     cluster.s3("PUT", key, twin.s3("GET", other))
-    with pytest.raises(AssertionError, match="does not fit its history"):
+    with pytest.raises(AssertionError, match=f"{key} is damaged: it has the bytes of another"):
         run(cluster, binary, "backup", "--to", "s3://test/vault")
 
 
@@ -200,7 +291,6 @@ def test_erase_waits_for_the_upgrade_and_a_crashed_node_of_its_is_named_as_gone_
     [node] = cluster.nodes
     cluster.run("sql", "shop", "CREATE TABLE sales(id)")
     node.kill()
-    node.start()
     for release, gone, cause in [
         (binary, [], "nothing was erased.*release 0.6"),
         (None, ["--gone", node.url], "nodes go on"),
@@ -215,7 +305,7 @@ def test_erase_waits_for_the_upgrade_and_a_crashed_node_of_its_is_named_as_gone_
 
 
 def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_cluster, binary):
-    cluster, same_shard = start_cluster(nodes=1), "n7"
+    cluster, same_shard = start_cluster(nodes=1, release=OLD), "n7"
     [node], env = cluster.nodes, cluster.env | {"FENCEPOST_STORE": cluster.store_url}
 
     def sell_until_expired(volume, lsn):
@@ -231,6 +321,7 @@ def test_an_erased_sale_learns_its_outcome_after_its_pass_of_retention(start_clu
     for sql in "CREATE TABLE sales(id)", sale, "DELETE FROM sales":
         cluster.run("sql", "shop", sql)
     node.stop()
+    node.binary = binary
     with subprocess.Popen([binary, "erase", "shop"], env=env, stderr=subprocess.PIPE) as erase:
         assert erase.stderr.readline().startswith(b"Waiting")
         erase.kill()

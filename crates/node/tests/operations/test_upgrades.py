@@ -8,7 +8,7 @@ from urllib.error import HTTPError
 import pytest
 from selling import Access, Selling
 
-FORMAT = 5
+FORMAT = 6
 NOVELTY = "a novelty from "
 
 

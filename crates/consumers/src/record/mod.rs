@@ -1,12 +1,12 @@
 //! What the bucket holds for one consumer, and the changes to it. No I/O.
 
+mod earlier;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
-use bytes::Bytes;
-use fencepost_bucket::envelope::Stored;
+use fencepost_bucket::envelope::{Decoder, Encoder};
 use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, Timestamp, VolumeName};
-use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 
 use crate::cell::{Stamped, Value};
@@ -44,11 +44,8 @@ pub struct Record {
     prefixes: BTreeSet<String>,
     /// The last copying of the store after which an operator has let this consumer go on.
     pub confirmed: Option<CopyId>,
-    /// Stored apart: see [`RecordWithSnapshots`].
-    #[serde(skip)]
     snapshots: FixedSnapshots,
-    /// How many of a topic's partitions its sinks spread the volumes over. Stored apart too.
-    #[serde(skip)]
+    /// How many of a topic's partitions its sinks spread the volumes over.
     pub partitions: Option<NonZeroU32>,
 }
 
@@ -241,108 +238,27 @@ fn too_many_prefixes() -> Error {
     Error::TooLarge(format!("a consumer follows at most {PREFIXES_MAX} prefixes"))
 }
 
-impl Stored for Record {
-    const KIND: [u8; 4] = *b"FPCP";
-}
-
-/// A node of 0.5 reads only the first part, and drops the others when it saves. One of 0.6 drops
-/// the third.
-#[derive(Serialize, Deserialize)]
-struct RecordWithSnapshots(Stamped<Record>, Added<FixedSnapshots>, Added<Option<NonZeroU32>>);
-
-impl Stored for RecordWithSnapshots {
-    const KIND: [u8; 4] = Record::KIND;
-}
-
-/// A consumer of format 4. Its next save replaces it.
-#[derive(Serialize, Deserialize)]
-struct PrefixlessRecord {
-    older: UnsignedRecord,
-    writer: Option<String>,
-}
-
-impl Stored for PrefixlessRecord {
-    const KIND: [u8; 4] = *b"FPCN";
-}
-
-/// A consumer of format 3. Its next save replaces it.
-#[derive(Serialize, Deserialize)]
-struct UnsignedRecord {
-    older: GaplessRecord,
-    gaps: Vec<Gap>,
-}
-
-impl Stored for UnsignedRecord {
-    const KIND: [u8; 4] = *b"FPCG";
-}
-
-/// A consumer of format 2. Its next save replaces it.
-#[derive(Serialize, Deserialize)]
-struct GaplessRecord {
-    removals: u64,
-    cursors: CheckedCursors,
-    has_begun: bool,
-    workers: Workers,
-}
-
-impl Stored for GaplessRecord {
-    const KIND: [u8; 4] = *b"FPCW";
-}
-
-/// A consumer of format 1. Its next save replaces it.
-#[derive(Serialize, Deserialize)]
-struct BareRecord {
-    removals: u64,
-    cursors: Cursors,
-}
-
-impl Stored for BareRecord {
-    const KIND: [u8; 4] = *b"FPCO";
-}
-
 impl Value for Record {
+    const KIND: [u8; 4] = *b"FPCP";
+    const EARLIER_KINDS: &[[u8; 4]] = &earlier::KINDS;
+
     fn writing_bytes(&self) -> usize {
         let entries = self.cursors.len() + self.snapshots.lsns.len() + self.prefixes.len();
         let gaps = self.gaps.iter().map(|gap| ENTRY_BYTES + 3 * gap.reason.len());
         entries * ENTRY_BYTES + gaps.sum::<usize>()
     }
 
-    fn seal_stamped(stamped: &Stamped<Self>) -> Bytes {
-        let Self { snapshots, partitions, .. } = &stamped.value;
-        if *snapshots == FixedSnapshots::default() && partitions.is_none() {
-            return stamped.seal();
+    fn encode(stamped: &Stamped<Self>, to: &mut Encoder) {
+        match to.format {
+            ..=5 => earlier::encode(stamped, to),
+            _ => to.put(stamped),
         }
-        RecordWithSnapshots(stamped.clone(), Added(snapshots.clone()), Added(*partitions)).seal()
     }
 
-    fn open_stamped(key: &str, bytes: &[u8]) -> Result<Stamped<Self>> {
-        let upgrade = |GaplessRecord { removals, cursors, has_begun, workers }| Self {
-            removals,
-            cursors,
-            has_begun,
-            workers,
-            ..Self::default()
-        };
-        let with_gaps = |UnsignedRecord { older, gaps }| Self { gaps, ..upgrade(older) };
-        if bytes.starts_with(&PrefixlessRecord::KIND) {
-            let upgrade = |PrefixlessRecord { older, writer }| Self { writer, ..with_gaps(older) };
-            return Ok(Stamped::open(key, bytes)?.map(upgrade));
+    fn decode(from: Decoder<'_>) -> Result<Stamped<Self>> {
+        match from.format {
+            ..=5 => earlier::decode(from),
+            _ => from.take(),
         }
-        if bytes.starts_with(&UnsignedRecord::KIND) {
-            return Ok(Stamped::open(key, bytes)?.map(with_gaps));
-        }
-        if bytes.starts_with(&GaplessRecord::KIND) {
-            return Ok(Stamped::open(key, bytes)?.map(upgrade));
-        }
-        if !bytes.starts_with(&BareRecord::KIND) {
-            let RecordWithSnapshots(stamped, Added(snapshots), Added(partitions)) =
-                Stored::open(key, bytes)?;
-            return Ok(stamped.map(|record| Self { snapshots, partitions, ..record }));
-        }
-        Ok(Stamped::open(key, bytes)?.map(|BareRecord { removals, cursors }| Self {
-            removals,
-            cursors: cursors.into_iter().map(|(volume, lsn)| (volume, lsn.into())).collect(),
-            ..Self::default()
-        }))
     }
 }
