@@ -74,24 +74,18 @@ impl Identity {
         Self::change(store, |_| ()).await.map(drop)
     }
 
-    /// Has releases before 0.5 refuse a store whose nodes are later ones. Their commands look only
-    /// at the identity, and would report success for changes that the nodes now read otherwise.
-    ///
-    /// The object at `nodes_write` shows the nodes' release. [`Error::Invalid`] means that they are
-    /// still old ones, for which this process must write nothing.
-    pub async fn shut_out_old_releases(store: &Store, nodes_write: &str) -> Result<()> {
-        if !is_of_older_release(store, KEY).await? {
-            return Ok(());
-        }
-        if is_of_older_release(store, nodes_write).await? {
-            return Err(Error::Invalid(
-                "nothing was changed, as this cluster's nodes are of release 0.4 or earlier, and \
-                 cannot read what this command writes; use the `fencepost` of their release, or \
+    /// Refuses a store whose nodes may be of a release before 0.5, which could not read what this
+    /// process writes.
+    pub async fn refuse_old_store(store: &Store) -> Result<()> {
+        match is_of_older_release(store).await? {
+            true => Err(Error::Invalid(
+                "nothing was changed, as this cluster's nodes may be of release 0.4 or earlier, and \
+                 could not read what this command writes; use the `fencepost` of their release, or \
                  upgrade them first"
                     .into(),
-            ));
+            )),
+            false => Ok(()),
         }
-        Self::change(store, |_| ()).await.map(drop)
     }
 
     /// Like [`Identity::load`], but it is damage if a prefix with data has none. A new one would
@@ -107,9 +101,15 @@ impl Identity {
     }
 
     /// Reads the identity, or sets the prefix up. Many nodes may do so at once.
+    ///
+    /// An identity in a format that this release cannot write is stored anew, so that the commands
+    /// of its release refuse the store from now on.
     pub async fn establish(store: &Store) -> Result<Self> {
         if let Some(identity) = Self::find(store).await? {
-            return Ok(identity);
+            return match is_of_older_release(store).await? {
+                true => Self::change(store, |_| ()).await,
+                false => Ok(identity),
+            };
         }
         let random = || store.host().random();
         let fresh = Self {
@@ -145,10 +145,10 @@ pub async fn any_data(store: &Store) -> Result<Option<String>> {
     Ok(lanes.into_iter().chain(shards).find(|object| object.size_bytes > 0).map(|it| it.key))
 }
 
-/// Whether the object is missing, or in a format older than any that this release writes.
-async fn is_of_older_release(store: &Store, key: &str) -> Result<bool> {
-    let Some(object) = store.get(key).await? else { return Ok(true) };
-    Ok(Envelope::of(key, &object.bytes)?.version < WRITTEN_MIN)
+/// Whether the identity is in a format older than any that this release writes.
+async fn is_of_older_release(store: &Store) -> Result<bool> {
+    let Some(object) = store.get(KEY).await? else { return Ok(false) };
+    Ok(Envelope::of(KEY, &object.bytes)?.version < WRITTEN_MIN)
 }
 
 /// Sees that no later release has written the identity, or the object at `key`.

@@ -20,10 +20,6 @@ impl Versions {
     /// This release's. A release that raises `newest` goes on speaking the version before, so that
     /// nodes can be upgraded one at a time.
     pub const SPOKEN: Self = Self { oldest: 6, newest: 7 + cfg!(feature = "next-release") as u32 };
-    /// The first in which nodes tell a sequencer their time.
-    pub const SECOND_CLOCKS: u32 = 6;
-    /// The first in which nodes tell of their uploads, and are told of passes of retention.
-    pub const SWEEPS: u32 = 6;
 
     /// Reads the text.
     pub fn parse(text: &str) -> Option<Self> {

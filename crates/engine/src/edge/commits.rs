@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Transactions;
 use crate::deadline::{in_time, out_of_time, unexpected};
 use crate::lanes::UPLOAD_NOTICE_GAP;
-use crate::transport::{Order, ToLane, Versions};
+use crate::transport::{Order, ToLane};
 
 impl Transactions {
     pub async fn commit(self: &Arc<Self>, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
@@ -69,8 +69,7 @@ impl Transactions {
     async fn keep_from_sweeps(&self, shard: Shard, nonce: u64) -> Infallible {
         loop {
             sleep(UPLOAD_NOTICE_GAP).await;
-            let link = self.routes.link_now(shard);
-            if let Some(link) = link.filter(|it| it.report().versions.allow(Versions::SWEEPS)) {
+            if let Some(link) = self.routes.link_now(shard) {
                 link.send(ToLane::Order(Order::Spare(shard, nonce)));
             }
         }

@@ -20,7 +20,7 @@ use super::leftovers::sweep_lanes;
 use super::pacers::Pacers;
 use super::sweeps::Sweeps;
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
-use crate::transport::{FromLane, Order, Versions};
+use crate::transport::{FromLane, Order};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Some stores allow one write a second to a key. Only moves and takeovers write sooner.
@@ -318,7 +318,7 @@ impl Compactor {
         for shard in mem::take(&mut self.trimmed) {
             drop(self.lane.with(|core| core.sequencer.forget_compacted(shard)));
             let news = FromLane::Trimmed(shard);
-            self.lane.with(|core| core.roster.broadcast_from(Versions::SWEEPS, &news));
+            self.lane.with(|core| core.roster.broadcast(&news));
             self.sweep_soon(shard);
         }
         self.start_due_sweeps();

@@ -100,16 +100,6 @@ impl Roster {
         self.links.values_mut().for_each(|linked| linked.send(message.clone()));
     }
 
-    /// The same for a message that only nodes of this version understand.
-    pub fn broadcast_from(&mut self, version: u32, message: &FromLane) {
-        let able = self.links.values_mut().filter(|linked| linked.hello.versions.allow(version));
-        able.for_each(|linked| linked.send(message.clone()));
-    }
-
-    pub fn all_speak(&self, version: u32) -> bool {
-        self.links.values().all(|linked| linked.hello.versions.allow(version))
-    }
-
     /// Sends a report that changes no route: at once to the nodes that act on it, and to the others
     /// with their next packet. Only the planner needs all of it.
     pub fn circulate(&mut self, report: Arc<Report>) {

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::compactor::Compactor;
 use super::jobs::{Done, Holding};
-use crate::{env::Env, transport::Versions};
+use crate::env::Env;
 
 /// How often a node tells the sequencer that an upload goes on.
 pub const UPLOAD_NOTICE_GAP: Duration = Duration::from_secs(5);
@@ -127,12 +127,7 @@ impl Compactor {
     /// The suspects that no history will ever name, unless the present one does.
     fn fence_suspects(&self, shard: Shard) -> BTreeSet<ObjectId> {
         let jobs = [self.flush.as_ref().map(|flush| flush.began), self.jobs.merge_began(shard)];
-        // An older node sends no notices, and its long import must not fail for that.
-        let fence_upload = |nonce| {
-            self.lane.with(|core| {
-                core.roster.all_speak(Versions::SWEEPS) && core.sequencer.fence_upload(shard, nonce)
-            })
-        };
+        let fence_upload = |nonce| self.lane.with(|core| core.sequencer.fence_upload(shard, nonce));
         let fence = |(object, since): &(&ObjectId, &Instant)| {
             since.elapsed() >= PATIENCE
                 && jobs.iter().flatten().all(|began| began > *since)

@@ -9,7 +9,7 @@ use fencepost_sequencer::{Borrowed, Question, Reply, Request, flow::Inflow};
 use rustc_hash::FxHashMap;
 
 use super::{admission::Heard, pings::Pings};
-use crate::transport::{FromLane, Outbox, Path, Report, Time, ToLane, Versions};
+use crate::transport::{FromLane, Outbox, Path, Report, Time, ToLane};
 
 /// Starts are not counted while this many volumes' counts wait to be sent.
 const OFFERED_VOLUMES_MAX: usize = 4096;
@@ -57,7 +57,7 @@ impl<A> State<A> {
             askers: FxHashMap::default(),
             borrowed: Borrowed::default(),
             takes_stamps: path != Path::Local,
-            tells_time: path != Path::Local && report.versions.allow(Versions::SECOND_CLOCKS),
+            tells_time: path != Path::Local,
             machine,
             inflow: Inflow::default(),
             offered: FxHashMap::default(),

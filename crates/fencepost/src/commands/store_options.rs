@@ -2,8 +2,6 @@
 
 use anyhow::Context;
 use fencepost_bucket::{Identity, S3Options, Store, SystemHost, open_bucket};
-use fencepost_core::Lane;
-use fencepost_log::Manifest;
 
 use super::connect::{Refusal, fail};
 
@@ -75,7 +73,7 @@ impl StoreOptions {
     /// The same for a command that writes what nodes read. It refuses a cluster whose nodes could not.
     pub async fn open_to_change(&self) -> anyhow::Result<(Store, Identity)> {
         let (store, identity) = self.open_existing().await?;
-        Identity::shut_out_old_releases(&store, &Manifest::key(Lane::FIRST)).await?;
+        Identity::refuse_old_store(&store).await?;
         Ok((store, identity))
     }
 }

@@ -242,17 +242,12 @@ async fn no_command_writes_what_the_nodes_of_an_old_release_cannot_read() {
 async fn a_bucket_that_new_nodes_have_taken_over_is_closed_to_old_commands() {
     let mut shell = planted(4, |_, _| {}).await;
     let store = shell.store();
-    let identity = async || store.get("identity").await.unwrap().unwrap();
-    let is_closed = async || version("identity", &identity().await.bytes).unwrap() > 4;
-    let old = identity().await.bytes;
+    let stored = async || version("identity", &store.get("identity").await.unwrap().unwrap().bytes);
+    assert_eq!(stored().await, Ok(4));
     start_node(&mut shell).await;
-    eventually("the node seals the identity again", is_closed).await;
-
-    // As nodes of 0.5 leave it.
-    shell.cluster.stop_nodes().await;
-    store.put("identity", old, Condition::Is(identity().await.version)).await.unwrap();
+    assert_eq!(stored().await, Ok(5));
     shell.ok("fencepost upgrade --finish --store $STORE");
-    assert!(is_closed().await);
+    assert_eq!(stored().await, Ok(FORMAT_VERSION));
 }
 
 /// Raises the version of a small object, or of each frame of a segment, and mends the checksums.

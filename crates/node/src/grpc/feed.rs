@@ -42,15 +42,8 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
     let snapshots = request.cursors.iter().zip(&follow.cursors);
     let named = snapshots.filter_map(|(at, (volume, _))| Some((volume.clone(), Lsn(at.snapshot?))));
     let rows = request.rows.as_ref().map(|filter| {
-        // A Rust worker of release 0.5 reconnects so.
-        let are_nameless =
-            request.share.is_some() && consumer.is_none() && !filter.snapshot && !request.resumes;
-        let snapshots = Snapshots {
-            of_all: filter.snapshot,
-            named: named.collect(),
-            are_fixed: false,
-            are_nameless,
-        };
+        let snapshots =
+            Snapshots { of_all: filter.snapshot, named: named.collect(), are_fixed: false };
         RowOptions {
             tables: Tables::named(&filter.tables).restating(filter.restate),
             reports_troubles: filter.report_troubles,

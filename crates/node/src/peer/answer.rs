@@ -35,7 +35,7 @@ pub async fn answer(
     if !membership.admits(&card).await? {
         return Ok((INTRODUCTION, [membership.bare_card().header()]).into_response());
     }
-    let response = serve(parts, node, sql, (trust, version), request)?;
+    let response = serve(parts, node, sql, trust, request)?;
     Ok(([membership.card().header()], [(VERSION_HEADER, version)], response).into_response())
 }
 
@@ -43,7 +43,7 @@ fn serve(
     parts: &Parts,
     node: Arc<Node>,
     sql: Arc<Sql>,
-    (trust, version): (Trust, u32),
+    trust: Trust,
     request: Request,
 ) -> Result<Response> {
     let (peer, gate, keys) = (parts.peer.clone(), parts.gate.clone(), parts.keys.clone());
@@ -52,7 +52,7 @@ fn serve(
         CONNECT_ROUTE => {
             tokio::spawn(async move {
                 if let Ok(socket) = hyper::upgrade::on(request).await {
-                    peer.accept(frames::connection(socket, trust, version));
+                    peer.accept(frames::connection(socket, trust));
                 }
             });
         }

@@ -86,7 +86,7 @@ impl PeerNetwork {
             Some(line) => line,
             None => {
                 let opened = async { timeout(patience, self.open(route, address)).await? };
-                Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?.0)
+                Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?)
             }
         };
         let answer = line.ask(question, patience).await.map_err(Unanswered::Sent)?;
@@ -101,8 +101,8 @@ impl PeerNetwork {
     }
 
     /// Makes a connection. If the other node does not know this one yet, looks for its mark and
-    /// dials again. Also gives the version that the two agree on.
-    async fn open(&self, route: &str, address: &str) -> io::Result<(Upgraded, u32)> {
+    /// dials again.
+    async fn open(&self, route: &str, address: &str) -> io::Result<Upgraded> {
         let mut response = self.ask_to_upgrade(route, address, None).await?;
         if response.status() == INTRODUCTION
             && let Some(Card { mark, .. }) = Card::read(response.headers())
@@ -117,9 +117,7 @@ impl PeerNetwork {
             return Err(self.refusal(address, response).await);
         }
         Card::read(response.headers()).inspect(|card| self.membership.join(card));
-        let version = response.headers().get(VERSION_HEADER);
-        let version = version.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or_default();
-        Ok((hyper::upgrade::on(response).await.map_err(io::Error::other)?, version))
+        hyper::upgrade::on(response).await.map_err(io::Error::other)
     }
 
     async fn ask_to_upgrade(
@@ -184,8 +182,8 @@ impl PeerNetwork {
 impl Network for PeerNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let trust = Trust::dialling(&self.keys, &self.address, address);
-        let (socket, version) = self.open(CONNECT_ROUTE, address).await?;
-        let Connection { sink, stream } = frames::connection(socket, trust, version);
+        let socket = self.open(CONNECT_ROUTE, address).await?;
+        let Connection { sink, stream } = frames::connection(socket, trust);
         let (address, mut linked) = (Arc::<str>::from(address), self.linked.lock());
         linked.retain(|it| it.strong_count() > 0);
         linked.push(Arc::downgrade(&address));

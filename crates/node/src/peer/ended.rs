@@ -43,8 +43,8 @@ pub async fn hear_of_ended_tokens(
     }
 }
 
-/// For the sequencer of all lanes, which has dialled no link itself, and for a node whose sequencer is
-/// of release 0.5.
+/// For the sequencer of all lanes, which has dialled no link itself, and for a node whose sequencer
+/// does not answer.
 fn other_member(service: &dyn Service, turn: usize) -> Option<Arc<str>> {
     let mut status = service.status();
     status.members.retain(|member| member.address != status.address);

@@ -21,11 +21,11 @@ const PROOF: u32 = 1 << 31;
 const _: () = assert!(FRAME_BYTES_MAX < PROOF as usize);
 
 /// No frame passes either way once `trust` has ended.
-pub fn connection(socket: Upgraded, trust: Trust, version: u32) -> Connection {
+pub fn connection(socket: Upgraded, trust: Trust) -> Connection {
     let (reader, writer) = tokio::io::split(TokioIo::new(socket));
     let frames = FramedRead::with_capacity(reader, Frames(trust.clone()), READ_BYTES);
     let stream = frames.scan((), |(), frame| ready(frame.ok())).boxed();
-    let sender = (writer, trust.renewals(version), trust);
+    let sender = (writer, trust.renewals(), trust);
     let sink = sink::unfold(sender, |(mut writer, mut renewal, trust), frame| async move {
         trust.check()?;
         if let Some(proof) = renewal() {

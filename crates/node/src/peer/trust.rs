@@ -10,9 +10,6 @@ use parking_lot::Mutex;
 
 use fencepost_access::Keys;
 
-/// The first version of the protocol in which a link carries proofs.
-const RENEWALS_SINCE: u32 = 6;
-
 /// What one end of a connection knows of the other's secrets.
 #[derive(Clone)]
 pub struct Trust {
@@ -71,13 +68,12 @@ impl Trust {
     }
 
     /// Gives this end's proof whenever the other end lacks that of its newest secret.
-    pub fn renewals(&self, version: u32) -> impl FnMut() -> Option<String> + use<> {
+    pub fn renewals(&self) -> impl FnMut() -> Option<String> + use<> {
         // A store's first secret outlasts no other, so it needs no second proof.
         let (this, mut proved) = (self.clone(), 0);
         move || {
             let newest = *this.keys.in_force().end();
-            let is_due =
-                version >= RENEWALS_SINCE && std::mem::replace(&mut proved, newest) < newest;
+            let is_due = std::mem::replace(&mut proved, newest) < newest;
             is_due.then(|| this.keys.prove(&this.signer(this.roles[0]), &this.ends.1))
         }
     }

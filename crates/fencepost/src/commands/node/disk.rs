@@ -54,7 +54,6 @@ impl Folder {
         drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
         let path = Self::make(cache_dir)?;
         fs::set_permissions(&path, Permissions::from_mode(0o700))?;
-        remove_first_cache(&cache_dir.join("blocks"))?;
         let mut found = BTreeMap::<_, Files>::new();
         for entry in fs::read_dir(&path)? {
             let (name, file) = entry.map(|entry| (entry.file_name(), entry.path()))?;
@@ -111,18 +110,6 @@ impl Folder {
         };
         on_a_thread(&self.writers, work).await
     }
-}
-
-/// Release 0.1 kept its cache in this folder, where other users could read it. Only its files go.
-fn remove_first_cache(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with("foyer-storage-direct-fs-") {
-            unless_absent(fs::remove_file(entry.path()))?;
-            // It succeeds only once the folder is empty.
-            drop(fs::remove_dir(folder));
-        }
-    }
-    Ok(())
 }
 
 #[async_trait]
@@ -304,11 +291,8 @@ mod tests {
         for path in &paths {
             fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
         }
-        fs::create_dir(dir.join("blocks")).unwrap();
-        fs::write(dir.join("blocks/foyer-storage-direct-fs-00000000"), "rows").unwrap();
         Folder::open(&dir).unwrap();
         assert_eq!(paths.each_ref().map(mode), [0o700, 0o600, 0o600]);
-        assert!(!dir.join("blocks").exists());
     }
 
     #[cfg(target_os = "linux")]
@@ -324,17 +308,6 @@ mod tests {
         folder.readers.close();
         assert_eq!(folder.read_pages(&shop(), vec![5, 1]).await.unwrap(), [page(5).1, page(1).1]);
         assert!(folder.read_pages(&shop(), vec![5, 6]).await.is_err(), "a short read needs one");
-    }
-
-    #[tokio::test]
-    async fn a_users_own_folder_named_blocks_is_left_alone() {
-        let dir = tempfile::tempdir().unwrap();
-        let [own, old] = ["plan.txt", "foyer-storage-direct-fs-00000003"]
-            .map(|name| dir.path().join("blocks").join(name));
-        fs::create_dir(dir.path().join("blocks")).unwrap();
-        [&own, &old].iter().for_each(|file| fs::write(file, "text").unwrap());
-        Folder::open(dir.path()).unwrap();
-        assert_eq!((own.exists(), old.exists()), (true, false));
     }
 
     #[tokio::test]

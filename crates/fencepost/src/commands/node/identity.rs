@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use fencepost_access::{Gate, IDENTITY_LOOK_GAP, Keys};
 use fencepost_bucket::{Identity, Store, check_format};
-use fencepost_core::{Error, Lane};
-use fencepost_log::Manifest;
+use fencepost_core::Error;
 use tokio::time::sleep;
 
 /// An overlap must end on time even while a read of the identity hangs.
@@ -14,12 +13,6 @@ const OVERLAP_LOOK_GAP: Duration = Duration::from_secs(1);
 /// Takes in each rotation. It ends only if the cluster has gone on to a format that this release
 /// cannot read.
 pub async fn follow(store: &Store, keys: &Keys, gate: &Gate) -> Error {
-    let shut_out = async {
-        while Identity::shut_out_old_releases(store, &Manifest::key(Lane::FIRST)).await.is_err() {
-            sleep(IDENTITY_LOOK_GAP).await;
-        }
-        std::future::pending().await
-    };
     let end_overlaps = async {
         loop {
             sleep(OVERLAP_LOOK_GAP).await;
@@ -28,7 +21,6 @@ pub async fn follow(store: &Store, keys: &Keys, gate: &Gate) -> Error {
     };
     tokio::select! {
         newer = read_again(store, keys, gate) => newer,
-        never = shut_out => never,
         never = end_overlaps => never,
     }
 }

@@ -68,10 +68,9 @@ impl Merge {
         let mut heartbeats = interval_at(Instant::now() + HEARTBEAT_GAP, HEARTBEAT_GAP);
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let large = if options.interleaves { INTERLEAVED_MAX } else { 1 };
-        let is_watched = options.snapshots.are_fixed || options.snapshots.are_nameless;
         let mut merge = Self {
             caller,
-            skips: is_watched.then(|| SkipWatch::new(consumer)),
+            skips: consumer.filter(|_| options.snapshots.are_fixed).map(SkipWatch::new),
             options,
             feed: Some(feed),
             strands: FuturesUnordered::new(),

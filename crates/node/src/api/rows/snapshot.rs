@@ -17,8 +17,6 @@ pub struct Snapshots {
     pub named: FxHashMap<VolumeName, Lsn>,
     /// Whether they are a consumer's, for all its workers.
     pub are_fixed: bool,
-    /// Whether they may be those of a worker that names no consumer, and would not notice a skip.
-    pub are_nameless: bool,
 }
 
 impl Snapshots {
