@@ -205,7 +205,8 @@ impl History {
             *end = block.range().end.max(*end);
         };
         leaf.shortcuts.blocks().for_each(&mut note);
-        let entries = leaf.runs.iter().flat_map(|run| run.blocks.iter().map(move |it| (run, it)));
+        let runs = leaf.runs()?;
+        let entries = runs.iter().flat_map(|run| run.blocks.iter().map(move |it| (run, it)));
         let entries =
             Vec::from_iter(entries.filter(|(_, it)| is_thorough || it.about.refers_to_patches));
         for wave in entries.chunks(WAVE_BLOCKS) {

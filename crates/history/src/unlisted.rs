@@ -10,7 +10,9 @@ use fencepost_bucket::Listed;
 use fencepost_core::{Error, Head, Lsn, Result, Shard, VolumeCommit, VolumeName};
 use fencepost_wire::segments::{Change, Doubt};
 
-use crate::format::{Block, Extent, Heads, Leaf, ObjectId, QuarantineBlock, Role, frame};
+use crate::format::{
+    Block, Entry, Extent, Heads, Leaf, ObjectId, QuarantineBlock, Role, Run, frame,
+};
 use crate::write::{few_at_once, upload::marked};
 use crate::{Edit, History, ShardHistory};
 
@@ -155,12 +157,12 @@ impl History {
             }
         }
         let leaf = self.frame_after(Extent::start_of(object)).await;
-        let leaf = unless_damaged(leaf.and_then(|(at, bytes)| frame::open::<Leaf>(at, &bytes)))?;
-        let has = |leaf: &Leaf, (volume, lsn): &(VolumeName, Lsn)| {
-            let runs = leaf.runs.iter().filter(|run| run.volume == *volume);
+        let runs = leaf.and_then(|(at, bytes)| frame::open::<Leaf>(at, &bytes)?.runs());
+        let has = |runs: &[Run<Entry>], (volume, lsn): &(VolumeName, Lsn)| {
+            let runs = runs.iter().filter(|run| run.volume == *volume);
             runs.flat_map(|run| &run.blocks).any(|entry| entry.about.earliest <= *lsn)
         };
-        Ok(leaf.is_none_or(|leaf| states.iter().any(|state| has(&leaf, state))))
+        Ok(unless_damaged(runs)?.is_none_or(|runs| states.iter().any(|state| has(&runs, state))))
     }
 
     async fn is_of_another_recovery(&self, object: ObjectId) -> Result<bool> {
@@ -179,14 +181,14 @@ impl History {
                 .map(|(volume, commit)| (volume, commit.lsn()))
                 .collect());
         }
-        let (mut lsns, Leaf { runs, last, .. }) = (Vec::new(), frame::open(at, &bytes)?);
-        for run in runs {
+        let (mut lsns, leaf) = (Vec::new(), frame::open::<Leaf>(at, &bytes)?);
+        for run in leaf.runs()? {
             let end = run.blocks.iter().map(|entry| entry.about.last.lsn).max();
             lsns.extend(end.map(|lsn| (run.volume, lsn)));
         }
         // Retention leaves no block of a volume without pages, but only its head.
         if object.role == Role::Old {
-            let (mut at, mut bytes) = self.frame_after(last).await?;
+            let (mut at, mut bytes) = self.frame_after(leaf.last).await?;
             if bytes.first() != Some(&Heads::KIND) {
                 (at, bytes) = self.frame_after(at).await?;
             }

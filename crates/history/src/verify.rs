@@ -253,7 +253,7 @@ impl History {
 
 impl Audit<'_> {
     async fn part(&mut self, whole: &Whole, leaf: Extent) -> Result<()> {
-        let Leaf { runs, .. } = whole.open(leaf)?;
+        let runs = whole.open::<Leaf>(leaf)?.runs()?;
         let blocks = runs.iter().flat_map(|run| run.blocks.iter().map(move |entry| (run, entry)));
         let blocks = Vec::from_iter(blocks);
         for wave in blocks.chunks(WAVE_BLOCKS) {

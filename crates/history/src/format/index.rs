@@ -1,105 +1,15 @@
-//! The blocks that describe a segment: its index, its heads and its ledger.
+//! The blocks that describe a segment: its root, its heads and its ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fencepost_core::{Fork, Head, Lsn, Timestamp, VolumeName};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
-use super::{Block, Extent, Key, ObjectId, Point, Section, Shortcuts};
+use super::{Block, Extent, Key, ObjectId, take_if_any};
 
 /// What a volume's name costs in memory, roughly.
 const NAME_BYTES: usize = 64;
-
-/// What the index says of one block.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct About {
-    pub first: Point,
-    pub last: Point,
-    /// The lowest LSN in it.
-    pub earliest: Lsn,
-    /// Roughly the memory that merging it takes.
-    pub weight_bytes: u32,
-    /// Whether it refers to uploaded patches, which the first merge copies in.
-    pub refers_to_patches: bool,
-}
-
-/// A block, and where it is. That may be outside the part whose leaf lists it, and a block of the log
-/// may be listed among the pages too.
-#[derive(Clone, Copy, Debug)]
-pub struct Entry {
-    pub about: About,
-    pub extent: Extent,
-}
-
-/// The blocks of one volume in one section of one part. No block holds two volumes.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Run<B> {
-    pub section: Section,
-    pub volume: VolumeName,
-    pub blocks: Vec<B>,
-}
-
-/// The index of one part. It is stored first, with each block's length, and the blocks follow.
-pub struct Leaf {
-    pub runs: Vec<Run<Entry>>,
-    pub shortcuts: Shortcuts,
-    /// The last of the part's own blocks, or else the leaf.
-    pub last: Extent,
-}
-
-/// Where a block is that its leaf gives the length 0.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Elsewhere {
-    /// It is the volume's only block of the log in this part.
-    InLog,
-    At(Extent),
-}
-
-impl Leaf {
-    pub fn run(&self, section: Section, volume: &VolumeName) -> &[Entry] {
-        let found = self.runs.binary_search_by_key(&(section, volume), |r| (r.section, &r.volume));
-        found.map_or(&[], |index| &self.runs[index].blocks)
-    }
-}
-
-impl Block for Leaf {
-    const KIND: u8 = b'I';
-
-    fn decode(plain: &Bytes, at: Extent) -> Option<Self> {
-        let (stored, rest): (Vec<Run<(About, u32)>>, _) = postcard::take_from_bytes(plain).ok()?;
-        let (shortcuts, rest) = take_if_any(rest)?;
-        let mut elsewhere = take_if_any::<Vec<Elsewhere>>(rest)?.0.into_iter();
-        let mut leaf = Self { runs: Vec::with_capacity(stored.len()), shortcuts, last: at };
-        for Run { section, volume, blocks } in stored {
-            let mut entries = Vec::with_capacity(blocks.len());
-            for (about, len) in blocks {
-                let extent = if len > 0 {
-                    leaf.last = leaf.last.next(len);
-                    leaf.last
-                } else {
-                    match elsewhere.next()? {
-                        Elsewhere::InLog => leaf.run(Section::Log, &volume).first()?.extent,
-                        Elsewhere::At(extent) => extent,
-                    }
-                };
-                entries.push(Entry { about, extent });
-            }
-            leaf.runs.push(Run { section, volume, blocks: entries });
-        }
-        Some(leaf)
-    }
-
-    fn weight_bytes(&self) -> usize {
-        let runs = self.runs.iter().map(|run| 2 * NAME_BYTES + size_of_val(&run.blocks[..]));
-        runs.sum::<usize>() + self.shortcuts.weight_bytes()
-    }
-}
-
-/// A field that is left out at a block's end if it has its default.
-fn take_if_any<T: Default + DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
-    if bytes.is_empty() { Some(Default::default()) } else { postcard::take_from_bytes(bytes).ok() }
-}
 
 /// The leaves of a segment's parts, in order.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ mod chain;
 mod cuts;
 pub mod frame;
 mod index;
+mod leaf;
 mod log;
 mod quarantine;
 mod receipts;
@@ -15,7 +16,8 @@ pub use chain::{fold, needed};
 pub use cuts::{Cut, Cuts, Stairs};
 pub use fencepost_wire::segments::{Extent, Key, Layout, ObjectId, Piece, Point, Role, Section};
 pub use frame::Block;
-pub use index::{About, Arrival, Elsewhere, Entry, Forks, Heads, Leaf, Ledger, Root, Run};
+pub use index::{Arrival, Forks, Heads, Ledger, Root};
+pub use leaf::{About, Elsewhere, Entry, Leaf, Run};
 pub use log::{LogBlock, Logged};
 pub use quarantine::QuarantineBlock;
 pub use receipts::{ReceiptBlock, ReceiptRun};
@@ -24,6 +26,12 @@ pub use shortcut::Shortcuts;
 
 use bytes::Bytes;
 use fencepost_core::{Bulk, Checksum, PageSet, Tenure, VolumeName};
+use serde::de::DeserializeOwned;
+
+/// A field that an earlier release did not write at a block's end, and that then has its default.
+fn take_if_any<T: Default + DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    if bytes.is_empty() { Some(Default::default()) } else { postcard::take_from_bytes(bytes).ok() }
+}
 
 /// Runs every decoder of this crate on `bytes`, for fuzzing. Returns how many accepted them.
 ///
@@ -47,6 +55,7 @@ pub fn decode_as_every_block(bytes: &[u8]) -> usize {
         RowBlock::derive(LogBlock::KIND, &bytes).is_some(),
         accepts::<Cuts>(&bytes, at),
         accepts::<Leaf>(&bytes, at),
+        Leaf::decode(&bytes, at).is_some_and(|leaf| leaf.runs().is_ok()),
         accepts::<Root>(&bytes, at),
         accepts::<Heads>(&bytes, at),
         accepts::<Ledger>(&bytes, at),

@@ -97,12 +97,13 @@ impl Reader<'_> {
         let mut extents: Vec<_> = targets.iter().map(|to| root.leaves[part_of(to)]).collect();
         extents.dedup();
         let leaves = self.leaves(segment, &extents).await?;
-        let runs: Vec<_> = leaves.iter().map(|leaf| leaf.run(section, self.volume)).collect();
+        let runs = leaves.iter().map(|leaf| leaf.run(section, self.volume));
+        let runs = runs.collect::<Result<Vec<_>>>()?;
         let mut current = 0;
         let found = |target: &Point| {
             let part = part_of(target);
             current += usize::from(extents[current] != root.leaves[part]);
-            let run = runs[current];
+            let run = &runs[current];
             let passed = run.partition_point(|entry| entry.about.first <= *target);
             pick(run, root.bounds.get(part), passed)
         };
@@ -124,7 +125,7 @@ impl Reader<'_> {
         let extents = Vec::from_iter(parts.iter().map(|(part, _)| root.leaves[*part]));
         let mut found = Vec::new();
         for ((_, positions), leaf) in parts.into_iter().zip(self.leaves(segment, &extents).await?) {
-            let run = leaf.run(Section::Pages, self.volume);
+            let run = leaf.run(Section::Pages, self.volume)?;
             let passed = |page| run.partition_point(|entry| entry.about.first <= target(page));
             found.extend(groups(pages, positions, passed).filter_map(|(passed, positions)| {
                 let (entry, start) = (*run[..passed].last()?, positions.start);
@@ -165,12 +166,13 @@ impl Reader<'_> {
         let part = |lsn| self.part(&root, section, |point| point.lsn <= lsn);
         let extents = root.leaves.get(part(start)..=part(end)).unwrap_or_default();
         let leaves = self.leaves(segment, extents).await?;
-        let meeting = leaves.iter().flat_map(|leaf| {
-            let run = leaf.run(section, self.volume);
+        let mut meeting = Vec::new();
+        for leaf in leaves {
+            let run = leaf.run(section, self.volume)?;
             let run = &run[run.partition_point(|entry| entry.about.last.lsn < start)..];
-            run.iter().take_while(|entry| entry.about.first.lsn <= end)
-        });
-        Ok(meeting.copied().collect())
+            meeting.extend(run.iter().take_while(|entry| entry.about.first.lsn <= end));
+        }
+        Ok(meeting)
     }
 
     /// The blocks of the volume's cuts up to `at`.

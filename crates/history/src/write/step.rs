@@ -13,9 +13,7 @@ use super::{
     patches::{Patches, is_copied_in},
 };
 use crate::fetch::Requester;
-use crate::format::{
-    Entry, Extent, Key, Leaf, Ledger, ObjectId, Point, Role, Row, RowBlock, Section,
-};
+use crate::format::{Entry, Extent, Key, Leaf, Ledger, Point, Role, Row, RowBlock, Run, Section};
 use crate::{History, Priority, Tuning};
 
 /// What a step holds for each block besides its content, so that tiny blocks fill it too.
@@ -118,9 +116,9 @@ impl History {
         let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], Requester::LIVE).await?;
         let mut candidates = Vec::new();
         for leaf in leaves {
-            let part = leaf.last.object;
-            let part_stays = is_worth_keeping(part, &leaf, self.tuning);
-            for run in &leaf.runs {
+            let (part, runs) = (leaf.last.object, leaf.runs()?);
+            let part_stays = is_worth_keeping(leaf.last, &runs, self.tuning);
+            for run in &runs {
                 let key = |point| Key { section: run.section, volume: run.volume.clone(), point };
                 for &entry in run.blocks.iter().filter(|it| Some(&key(it.about.last)) >= resume) {
                     let stays = !trims
@@ -175,14 +173,15 @@ impl History {
 
 /// Whether a part is large, and mostly log that a merge would only copy. Young parts never stay, since
 /// one node reads them for all.
-fn is_worth_keeping(part: ObjectId, leaf: &Leaf, tuning: Tuning) -> bool {
-    let log = leaf.runs.iter().filter(|run| run.section == Section::Log);
+fn is_worth_keeping(last: Extent, runs: &[Run<Entry>], tuning: Tuning) -> bool {
+    let part = last.object;
+    let log = runs.iter().filter(|run| run.section == Section::Log);
     let own = log.flat_map(|run| &run.blocks).filter(|entry| entry.extent.object == part);
     let passed_on = own.filter(|entry| is_passed_on(entry, tuning));
     let kept_bytes: u64 = passed_on.map(|entry| u64::from(entry.extent.len)).sum();
     part.role == Role::Old
         && kept_bytes >= tuning.step_bytes as u64 / 16
-        && kept_bytes >= leaf.last.range().end / 4 * 3
+        && kept_bytes >= last.range().end / 4 * 3
 }
 
 /// The uploaded blocks of whole pages that retention copies in. The index says nothing of their

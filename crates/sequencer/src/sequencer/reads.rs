@@ -26,16 +26,9 @@ impl Sequencer {
         deleted: bool,
     ) -> Vec<(VolumeName, Head)> {
         let is_listed = |head: Head| head.exists() || (deleted && head.deleted);
-        let mut listed: Vec<_> = (self.shards[&shard].volumes.heads())
-            .filter(|(name, _)| name.as_str().starts_with(prefix) && name.as_str() > after)
-            .filter(|(_, head)| is_listed(*head))
-            .collect();
-        if limit < listed.len() {
-            listed.select_nth_unstable_by_key(limit, |(name, _)| *name);
-            listed.truncate(limit);
-        }
-        listed.sort_unstable_by_key(|(name, _)| *name);
-        listed.into_iter().map(|(name, head)| (name.clone(), head)).collect()
+        let heads = self.shards[&shard].volumes.heads(prefix, after);
+        let listed = heads.filter(|(_, head)| is_listed(*head)).take(limit);
+        listed.map(|(name, head)| (name.clone(), head)).collect()
     }
 
     pub(super) fn locate(&self, link: LinkId, locate: &Locate) -> Answer {
