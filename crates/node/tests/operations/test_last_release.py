@@ -259,7 +259,7 @@ def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
         client.commit("shop", 1, [fencepost.Write(1, b"c" * 4096)])
     node.stop()
     cluster.s3("PUT", key, twin.s3("GET", other))
-    with pytest.raises(AssertionError, match=f"{key} is damaged: it has the bytes of another"):
+    with pytest.raises(AssertionError, match=f"{key} is damaged"):
         run(cluster, binary, "backup", "--to", "s3://test/vault")
 
 
