@@ -35,8 +35,8 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## From the checks of 0.6's fixes
 
-- One Python script ended with a segmentation fault, and about 700 more processes did not. [A later search](segmentation-fault.md) found three ways to crash, and two are fixed. That script was not kept, so it may have met a fourth.
-- At exit, Python can crash if a daemon thread is inside a statement on a connection with an authorizer. In that search, 10 of 4,368 programs also hung, and were not looked into.
+- One Python script ended with a segmentation fault, and about 700 more processes did not. [A later search](segmentation-fault.md) found four ways to crash, and two are fixed. That script was not kept, so it may have met another.
+- At exit, Python can crash if a daemon thread is inside a statement on a connection with an authorizer. A child can crash inside gRPC if it was forked while another thread called a `Client`. In that search, 10 of 4,368 programs also hung, and were not looked into.
 - With a load of about 100 on 32 cores, three tests of `network.rs` missed their 2 s, `random_faults_overlap_under_heavy_load` did not catch up, and two answers of the outside check took 10.2 s.
   `sales_wait_out_an_outage_but_not_past_their_timeout` got "too many writers wait", and `a_waiter_keeps_its_place_for_longer_than_one_request` another order.
 - With a load of 100 to 220, `a_restore_gets_in_among_the_turns_of_its_own_node` and `imports_wait_for_room_and_lose_nothing_of_a_source_that_is_read_once` failed once each.

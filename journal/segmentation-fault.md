@@ -27,3 +27,8 @@ Valgrind reported nothing in the extension or in SQLite. Its only reports were o
 Ten programs, all with threads, outlived their limit of 12 s, and were not looked into.
 
 No program with one thread and no fork crashed. We cannot tell which of these, if any, the first script met.
+
+## After the fixes
+
+Another 790 programs ran on a debug build with both fixes, about 590 of them with the seed that had crashed children. None crashed in the extension, one crashed at exit as above, and two hung.
+Two forked children died inside gRPC's own library, which had logged that another thread was in a call during the fork. That is a fourth way, and is open.
