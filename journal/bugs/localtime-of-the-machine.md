@@ -35,3 +35,8 @@ The results differed 147 times for `exp`, 143 for `sinh`, 122 for `sin`, 119 for
 
 Building one implementation into the nodes would end that. But it would change some results on every machine, and a stored index on `exp(x)` would then no longer match its rows.
 So it needs a migration that finds and rebuilds those indexes, which has not been written.
+
+## The finder's script
+
+It passes only if both nodes answer or both refuse. So it fails on this remedy, in which the node in UTC answers and the other refuses. To refuse in UTC too would break every program whose nodes are in UTC, and those never had a wrong answer.
+`test_without_the_setting_only_a_node_in_utc_answers` stands in its place.

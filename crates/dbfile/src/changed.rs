@@ -59,6 +59,14 @@ pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     })
 }
 
+/// The places at which two records differ. A field that only one of them has counts too.
+pub fn differing_fields(old: &[u8], new: &[u8]) -> impl Iterator<Item = u32> {
+    let (mut old, mut new) = (fields(old), fields(new));
+    let pairs = std::iter::repeat_with(move || (old.next(), new.next()));
+    let pairs = (0..).zip(pairs.take_while(|pair| *pair != (None, None)));
+    pairs.filter(|(_, (old, new))| old != new).map(|(place, _)| place)
+}
+
 /// The rows that some entries of an index may stand for.
 #[derive(Default)]
 pub struct Entries {

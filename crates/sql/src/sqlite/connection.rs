@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::ptr::{null, null_mut};
-use std::rc::Rc;
+use std::{rc::Rc, sync::Arc};
 
 use fencepost_core::Error;
 use fencepost_dbfile::catalog;
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::guard::{self, Guard};
 use super::naming::{self, Naming};
+use super::observer::{self, Observer};
 use super::{Statement, codes, lengths, memory, searches, text, vfs, watchdog::Watchdog};
 use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
@@ -120,6 +121,12 @@ impl Connection {
             return sys::SQLITE_TXN_WRITE;
         }
         unsafe { sys::sqlite3_txn_state(self.db, c"main".as_ptr()) }
+    }
+
+    /// Replaces the observer of its statements. Without one, SQLite runs as usual.
+    #[allow(dead_code, reason = "no transaction has an observer yet")]
+    pub fn observe(&mut self, observer: Option<Arc<dyn Observer>>) {
+        self.guard.naming.hooks.replace(unsafe { observer::install(self.db, observer) });
     }
 
     pub fn naming(&self) -> &Naming {

@@ -13,6 +13,7 @@ mod lengths;
 mod local_time;
 mod naming;
 mod noting;
+pub mod observer;
 mod savepoints;
 mod scrub;
 mod searches;

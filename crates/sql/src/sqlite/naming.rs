@@ -3,13 +3,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int, c_uint, c_void};
-use std::rc::Rc;
+use std::{rc::Rc, sync::Arc};
 
 use fencepost_core::{Lsn, limits::ID_CHARS_MAX};
 use libsqlite3_sys as sys;
 
 use super::{
     noting,
+    observer::Hooks,
     savepoints::{Savepoint, Undone},
 };
 use crate::Failure;
@@ -33,6 +34,8 @@ pub struct Naming {
     /// Those of the open transaction, outermost first.
     pub(super) savepoints: RefCell<Vec<Savepoint>>,
     pub(super) undone: RefCell<Option<Undone>>,
+    /// The connection's observer, which has a say in new ids. SQLite points to it.
+    pub(super) hooks: RefCell<Option<Arc<Hooks>>>,
 }
 
 impl Naming {
@@ -140,7 +143,9 @@ unsafe extern "C" fn make(
 ) {
     unsafe {
         let naming = &*sys::sqlite3_user_data(context).cast::<Naming>();
-        let id = Id::spell(naming.base.get(), rand::random());
+        let mut nonce: [u8; 16] = rand::random();
+        naming.hooks.borrow().iter().for_each(|hooks| hooks.observer.random(&mut nonce));
+        let id = Id::spell(naming.base.get(), u128::from_le_bytes(nonce));
         let length = id.len() as c_int;
         sys::sqlite3_result_text(context, id.as_ptr().cast(), length, sys::SQLITE_TRANSIENT());
         sys::sqlite3_result_subtype(context, NEW_SUBTYPE);

@@ -1,0 +1,25 @@
+/* What the patches refer to. It comes before SQLite's source, and the other files here after it. */
+
+#define IS_STOPPED(db) (AtomicLoad(&(db)->aLimit[SQLITE_LIMIT_LIKE_PATTERN_LENGTH])==0)
+
+static const char *(*fencepost_local_time)(long long*);
+
+struct sqlite3;
+struct sqlite3_value;
+struct Vdbe;
+struct VdbeCursor;
+struct VdbeOp;
+typedef struct Observer Observer;
+
+static void markSteering(struct Vdbe*, int);
+static long long observeNow(struct sqlite3*, long long);
+static void observeRandom(struct sqlite3*, void*, long long);
+static long long observeNewRowid(struct sqlite3*, struct VdbeCursor*, long long);
+static int observeColumn(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*);
+static void observeScan(struct sqlite3*, struct VdbeCursor*);
+static void observeSeek(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int, int);
+static void observeRowidSeek(struct sqlite3*, struct VdbeCursor*, long long, int);
+static int observeInsert(struct sqlite3*, struct VdbeCursor*, long long, struct sqlite3_value*, int);
+static int observeIndexInsert(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int);
+static int observeDelete(struct sqlite3*, struct VdbeCursor*);
+static void observeClear(struct sqlite3*, int, unsigned);
