@@ -24,9 +24,11 @@ To guess, the connection kept a weak reference to each `__exit__`, read its call
 
 Programs that nest, or that commit a block from another thread, get `ProgrammingError`.
 
-A signal's handler can raise before the first line of `__exit__`. The weak reference used to end such a block. Now it stays open until the connection is closed, and keeps other writers waiting until its turn runs out. Later blocks are refused. A later `commit()` saves it.
-With a timer that cut sales short at random, that happened for 5 of 14,254 signals, in one run on Python 3.11. No confirmed sale was lost.
-With `isolation_level=None`, lone writes join that block, and only `close` says that they were not saved. The same holds while a generator waits in a block. No refusal tells such a write from the block's own.
+A signal's handler can raise before the first line of `__exit__`. With a timer that cut sales short at random, that happened for 5 of 14,254 signals, in one run on Python 3.11.
+We first took out the weak reference that had ended such a block, and left it open. But with `isolation_level=None`, later lone writes then joined it and looked saved, which 0.6 did not allow.
+So the reference is back, without its callback or its look at the caller's frame. The connection's next call finds that the statement is over, rolls the block back, and raises.
+
+Lone writes still join a block in which a generator waits, and only its end or `close` says that they were not saved. No refusal tells such a write from the block's own.
 
 ## Tests
 

@@ -195,6 +195,7 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [A worker of 0.5 did not notice that a skip had moved its snapshot](old-worker-misses-a-moved-snapshot.md)
 - [One LSN gave different takings on two nodes, through `localtime`](localtime-of-the-machine.md)
 - [An erased customer stayed in a full-text index](replaced-row-stays-in-an-index.md)
+- [The shell's new rule for rebuilds left a table empty](rebuild-rule-empties-a-table.md)
 
 ## A history that was copied, put back or removed
 

@@ -65,16 +65,29 @@ def test_a_block_is_whole_or_absent_and_the_next_is_saved(connect, sale, kind, a
         for interrupt in interrupts(kind):
             has_failed = interrupt(functools.partial(sale, db))
             if came_before_the_end(interrupt.error):
-                with refused():
+                with pytest.raises(sqlite3.OperationalError, match="left unfinished"):
                     sell(db)
-                db.close()
-                db = connect(autocommit)
             assert autocommit is False or not db.in_transaction
             before, sales = sales, books(other) + 1
             assert sales - before in ((1, 2) if has_failed else (2,))
             pool.submit(sell, db).result(timeout=20) if sales % 2 else sell(db)
             assert books(other) == sales
             assert db.execute("SELECT 'tea'").fetchall() == [("tea",)]
+
+
+def test_no_lone_write_joins_a_block_that_a_signal_kept_from_ending(connect):
+    db, other, cases = connect(), connect(), 0
+    db.isolation_level = None
+    for interrupt in interrupts():
+        interrupt(functools.partial(sell, db))
+        if came_before_the_end(interrupt.error):
+            sale, before = "UPDATE ledger SET debit = debit + 1, credit = credit + 1", books(other)
+            with pytest.raises(sqlite3.OperationalError, match="left unfinished"):
+                db.execute(sale)
+            db.execute(sale)
+            assert books(other) == before + 1
+            cases += 1
+    assert cases > 0
 
 
 def test_an_inner_block_that_is_cut_short_never_leaves_half_a_sale(connect):

@@ -150,6 +150,28 @@ def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     assert code == 1 and "BEGIN" in errors
 
 
+@pytest.mark.parametrize("undone", ["BEGIN; {} ROLLBACK;", "SAVEPOINT a; {} ROLLBACK TO a; END;"])
+def test_a_drop_that_was_rolled_back_ends_no_copy(commands, undone):
+    commands.values(SHOP)
+    code, errors = sell_during_a_pause(commands, COPY + undone.format("DROP TABLE prices;"), SWAP)
+    assert commands.values(CENTS) == [101]
+    assert code == 1 and "BEGIN" in errors
+
+
+@pytest.mark.parametrize(
+    "set_aside",
+    [
+        "ALTER TABLE prices RENAME TO old;",
+        "CREATE TABLE old AS SELECT * FROM prices; DROP TABLE prices;",
+    ],
+)
+def test_a_table_that_was_set_aside_is_filled_again_after_a_pause(commands, set_aside):
+    commands.values(SHOP)
+    rest = "INSERT INTO prices SELECT * FROM old; DROP TABLE old;"
+    assert sell_during_a_pause(commands, f"{set_aside} CREATE TABLE prices(cents);", rest)[0] == 0
+    assert commands.values(CENTS) == [100]
+
+
 def test_a_table_that_is_made_anew_from_a_stale_copy_keeps_its_sales(commands):
     commands.values(SHOP)
     swap = """ALTER TABLE prices RENAME TO old; CREATE TABLE prices(cents);

@@ -1,13 +1,20 @@
 """Whose `with` block is open on a connection. It has one at a time, and other threads' wait."""
 
 import asyncio
+import functools
 import sqlite3
 import threading
 import time
+import weakref
+from collections.abc import Callable
+from typing import Literal
 
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
 _LOOK_EVERY_SECONDS = 0.1
+
+# `exit` is a weak reference to the `__exit__` that this thread has looked up last.
+_found = threading.local()
 
 
 def _caller() -> tuple[threading.Thread, object]:
@@ -23,6 +30,36 @@ class Block:
         self.may_repeat = may_repeat
         self.running = threading.Lock()
         self.running.acquire()
+        self._exit: weakref.ref[object] | None = None
+
+    @classmethod
+    def of_statement(cls) -> "Block":
+        """The block of the `with` statement that this thread is beginning."""
+        block, found = cls(), vars(_found).pop("exit", None)
+        block._exit = found if found and found() else None
+        return block
+
+    def is_left(self) -> bool:
+        """Whether its `with` statement is over."""
+        return self._exit is not None and self._exit() is None
+
+
+class Exit:
+    """Decorates `__exit__`, which a signal's handler can keep from running by raising before it.
+
+    A `with` statement looks that method up before it calls `__enter__`, and drops what it found as
+    it ends, however that is. So each statement gets an object of its own, which its block watches.
+    """
+
+    def __init__(self, method: Callable[..., Literal[False]]) -> None:
+        self.method = method
+
+    def __get__(self, db: object, _: object = None) -> Callable[..., Literal[False]]:
+        if db is None:
+            return self.method
+        bound = functools.partial(self.method, db)
+        _found.exit = weakref.ref(bound)
+        return bound
 
 
 class Blocks:

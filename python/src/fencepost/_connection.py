@@ -14,7 +14,7 @@ from weakref import WeakSet
 
 from ._asking import Statement
 from ._blobs import Blob, ReadBlob
-from ._blocks import Block, Blocks
+from ._blocks import Block, Blocks, Exit
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
@@ -92,7 +92,7 @@ class Connection(Guard):
                 self._hold()
 
     def __enter__(self) -> "Connection":
-        block = Block()
+        block = Block.of_statement()
         try:
             self._enter(block)
         except BaseException:
@@ -100,6 +100,7 @@ class Connection(Guard):
             raise
         return self
 
+    @Exit
     def __exit__(self, kind: object, failure: BaseException | None, _: object) -> Literal[False]:
         # No call comes before the `try`, since a signal's handler may raise at any call.
         block = self._blocks.line[0]
@@ -254,6 +255,7 @@ class Connection(Guard):
         return result
 
     def _enter(self, block: Block) -> None:
+        self._refuse_after_left_block()
         self._blocks.enter(block)
         with self._lock:
             self._tell()
@@ -308,6 +310,13 @@ class Connection(Guard):
             if self._blocks.line[:1] == [block]:
                 self._is_in_block = self._is_held = self._is_undone = False
             self._blocks.leave(block)
+
+    def _refuse_after_left_block(self) -> None:
+        """Ends a block whose `__exit__` never ran, so that nothing joins its transaction."""
+        for block in self._blocks.line[:1]:
+            if block.is_left():
+                self._drop(block)
+                raise _abandoned()
 
     def _has_writes(self) -> bool:
         return self._has_written and self.in_transaction
@@ -422,6 +431,7 @@ class Connection(Guard):
     def _call(self, work: Callable[[], T], statement: Statement | None = None) -> T:
         """Does whatever may write or end a transaction."""
         statement = statement or Statement(self, "")
+        self._refuse_after_left_block()
         if self._was_undone() and not statement.asks:
             raise _undone()
         had_transaction = self.in_transaction

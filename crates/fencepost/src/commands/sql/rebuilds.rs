@@ -4,7 +4,7 @@
 //! So there is one rule: a `DROP TABLE` or a `RENAME TO` shares its request with every earlier copy
 //! of rows, or is refused. A copy stops counting once the only table that it read is dropped.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
@@ -20,6 +20,11 @@ pub struct Rebuilds {
     sent: usize,
     /// The first statement that has copied from each table. `None` stands for all other sources.
     copies: HashMap<Option<String>, usize>,
+    /// Those copies that a `DROP` in the open transaction has ended. A rollback revives them.
+    dropped: Vec<(Option<String>, usize)>,
+    /// The names that it has taken from tables, and those that it has given to a copy or by renaming.
+    taken: HashSet<String>,
+    given: HashSet<String>,
     /// Whether a table has been defined or dropped in this piece, with no row written since.
     has_defined: bool,
 }
@@ -39,19 +44,35 @@ impl Rebuilds {
                  that copy lacks the writes since; put the whole rebuild between one BEGIN and \
                  COMMIT, or if this is another matter, run the rest as a script of its own"
             );
-            tied = self.last - first;
+            // A node refuses to fill an older table and drop one in the same request, unless that is
+            // one transaction. A script that has set its table aside would then leave it empty.
+            let in_use = self.copies.iter().filter(|(source, _)| !self.is_set_aside(source));
+            tied = in_use.map(|(_, first)| self.last - first).max().unwrap_or(0);
         }
-        let writes = writes_rows(sql);
+        let (writes, table) = (writes_rows(sql), table_after("TABLE", sql));
         if is_drop {
-            self.copies.remove(&Some(table_after("TABLE", sql).unwrap_or_default()));
+            self.dropped.extend(self.copies.remove_entry(&Some(table.clone().unwrap_or_default())));
+            self.taken.extend(table);
+        } else if renames_table(sql) {
+            self.taken.extend(table);
+            self.given.extend(table_after("TO", sql));
         } else if (writes || may_start_rebuild(sql)) && count("FROM", sql) > 0 {
             self.copies.entry(only_source(sql)).or_insert(self.last);
+            self.given.extend(table.filter(|_| !writes));
+        } else if starts_with(sql, &["ROLLBACK"]) {
+            self.copies.extend(self.dropped.drain(..).rev());
         }
         self.has_defined = may_start_rebuild(sql) || (self.has_defined && !writes);
         if !self.nesting.is_open() {
             self.ended = self.last;
+            self.dropped.clear();
         }
         Ok(tied)
+    }
+
+    /// Whether the script has made up this table's name, so that no till writes to it.
+    fn is_set_aside(&self, source: &Option<String>) -> bool {
+        source.as_ref().is_some_and(|name| self.given.contains(name) && !self.taken.contains(name))
     }
 
     /// Whether the statements that are not sent yet may be the start of a rebuild.
