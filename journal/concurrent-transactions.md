@@ -33,6 +33,11 @@ A program that polls `WHERE id > last` needs ids to rise with commits, in every 
 A poller of `WHERE updated_at > last` needs the same of times. A statement that writes and asks for the time takes a place. It gets the clock's time,
 but none later than a place behind it has been told. A writer without a place counts as ahead of all. Equal times become more common than before, so a poller needs `>=`, as it always did within one millisecond.
 
+The first version stopped there, and the random test caught it: while a sequencer or a home failed, a poller of times missed one to four rows in three runs of four.
+Two nodes then both run the shop, each with an order of its own. Ids were safe, as their check needs no memory, but times had no such check.
+Now the home remembers the states that its own commits made. Any other tip has a commit from elsewhere, and each transaction that was told a time before that is *overtaken*, and fails.
+That is strict: a writer of any table fails them. It is the price until the home holds the turn.
+
 A time that the client was not told could be taken at the replay, and need no place. But a later statement may read it back, and the replay would then differ.
 So it needs the reads of each cell, and until then every time is pinned. Times that an application makes itself are beyond any of this.
 
@@ -67,5 +72,5 @@ One that has not been sent could overtake them before they learn of the loss. So
 
 ## The model
 
-`crates/concurrency/tests/scheduler.rs` runs seeded clients against the scheduler and a plain volume, with stalls, rollbacks, a clock that steps back and lost tips.
-Eleven planted faults are each caught by it.
+`crates/concurrency/tests/scheduler.rs` runs seeded clients against the scheduler and a plain volume, with stalls, rollbacks, a clock that steps back, writers from elsewhere and lost tips.
+Twelve planted faults are each caught by it.

@@ -102,6 +102,11 @@ impl Claims {
         self.items.is_empty()
     }
 
+    /// What is claimed of this very item.
+    pub fn of(&self, item: Item) -> Claim {
+        self.items.get(&item).copied().unwrap_or_default()
+    }
+
     /// Each item, with what is claimed of it.
     pub fn iter(&self) -> impl Iterator<Item = (Item, Claim)> {
         self.items.iter().map(|(item, claim)| (*item, *claim))

@@ -25,13 +25,19 @@ pub struct Habits {
     older: FxHashMap<Shape, Habit>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Habit {
     harmless_commits: u32,
     has_led_to_write: bool,
     /// That of the transactions which begin with it.
     risk: u32,
     is_gated: bool,
+}
+
+impl Default for Habit {
+    fn default() -> Self {
+        Self { harmless_commits: 0, has_led_to_write: false, risk: RISK_GATED, is_gated: true }
+    }
 }
 
 impl Habits {
@@ -53,12 +59,10 @@ impl Habits {
             if wrote_what_it_read { 0 } else { habit.harmless_commits.saturating_add(1) };
     }
 
-    /// Whether a transaction that begins with this statement takes the gate before all else. Until the
-    /// statement is known, its locks are exclusive and could deadlock, so it does.
+    /// Whether a transaction that begins with this statement takes the gate before all else. It does until
+    /// such transactions have shown that they are unlikely to deadlock.
     pub fn takes_gate(&self, first: Shape) -> bool {
-        let habit = self.get(first);
-        habit.is_gated
-            || (!habit.has_led_to_write && habit.harmless_commits < HARMLESS_COMMITS_LEAST)
+        self.get(first).is_gated
     }
 
     /// Notes whether a transaction that began with `first` waited for a lock while it held anything.
@@ -95,7 +99,7 @@ mod tests {
             assert!(habits.is_exclusive(1, true) && !habits.is_exclusive(1, false));
             habits.note_commit(1, false);
         }
-        assert!(!habits.is_exclusive(1, true) && !habits.takes_gate(1));
+        assert!(!habits.is_exclusive(1, true));
         habits.note_commit(1, true);
         (0..1000).for_each(|_| habits.note_commit(1, false));
         assert!(habits.is_exclusive(1, true) && habits.is_exclusive(1, false));
@@ -104,7 +108,8 @@ mod tests {
     #[test]
     fn only_transactions_that_often_wait_while_they_hold_something_take_the_gate() {
         let mut habits = Habits::default();
-        habits.note_commit(1, true);
+        assert!(habits.takes_gate(1));
+        (0..RISK_GATED).for_each(|_| habits.note_end(1, false));
         for round in 0..1000 {
             habits.note_end(1, round % 50 == 0);
             assert!(!habits.takes_gate(1));

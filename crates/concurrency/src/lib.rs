@@ -26,7 +26,7 @@ pub use claims::{Claim, Claims, Item, MEMBERS, Tree};
 pub use habits::{Habits, Shape};
 pub use ids::Refusal;
 pub use order::Tip;
-pub use scheduler::{Kind, Need, SILENCE_MAX, Scheduler, Verdict};
+pub use scheduler::{Kind, Need, SILENCE_MAX, Scheduler, Standing, Verdict};
 
 /// One transaction of a [`Scheduler`]. A later one has a larger number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

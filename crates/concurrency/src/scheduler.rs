@@ -48,6 +48,18 @@ pub enum Verdict {
     Deadlock,
 }
 
+/// Whether a transaction may commit on a tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It may.
+    Next,
+    /// A commit ahead of it is unsent, lost or in doubt, so it must wait for [`Need::Front`].
+    Behind,
+    /// It never may. A writer from elsewhere has committed since it was told a time, perhaps with a
+    /// later one, and a program that polls for later times would then miss its rows.
+    Overtaken,
+}
+
 /// One volume's. Times are counted from any fixed moment.
 #[derive(Default)]
 pub struct Scheduler {
@@ -129,15 +141,16 @@ impl Scheduler {
         self.ids.draw(table, place, self.order.ahead(place).map(|it| it.0), least)
     }
 
-    /// The time for a row that is written now, and committed later with the same.
-    pub fn draw_time(&mut self, of: TransactionNo, clock: i64) -> i64 {
+    /// The time for a row that is written now, and committed later with the same. `snapshot` is
+    /// any LSN that is saved.
+    pub fn draw_time(&mut self, of: TransactionNo, clock: i64, snapshot: Lsn) -> i64 {
         let place = self.take_place(of);
-        self.order.time(place, clock)
+        self.order.time(place, clock, snapshot)
     }
 
     /// The time for a row that is committed at once, by a writer without a place.
     pub fn time_at_front(&mut self, clock: i64) -> i64 {
-        self.order.time(None, clock)
+        self.order.time(None, clock, Lsn::EMPTY)
     }
 
     /// Whether it was evicted after it had drawn an id or a time. It must then not commit.
@@ -150,16 +163,21 @@ impl Scheduler {
         self.transactions[&transaction].has_waited_while_holding
     }
 
-    /// Whether it may commit on `tip`. If not, a commit ahead of it is lost or in doubt, and it must
-    /// wait for [`Need::Front`] again.
-    pub fn is_next_on(&mut self, transaction: TransactionNo, tip: Tip) -> bool {
-        let Some(place) = self.get(transaction).place else { return true };
+    /// Whether it may commit on `tip`. This must be asked of each tip before it does.
+    pub fn standing_on(&mut self, transaction: TransactionNo, tip: Tip) -> Standing {
+        self.order.note_tip(tip.state);
+        let Some(place) = self.get(transaction).place else { return Standing::Next };
         self.order.doubt_ahead(place, tip);
-        self.order.ahead(place).next().is_none()
+        match self.order.ahead(place).next() {
+            _ if self.order.is_overtaken(place) => Standing::Overtaken,
+            Some(_) => Standing::Behind,
+            None => Standing::Next,
+        }
     }
 
     /// Its commit is on its way, and has `made` this tip.
     pub fn note_sent(&mut self, transaction: TransactionNo, made: Tip) {
+        self.order.note_made(made.state);
         if let Some(place) = self.get(transaction).place {
             self.order.note_sent(place, made);
             self.ids.close(place, true);
@@ -205,6 +223,7 @@ impl Scheduler {
         if self.transactions.is_empty() {
             self.changes = Changes::default();
             self.ids.rest();
+            self.order.rest();
         }
         self.grant_all();
     }

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Item, Kind, Need, Refusal, SILENCE_MAX, Scheduler, Tip, TransactionNo, Verdict,
+    Claims, Item, Kind, Need, Refusal, SILENCE_MAX, Scheduler, Standing, Tip, TransactionNo,
+    Verdict,
 };
-use fencepost_core::{Lsn, Tenure};
+use fencepost_core::{Checksum, Head, Lsn, Tenure};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 /// The model's clock counts milliseconds.
@@ -21,12 +22,22 @@ const STOCK: u32 = 1;
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Gate,
-    Read { row: u64, is_exclusive: bool },
-    Write { row: u64 },
-    Insert { table: u32, rows: usize },
+    Read {
+        row: u64,
+        is_exclusive: bool,
+    },
+    Write {
+        row: u64,
+    },
+    Insert {
+        table: u32,
+        rows: usize,
+    },
     Time,
     Stall,
     RollBack,
+    /// Another node commits a row with the present time.
+    Elsewhere,
 }
 
 /// What a transaction was told, and what it will commit.
@@ -52,7 +63,7 @@ struct Open {
 
 #[derive(Clone, Default)]
 struct State {
-    lsn: Lsn,
+    head: Head,
     /// The commit that last changed each row.
     rows: BTreeMap<u64, Lsn>,
     /// Each table's largest id, and its count of rows.
@@ -66,6 +77,7 @@ struct Tally {
     deadlocks: usize,
     without_room: usize,
     evicted: usize,
+    overtaken: usize,
     sent_again: usize,
     longest_wait_ms: u64,
     open_with_ids_max: usize,
@@ -79,6 +91,8 @@ struct World {
     clients: Vec<Option<Open>>,
     now: u64,
     epoch: u32,
+    /// The last time that another node has written. Its clock is never ahead of this one's.
+    time_elsewhere: i64,
     /// From the empty state. The last is the tip, and each has the time at which it is saved.
     states: Vec<(State, u64)>,
     tally: Tally,
@@ -94,6 +108,7 @@ impl World {
             clients: (0..12).map(|_| None).collect(),
             now: 0,
             epoch: 0,
+            time_elsewhere: 0,
             states: vec![Default::default()],
             tally: Tally::default(),
         };
@@ -132,7 +147,7 @@ impl World {
     }
 
     fn saved(&self) -> Lsn {
-        self.states.iter().rfind(|(_, at)| *at <= self.now).expect("the first is saved").0.lsn
+        self.states.iter().rfind(|(_, at)| *at <= self.now).expect("the first is saved").0.head.lsn
     }
 
     fn begin(&mut self) -> Open {
@@ -205,11 +220,16 @@ impl World {
             },
             Step::Time => {
                 // The clock sometimes steps back.
-                let clock = self.now as i64 - self.dice.random_range(0..3);
-                open.work.times.push(self.scheduler.draw_time(open.number, clock));
+                let clock = 10 * self.now as i64 - self.dice.random_range(0..30);
+                let clock = clock.max(self.time_elsewhere);
+                open.work.times.push(self.scheduler.draw_time(open.number, clock, open.snapshot));
             }
             Step::Stall => (pause, open.may_be_evicted) = (STALL_MS, true),
             Step::RollBack => return self.fail(&open),
+            Step::Elsewhere => {
+                self.time_elsewhere = 10 * self.now as i64;
+                self.append(&Work { times: vec![self.time_elsewhere], ..Work::default() });
+            }
         }
         open.steps.pop();
         open.ready_at = self.now + pause;
@@ -252,9 +272,9 @@ impl World {
     fn commit(&mut self, mut open: Open) -> Option<Open> {
         let tenure = Some(Tenure { moves: 0, epoch: self.epoch });
         if let Some(sent) = open.sent.take() {
-            let state = self.states.get(sent.lsn.0 as usize);
-            if sent.tenure == tenure || state.is_some_and(|(_, at)| *at == open.ready_at) {
-                self.scheduler.end(open.number, Some(sent.lsn));
+            let state = self.states.get(sent.state.lsn.0 as usize);
+            if state.is_some_and(|(state, _)| state.head == sent.state) {
+                self.scheduler.end(open.number, Some(sent.state.lsn));
                 self.tally.commits += 1;
                 return None;
             }
@@ -264,11 +284,16 @@ impl World {
         let mut claims = Claims::default();
         open.work.writes.iter().for_each(|row| claims.write(Item::Row(STOCK, *row), 1));
         let tip = self.states.last().expect("there is a first").0.clone();
-        if !self.has(&mut open, Need::Front)
-            || !self.has(&mut open, Need::Locks(claims))
-            || !self.scheduler.is_next_on(open.number, Tip { tenure, lsn: tip.lsn })
-        {
+        if !self.has(&mut open, Need::Front) || !self.has(&mut open, Need::Locks(claims)) {
             return Some(open);
+        }
+        match self.scheduler.standing_on(open.number, Tip { tenure, state: tip.head }) {
+            Standing::Next => {}
+            Standing::Behind => return Some(open),
+            Standing::Overtaken => {
+                self.tally.overtaken += 1;
+                return self.fail(&open);
+            }
         }
         let is_same =
             |(row, told): (&u64, &Lsn)| tip.rows.get(row).copied().unwrap_or_default() == *told;
@@ -276,22 +301,18 @@ impl World {
             assert!(open.may_be_evicted, "what it was told has changed");
             return self.fail(&open);
         }
-        let next = self.apply(tip, &open.work);
-        // No two are saved at the same time, so a client can tell its commit by that.
-        open.ready_at = (self.now + PUT_MS).max(self.clients_ready_at() + 1);
-        open.sent = Some(Tip { tenure, lsn: next.lsn });
-        self.scheduler.note_sent(open.number, Tip { tenure, lsn: next.lsn });
-        self.states.push((next, open.ready_at));
+        let made = Tip { tenure, state: self.append(&open.work) };
+        (open.sent, open.ready_at) = (Some(made), self.now + PUT_MS);
+        self.scheduler.note_sent(open.number, made);
         Some(open)
     }
 
-    fn clients_ready_at(&self) -> u64 {
-        self.open().filter(|it| it.sent.is_some()).map(|it| it.ready_at).max().unwrap_or_default()
-    }
-
-    fn apply(&mut self, mut state: State, work: &Work) -> State {
-        state.lsn = state.lsn.next();
-        state.rows.extend(work.writes.iter().map(|row| (*row, state.lsn)));
+    /// Commits on the tip, and gives the new one.
+    fn append(&mut self, work: &Work) -> Head {
+        let mut state = self.states.last().expect("there is a first").0.clone();
+        let (lsn, checksum) = (state.head.lsn.next(), Checksum(self.dice.random()));
+        state.head = Head { lsn, checksum, ..state.head };
+        state.rows.extend(work.writes.iter().map(|row| (*row, lsn)));
         for (table, id) in &work.ids {
             let (largest, rows) = state.tables.entry(*table).or_default();
             assert!(id > largest, "a poller of table {table} would miss the id {id}");
@@ -302,7 +323,9 @@ impl World {
             assert!(*time >= state.time, "a poller would miss the time {time}");
             state.time = *time;
         }
-        state
+        let head = state.head;
+        self.states.push((state, self.now + PUT_MS));
+        head
     }
 }
 
@@ -323,6 +346,7 @@ fn anything(dice: &mut SmallRng) -> Vec<Step> {
         803..805 => Step::Stall,
         805..830 => Step::RollBack,
         830..850 => Step::Gate,
+        850..860 => Step::Elsewhere,
         _ => Step::Time,
     };
     (0..dice.random_range(1..8)).map(|_| step(dice)).collect()
@@ -336,6 +360,7 @@ fn any_mix_keeps_every_rule_through_stalls_and_lost_tips() {
         sum(|it| it.commits),
         sum(|it| it.deadlocks),
         sum(|it| it.evicted),
+        sum(|it| it.overtaken),
         sum(|it| it.sent_again),
     ];
     assert!(counts.iter().all(|count| *count > 50), "some case is hardly tested: {counts:?}");
@@ -348,7 +373,11 @@ fn any_mix_keeps_every_rule_through_stalls_and_lost_tips() {
 fn sales_run_side_by_side_and_none_fails_though_tips_are_lost() {
     for seed in 0..10 {
         let tally = World::run(seed, sale, true, 6000);
-        assert_eq!(tally.deadlocks + tally.without_room + tally.evicted, 0, "{tally:?}");
+        assert_eq!(
+            tally.deadlocks + tally.without_room + tally.evicted + tally.overtaken,
+            0,
+            "{tally:?}"
+        );
         assert!(tally.sent_again > 20 && tally.commits > 1100, "{tally:?}");
         assert!(tally.open_with_ids_max >= 10, "{tally:?}");
     }

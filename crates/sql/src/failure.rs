@@ -14,6 +14,7 @@ const SEARCHING: &str = "SEARCHING";
 const LONG: &str = "LONG";
 const WORN: &str = "WORN";
 const NO_TURN: &str = "NO_TURN";
+const BLOCKED: &str = "BLOCKED";
 
 const UNSEARCHABLE: &str = "this id cannot be looked for";
 const CROWDED: &str = "other SQL has this node's cores; nothing was saved, so try again later";
@@ -151,7 +152,16 @@ impl Failure {
         self.code == WORN
     }
 
-    /// An optimistic run was not saved. No client is told this.
+    /// A concurrent transaction's run must start again, after any wait. No client is told this.
+    pub(crate) fn blocked() -> Self {
+        Self::new(BLOCKED, Error::Unavailable, "the request must wait for another transaction")
+    }
+
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.code == BLOCKED
+    }
+
+    /// A run without a turn was not saved. No client is told this.
     pub(crate) fn for_want_of_turn() -> Self {
         Self::new(NO_TURN, Error::Unavailable, "the request needs a turn")
     }

@@ -17,6 +17,7 @@
 //! | `likely` | The pages that are fetched for a transaction whose statements are not known yet. |
 //! | `volumes`, `streams` | What is kept between requests. |
 //! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
+//! | `concurrent` | Open transactions that run side by side on snapshots, and commit by a replay. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
 //! | `mixing` | Keeping sales out of a commit that migrates. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
@@ -26,6 +27,7 @@
 //! | `costs` | Each volume's costliest statements. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
+mod concurrent;
 pub mod costs;
 mod disk;
 mod failure;

@@ -22,6 +22,7 @@ pub(crate) struct Meters {
     runs: Histogram,
     reruns: Counters,
     replays: Counters,
+    rivals: Counters,
     pub gave_way: Counter,
     pub expired: Counter,
     open: Gauge,
@@ -39,9 +40,10 @@ impl Meters {
     fn new() -> Self {
         // From 0.1 ms to 6.6 s.
         let times = || Histogram::new(exponential_buckets(0.0001, 2.0, 17));
-        let (requests, reruns, replays, gave_way, expired, open) = Default::default();
+        let (requests, reruns, replays, rivals, gave_way, expired, open) = Default::default();
         let (turn_waits, runs) = (times(), times());
-        let this = Self { requests, turn_waits, runs, reruns, replays, gave_way, expired, open };
+        let this =
+            Self { requests, turn_waits, runs, reruns, replays, rivals, gave_way, expired, open };
         // They are exported from 0, so that a rate sees the first.
         for kind in ["read", "write", "held"] {
             _ = this.requests.get_or_create(&[("kind", kind.into()), ("outcome", "ok".into())]);
@@ -85,6 +87,10 @@ impl Meters {
         self.replays.get_or_create(&[("outcome", outcome)]).inc();
     }
 
+    pub fn count_rival(&self, cause: &'static str) {
+        self.rivals.get_or_create(&[("cause", cause)]).inc();
+    }
+
     pub fn open(&self) -> Open {
         self.open.inc();
         Open(())
@@ -104,13 +110,15 @@ pub fn count_unread(failure: &Failure) {
 
 /// Adds the metrics of SQL to those of one scrape.
 pub fn register(registry: &mut Registry) {
-    let Meters { requests, turn_waits, runs, reruns, replays, gave_way, expired, open } = &*METERS;
+    let Meters { requests, turn_waits, runs, reruns, replays, rivals, gave_way, expired, open } =
+        &*METERS;
     let sql = registry.sub_registry_with_prefix("sql");
     sql.register("requests", "Requests that this node has run or refused", requests.clone());
     sql.register("turn_wait_seconds", "Time until a writer had its turn", turn_waits.clone());
     sql.register("run_seconds", "Time of each run of a request's SQL", runs.clone());
     sql.register("reruns", "Requests that started again", reruns.clone());
     sql.register("replays", "Open transactions that met a later state", replays.clone());
+    sql.register("rivals", "Concurrent transactions that failed for another", rivals.clone());
     sql.register("gave_way", "Turns taken from silent transactions", gave_way.clone());
     sql.register("expired", "Transactions whose clients never came back", expired.clone());
     sql.register("open_transactions", "Transactions that wait for their clients", open.clone());

@@ -51,6 +51,11 @@ impl Mixing {
         self.changes_rows |= changes_rows && !starts(sql, &["CREATE"]);
     }
 
+    /// The open transaction has run again. It has not changed the schema.
+    pub fn note_replay(&mut self, changes_rows: bool) {
+        self.changes_rows |= changes_rows;
+    }
+
     /// A transaction has ended with this statement, which ran between these counts. If it
     /// `has_triggered`, it may have changed other tables than its own.
     pub fn note_end(&mut self, sql: &str, has_triggered: bool, before: Counts, after: Counts) {

@@ -10,6 +10,7 @@ use fencepost_core::Error;
 use fencepost_dbfile::words::tokens;
 use tokio::time::Instant;
 
+use crate::concurrent::Concurrent;
 use crate::costs;
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
@@ -38,6 +39,7 @@ pub struct Pipeline<'a> {
     pub may_drop_stream: bool,
     /// The results so far.
     pub charge: &'a mut AnswerCharge,
+    pub concurrent: Option<&'a Concurrent>,
 }
 
 impl Pipeline<'_> {
@@ -427,10 +429,14 @@ impl Pipeline<'_> {
         if self.session.needs_turn_for(statement)? {
             self.enter_turn()?;
         }
+        self.concurrent.map_or(Ok(()), |it| it.start_statement(statement, self.session))?;
         let began = Instant::now();
         let result = self.step_to_end(statement, wants_rows);
         let (time, volume) = (began.elapsed(), &self.session.connection.disk().remote.volume);
         costs::note(volume, || costs::without_values(&statement.sql()), time);
+        if !matches!(result, Err(Stop::Request(_))) {
+            self.concurrent.map_or(Ok(()), Concurrent::end_statement)?;
+        }
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
     }
 

@@ -26,6 +26,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Duration, Instant, timeout_at};
 
 use crate::Failure;
+use crate::concurrent::Concurrent;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::ids::{Id, Ids};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
@@ -66,6 +67,8 @@ pub struct Request {
     pub will_write: bool,
     /// Whether its open transaction is answered at once, even from commits that may yet be lost.
     pub shows_unsaved: bool,
+    /// Whether a transaction that it begins is [concurrent](crate::concurrent).
+    pub is_concurrent: bool,
     /// Whether its client may start a new stream unasked, whenever no transaction is open.
     pub may_drop_stream: bool,
     /// The id of its commit, if it makes one.
@@ -186,12 +189,14 @@ impl Runner {
         deadline: Instant,
     ) -> Result<Reply, Failure> {
         let is_in_turn = open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
+        let volume = self.volumes.get(&request.volume);
+        let concurrent = Concurrent::of(request, &volume, stream, open.as_deref())?;
+        let replayable = concurrent.as_deref().filter(|it| it.can_replay());
         let will_queue = request.will_write && request.may_write.is_ok() && !is_in_turn;
         if let Some(ticket) = stream.ticket.as_mut().filter(|_| will_queue) {
             timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
         }
         let (mut writes, mut prefetch_runs, mut may_inherit) = (request.will_write, 0, true);
-        let volume = self.volumes.get(&request.volume);
         let next = |open, misses| Attempt {
             request: request.clone(),
             remote: remote.clone(),
@@ -207,20 +212,30 @@ impl Runner {
             may_be_brief: false,
             may_be_optimistic: false,
             claim: None,
+            concurrent: concurrent.clone().filter(|_| misses != Misses::Prefetch),
         };
-        if open.is_some() {
+        if open.is_some() && replayable.is_none() {
             // Its client has seen some results already, and must decide afresh if it is lost.
             return self.attempt(next(open, Misses::Wait), writes).await;
         }
         // An open transaction keeps the pages that it has read, and goes on apart.
-        let is_batch = !leave_open(&request.requests);
+        let is_batch = replayable.is_some() || !leave_open(&request.requests);
         let mut may_be_brief = is_batch;
         // A held stream must know its commit's tenure, or look for a ban.
-        let mut may_skip_turn = stream.ticket.is_none() && writes;
+        let mut may_skip_turn = stream.ticket.is_none() && writes && replayable.is_none();
         let mut claim = None;
         loop {
-            let misses =
-                if prefetch_runs < PREFETCH_RUNS_MAX { Misses::GiveWay } else { Misses::Wait };
+            if let Some(concurrent) = replayable {
+                if !concurrent.is_on_snapshot() {
+                    request.may_write.clone()?;
+                }
+                let wait = Box::pin(timeout_at(deadline, concurrent.await_next_run()));
+                wait.await.map_err(|_| Failure::late())??;
+            }
+            // A concurrent transaction has fetched its pages on its snapshot.
+            let may_prefetch =
+                prefetch_runs < PREFETCH_RUNS_MAX && replayable.is_none_or(Concurrent::is_batch);
+            let misses = if may_prefetch { Misses::GiveWay } else { Misses::Wait };
             let may_be_optimistic = std::mem::take(&mut may_skip_turn) && may_be_brief;
             let attempt = Attempt {
                 may_inherit,
@@ -228,9 +243,13 @@ impl Runner {
                 may_be_brief,
                 may_be_optimistic,
                 claim: claim.take(),
-                ..next(None, misses)
+                ..next(open.take(), misses)
             };
-            match self.attempt(attempt, writes).await {
+            let outcome = self.attempt(attempt, writes).await;
+            let runs_again =
+                replayable.zip(outcome.as_ref().err()).map(|(it, why)| it.runs_again_after(why));
+            match outcome {
+                Err(failure) if runs_again == Some(true) && !failure.is_lost() => {}
                 Err(failure) if failure.is_long() => {
                     METERS.count_rerun("long");
                     may_be_brief = false;
@@ -256,7 +275,11 @@ impl Runner {
                     (writes, prefetch_runs) = (true, prefetch_runs + 1);
                 }
                 Err(failure) if failure.is_for_want_of_turn() => METERS.count_rerun("no_turn"),
-                Err(failure) if failure.is_lost() && Instant::now() < deadline => {
+                Err(failure)
+                    if failure.is_lost()
+                        && runs_again != Some(false)
+                        && Instant::now() < deadline =>
+                {
                     METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
                     // Its sender may have recalled it, and then every run would be refused.
                     if writes && matches!(request.terms, Terms::Within(_)) {
@@ -320,11 +343,11 @@ impl Runner {
         first_in_line: Option<SemaphorePermit<'_>>,
     ) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
-        let volume = attempt.volume.clone();
+        let (volume, concurrent) = (attempt.volume.clone(), attempt.concurrent.clone());
         let optimistic = if first_in_line.is_some() { self.optimistic(&attempt) } else { None };
         let is_optimistic = optimistic.is_some();
         let ran = match optimistic {
-            Some(source) => doubt(self.run_briefly(attempt, source, Kind::Writing)),
+            Some(source) => doubt(self.run_briefly(attempt, Some(source), Kind::Writing)),
             None => {
                 let run = Box::pin(timeout_at(deadline, self.run_sql(attempt, in_new_turn)));
                 run.await.map_err(|_| Failure::late())?
@@ -341,6 +364,7 @@ impl Runner {
             Err(_) => return Err(Failure::late()),
         };
         lsn.inspect(|lsn| volume.note_saved(*lsn));
+        concurrent.inspect(|it| it.note_answer(lsn.filter(|_| commits)));
         // The later it is, the fewer commits must look for a ban.
         let permit = || {
             let asked = self.service.homes().map(|homes| homes.last_permit(&request.volume));
@@ -367,6 +391,7 @@ impl Runner {
         let is_in_turn = attempt.open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let kind = match &*attempt.request {
             _ if in_new_turn || is_in_turn => Kind::Writing,
+            _ if attempt.is_on_snapshot() => Kind::Concurrent,
             Request { may_write: Err(_), .. } => Kind::OnlyReading,
             Request { requests, .. } if run_no_query(requests) => Kind::Framing,
             _ => Kind::Reading,
@@ -374,16 +399,23 @@ impl Runner {
         let may_be_brief = attempt.may_be_brief;
         let is_brief = || may_be_brief && self.threads.expects_brief(kind, &volume.threads);
         if source.is_none() && is_brief() {
-            source = Some(attempt.remote.snapshot().await?);
+            source = attempt.snapshot().await?;
         }
         match source {
-            Some(source) if is_brief() => self.run_briefly(attempt, source, kind),
+            _ if (source.is_some() || attempt.has_source()) && is_brief() => {
+                self.run_briefly(attempt, source, kind)
+            }
             source => self.run_apart(attempt, source.filter(|_| in_new_turn), kind).await,
         }
     }
 
-    fn run_briefly(&self, attempt: Attempt, source: Source, kind: Kind) -> Result<Ran, Failure> {
-        let (began, ran) = (Instant::now(), attempt.run(Some(source), kind, Pace::Brief));
+    fn run_briefly(
+        &self,
+        attempt: Attempt,
+        source: Option<Source>,
+        kind: Kind,
+    ) -> Result<Ran, Failure> {
+        let (began, ran) = (Instant::now(), attempt.run(source, kind, Pace::Brief));
         if ran.as_ref().is_err_and(Failure::is_long) {
             self.threads.note_waste(kind, began.elapsed().min(BRIEF_TIME_MAX));
         }
@@ -398,10 +430,9 @@ impl Runner {
         kind: Kind,
     ) -> Result<Ran, Failure> {
         let volume = attempt.volume.clone();
-        let has_source = attempt.open.as_ref().is_some_and(|it| it.connection.is_locked());
         let prepare = async move {
-            if source.is_none() && !has_source {
-                source = Some(attempt.remote.snapshot().await?);
+            if source.is_none() {
+                source = attempt.snapshot().await?;
             }
             Ok(move || attempt.run_apart(source, kind))
         };

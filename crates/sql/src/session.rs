@@ -8,9 +8,12 @@
 //! A turn's state may never be saved, so results wait until it is durable. Those of an open
 //! transaction that writes wait only if they tell something, and [rest on](crate::unsaved) that state.
 
+use std::sync::Arc;
+
 use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
 use tokio::time::Instant;
 
+use crate::concurrent::Concurrent;
 use crate::disk::{Changed, Disk, Holds};
 use crate::failure::{Failure, Stop};
 use crate::ids::{Found, Id, ROUND_COMMITS};
@@ -22,6 +25,7 @@ use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement, memory};
 use crate::transcript::Transcript;
 use crate::unsaved::Reads;
+use crate::words::{changes_rows, is_commit, starts};
 
 pub struct Session {
     pub connection: Connection,
@@ -67,6 +71,12 @@ pub struct Session {
     gave_way: Option<Instant>,
     /// A turn that the running request has for its first write. Until then it reads its snapshot.
     offered: Option<Source>,
+    /// Set if the open transaction is a concurrent one.
+    pub concurrent: Option<Arc<Concurrent>>,
+    /// Whether the running request writes on its snapshot, and must start again if it needs a turn.
+    pub is_on_snapshot: bool,
+    /// Whether the running statement is one of a transcript.
+    pub is_replaying: bool,
 }
 
 /// The last statement of the running request, if a program counts on its transaction to go on.
@@ -109,6 +119,8 @@ impl Session {
         }
         connection.roll_back().and_then(|()| connection.tidy()).ok()?;
         connection.disk().source = None;
+        connection.naming().asked.take();
+        connection.naming().asked_note.take();
         Some(Self::on(connection, remote))
     }
 
@@ -139,6 +151,9 @@ impl Session {
             owed: None,
             gave_way: None,
             offered: None,
+            concurrent: None,
+            is_on_snapshot: false,
+            is_replaying: false,
         })
     }
 
@@ -216,6 +231,11 @@ impl Session {
         self.show(source)
     }
 
+    /// Has the running request go on with a concurrent transaction whose connection is gone.
+    pub fn take_over(&mut self, transcript: Transcript) {
+        (self.owed, self.goes_on) = (Some(transcript), true);
+    }
+
     fn keep_within(&mut self, limit: Option<Instant>) {
         self.deadline = limit.map_or(self.deadline, |limit| limit.min(self.deadline));
         self.connection.set_deadline(self.deadline);
@@ -264,13 +284,29 @@ impl Session {
             return Err(Stop::read_only());
         }
         // SQLite counts COMMIT as a statement that only reads.
-        Ok(writes || self.connection.is_writing())
+        Ok((writes || self.connection.is_writing()) && !self.stays_on_snapshot(statement))
+    }
+
+    /// Whether a statement of a concurrent transaction neither commits nor changes the schema.
+    fn stays_on_snapshot(&self, statement: &Statement) -> bool {
+        if !self.is_on_snapshot || self.is_replaying {
+            return self.is_on_snapshot;
+        }
+        let sql = statement.sql();
+        match self.transcript {
+            Some(_) if statement.writes() => changes_rows(&sql),
+            Some(_) => !is_commit(&sql),
+            None => !self.has_run && starts(&sql, &["BEGIN"]),
+        }
     }
 
     /// The open transaction may then be [`owed`](Self::owed).
     pub fn enter_turn(&mut self) -> Result<(), Failure> {
         if self.turn_ends_at().is_some() {
             return Ok(());
+        }
+        if self.is_on_snapshot {
+            return Err(Failure::for_want_of_turn());
         }
         let turn = match self.offered.take() {
             Some(turn) => turn,
@@ -317,7 +353,7 @@ impl Session {
     /// A transaction that has only begun has shown nothing, so it need keep neither turn nor state.
     fn give_way_if_only_begun(&mut self) -> Result<(), Failure> {
         let has_only_begun = self.transcript.as_ref().is_some_and(|it| it.steps.len() == 1);
-        if has_only_begun && self.connection.is_writing() {
+        if has_only_begun && self.connection.is_writing() && !self.is_on_snapshot {
             self.connection.roll_back()?;
             self.connection.begin()?;
             if self.transcript.as_ref().is_some_and(|it| it.defers_keys) {
@@ -381,12 +417,28 @@ impl Session {
         Ok(Some(sent))
     }
 
-    /// Gives the open transaction an id, unless one with that id has been saved. It needs a turn.
+    /// Gives the open transaction an id, unless one with that id has been saved. It needs a turn,
+    /// unless it is concurrent.
     pub fn take_id(&mut self, id: Id) -> Result<(), Failure> {
-        self.refuse_if_saved(&id)?;
+        if self.is_on_snapshot {
+            self.refuse_early_if_saved(&id)?;
+        } else {
+            self.refuse_if_saved(&id)?;
+        }
         // From now on the transaction counts as writing, and so stays on the state just searched.
         self.connection.naming().id.replace(Some(id));
         Ok(())
+    }
+
+    /// Spares a resend the rest of its statements. The search in its replay's turn is what decides.
+    fn refuse_early_if_saved(&mut self, id: &Id) -> Result<(), Failure> {
+        let find =
+            async |it: &Remote| it.ids.find(it, &*it.latest().await?, id, ROUND_COMMITS).await;
+        match self.connection.disk().wait(find)? {
+            Found::Nothing => Ok(()),
+            Found::Durable(lsn) => Err(Failure::already_saved(lsn)),
+            _ => Err(Failure::for_want_of_turn()),
+        }
     }
 
     fn refuse_if_saved(&mut self, id: &Id) -> Result<(), Failure> {
@@ -462,6 +514,7 @@ impl Session {
             return Err(Failure::too_slow());
         }
         let (ending, turn) = match (turn, changed) {
+            (None, _) if is_writing && self.is_on_snapshot => (Ending::Nothing, None),
             (None, _) => (Ending::Read(head), None),
             (Some(mut turn), None) if is_writing && self.must_wait(&turn) => {
                 turn.unsaved.clear();

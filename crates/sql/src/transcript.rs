@@ -7,6 +7,7 @@
 
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::mem::discriminant;
+use std::sync::Arc;
 
 use crate::hrana::{self, Stmt, StmtResult, Value};
 use crate::limits::{TRANSCRIPT_BYTES_MAX, TRANSCRIPT_WORK_MAX};
@@ -27,7 +28,7 @@ pub enum Step {
 
 pub struct Transcript {
     /// From the one that began the transaction, each with the digest of what it told.
-    pub steps: Vec<(Step, u64)>,
+    pub steps: Vec<(Arc<Step>, u64)>,
     /// The stream's, before the transaction.
     pub last_insert_rowid: i64,
     pub changes: (u64, u64),
@@ -37,6 +38,15 @@ pub struct Transcript {
     bytes: usize,
     work: u64,
     charge: Charge,
+}
+
+impl Clone for Transcript {
+    /// The copy shares the steps, and counts them too, as it may outlast the original.
+    fn clone(&self) -> Self {
+        let (steps, keys, mut charge) = (self.steps.clone(), self.keys.clone(), Charge::default());
+        charge.add(self.bytes);
+        Self { steps, keys, charge, ..*self }
+    }
 }
 
 impl Transcript {
@@ -51,7 +61,7 @@ impl Transcript {
         (self.bytes, self.work) = (self.bytes + bytes, self.work + work);
         let fits = self.bytes <= TRANSCRIPT_BYTES_MAX && self.work <= TRANSCRIPT_WORK_MAX;
         (fits && self.charge.add(bytes)).then(|| {
-            self.steps.push((step, self.digest(told)));
+            self.steps.push((step.into(), self.digest(told)));
             self
         })
     }

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use crate::concurrent::Concurrency;
 use crate::likely::Likely;
 use crate::limits::node_bytes_max;
 use crate::runner::{Seats, WriteQueue, threads};
@@ -17,7 +18,8 @@ use crate::session::Session;
 use crate::source::{Source, Turn};
 use crate::sqlite::memory;
 
-/// The idle connections that a volume keeps, beside its last writer's.
+/// The idle connections that a volume keeps, beside its last writer's and one for each concurrent
+/// transaction. Those give theirs up while they wait.
 const READERS_MAX: usize = 8;
 /// A volume without requests is forgotten after this, or after twice this.
 const SWEEP_GAP: Duration = Duration::from_secs(15);
@@ -31,6 +33,7 @@ pub struct Volume {
     pub write_queue: WriteQueue,
     pub seats: Seats,
     pub likely: Likely,
+    pub concurrency: Concurrency,
     state: Mutex<State>,
 }
 
@@ -60,6 +63,7 @@ impl Volumes {
             write_queue: WriteQueue::default(),
             seats: Seats::new(),
             likely: Likely::default(),
+            concurrency: Concurrency::default(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();
@@ -120,11 +124,12 @@ impl Volume {
         if memory::node_bytes() + headroom > node_bytes_max() {
             return;
         }
+        let readers_max = READERS_MAX + self.concurrency.transactions();
         let mut state = self.state.lock();
         let spare = if has_written { state.writer.replace(session) } else { Some(session) };
         state.readers.extend(spare);
-        let _dropped_outside_the_lock =
-            (state.readers.len() > READERS_MAX).then(|| state.readers.remove(0));
+        let excess = state.readers.len().saturating_sub(readers_max);
+        let _dropped_outside_the_lock = Vec::from_iter(state.readers.drain(..excess));
         drop(state);
     }
 }

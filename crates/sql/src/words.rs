@@ -188,14 +188,16 @@ pub fn only_select(requests: &[StreamRequest]) -> bool {
 
 /// Whether the requests only frame a transaction or describe statements, and so read no rows.
 pub fn run_no_query(requests: &[StreamRequest]) -> bool {
-    let frames = |sql: &&str| {
-        let words = ["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"];
-        words.iter().any(|word| starts(sql, &[word]))
-            || ["fencepost_id", "fencepost_new_id", "fencepost_note"]
-                .iter()
-                .any(|name| starts(sql, &["SELECT", name]))
-    };
-    statements(requests).is_some_and(|all| all.iter().all(frames))
+    statements(requests).is_some_and(|all| all.into_iter().all(only_frames))
+}
+
+/// The same for one statement.
+pub fn only_frames(sql: &str) -> bool {
+    let words = ["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"];
+    words.iter().any(|word| starts(sql, &[word]))
+        || ["fencepost_id", "fencepost_new_id", "fencepost_note"]
+            .iter()
+            .any(|name| starts(sql, &["SELECT", name]))
 }
 
 /// The texts that the requests run, with an empty one for each that is stored. `None` for a script.

@@ -26,8 +26,8 @@ class SqlError(Exception):
 
 
 class Stream:
-    def __init__(self, node, volume, token=None, unsaved=False):
-        self.option = "unsaved/" * unsaved
+    def __init__(self, node, volume, token=None, unsaved=False, concurrent=False):
+        self.option = "unsaved/" * unsaved + "concurrent/" * concurrent
         self.node, self.volume, self.token = node, volume, token
         self.baton = self.lsn = self.home = None
 

@@ -44,6 +44,7 @@ impl Pipeline<'_> {
         let changed = connection.changes().1.wrapping_sub(before.changes.1);
         session.mixing.note_statement(sql, changed > 0);
         if connection.is_autocommit() {
+            session.concurrent = None;
             let has_triggered = changed > connection.changes().0;
             session.mixing.note_end(sql, has_triggered, before.counts, connection.disk().counts());
         }
@@ -103,7 +104,10 @@ impl Pipeline<'_> {
     fn track_functions(&mut self) -> Result<(), Failure> {
         self.session.track_note()?;
         let Some(id) = self.session.asked_id()? else { return Ok(()) };
-        self.enter_turn()?;
+        self.may_write.clone()?;
+        if !self.session.is_on_snapshot {
+            self.enter_turn()?;
+        }
         self.session.take_id(id)
     }
 
@@ -122,10 +126,11 @@ impl Pipeline<'_> {
         if transcript.defers_keys {
             self.session.connection.defer_keys()?;
         }
+        self.session.is_replaying = true;
         for (step, digest) in &transcript.steps {
             // These results are no part of the answer.
             let answer = std::mem::take(self.charge);
-            let outcome = match step {
+            let outcome = match &**step {
                 Step::Execute(stmt) => {
                     self.run_statement(stmt.sql.as_deref().unwrap_or_default(), stmt).map(Some)
                 }
@@ -138,7 +143,10 @@ impl Pipeline<'_> {
             }
             self.track_functions()?;
         }
-        self.session.has_told = has_told;
+        (self.session.has_told, self.session.is_replaying) = (has_told, false);
+        // A concurrent transaction is replayed on another connection than the one that it began on.
+        let has_changed = self.session.connection.changes().1 != transcript.changes.1;
+        self.session.mixing.note_replay(has_changed && self.concurrent.is_some());
         METERS.count_replay("same");
         self.session.transcript = Some(transcript);
         Ok(())

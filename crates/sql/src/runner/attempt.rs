@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::cores::{self, Claim};
 use super::{Attach, Request, settling::settle, threads::Kind};
 use crate::Failure;
+use crate::concurrent::Concurrent;
 use crate::hrana::StreamResult;
 use crate::limits::RUN_TIME_MAX;
 use crate::meters::METERS;
@@ -47,6 +48,7 @@ pub struct Attempt {
     pub may_be_optimistic: bool,
     /// Set if it has waited for a core.
     pub claim: Option<Claim>,
+    pub concurrent: Option<Arc<Concurrent>>,
 }
 
 /// What a run does about a page that the node lacks.
@@ -75,12 +77,38 @@ pub struct Ran {
 impl Attempt {
     /// A request that waits for its turn before it runs takes no thread and no reader's place.
     pub fn wants_turn(&mut self, writes: bool) -> bool {
+        if let Some(concurrent) = self.concurrent.as_ref().filter(|it| it.can_replay()) {
+            return !concurrent.is_on_snapshot();
+        }
         let Some(session) = &mut self.open else { return writes };
         let (Request { requests, may_write, .. }, texts) = (&*self.request, &self.stream.texts);
         let by_stored = || !texts.is_empty() && will_write_with(requests, texts);
         may_write.is_ok()
             && session.turn_ends_at().is_none()
             && session.wants_turn(writes || by_stored(), run_statements(requests))
+    }
+
+    pub fn is_on_snapshot(&self) -> bool {
+        self.concurrent.as_ref().is_some_and(|it| it.is_on_snapshot())
+    }
+
+    /// Whether its open transaction has read or written, and so keeps its state.
+    pub fn has_source(&self) -> bool {
+        self.open.as_ref().is_some_and(|it| it.connection.is_locked())
+    }
+
+    /// The state for a run without a turn. `None` if the open transaction has one.
+    pub fn snapshot(&self) -> impl Future<Output = Result<Option<Source>, Error>> + use<> {
+        let has_source = self.has_source();
+        let (remote, kept) =
+            (self.remote.clone(), self.concurrent.as_ref().and_then(|it| it.snapshot()));
+        async move {
+            match kept {
+                _ if has_source => Ok(None),
+                Some(head) => Ok(Some(Source { head, turn: None })),
+                None => remote.snapshot().await.map(Some),
+            }
+        }
     }
 
     /// Runs it on a thread of its own.
@@ -100,8 +128,11 @@ impl Attempt {
 
     /// A `source` is given unless the open transaction has one.
     pub fn run(self, source: Option<Source>, kind: Kind, pace: Pace) -> Result<Ran, Failure> {
+        let is_on_snapshot = self.is_on_snapshot();
         let Self { request, remote, volume, streams, mut stream, open, .. } = self;
-        let Self { deadline, misses, may_inherit, .. } = self;
+        let Self { deadline, misses, may_inherit, concurrent, .. } = self;
+        let turn = source.as_ref().and_then(|source| source.turn.as_ref());
+        let owed = concurrent.as_ref().map_or(Ok(None), |it| it.start_run(open.is_some(), turn))?;
         // A prefetch run leaves the writers' connection to them.
         let is_real = misses != Misses::Prefetch;
         let in_turn = is_real && source.as_ref().is_some_and(|source| source.turn.is_some());
@@ -119,12 +150,17 @@ impl Attempt {
                 session.connection.disk().remote.past = request.past;
                 session.shows_unsaved = request.shows_unsaved;
                 if !was_open {
-                    session.count_reads(!request.shows_unsaved && leave_open(&request.requests));
+                    let needs_no_count = request.shows_unsaved || concurrent.is_some();
+                    session.count_reads(!needs_no_count && leave_open(&request.requests));
+                    session.concurrent = concurrent.clone().filter(|it| !it.is_batch());
                 }
+                session.is_on_snapshot = is_on_snapshot;
+                session.connection.observe(concurrent.clone().map(|it| it as _));
                 session.is_prefetch = !is_real;
                 // Its baton names that turn's state, so its ROLLBACK will tell whether that is saved.
                 let rollback_tells = request.shows_unsaved && session.turn_ends_at().is_some();
                 let ran = session.start(source, deadline).and_then(|()| {
+                    owed.into_iter().for_each(|transcript| session.take_over(transcript));
                     let mut pipeline = Pipeline {
                         session: &mut session,
                         stream: &mut stream,
@@ -132,13 +168,20 @@ impl Attempt {
                         stands_alone: close(&request.requests) && !was_open,
                         may_drop_stream: request.may_drop_stream,
                         charge: &mut charge,
+                        concurrent: concurrent.as_deref(),
                     };
-                    Ok((pipeline.run(&request.requests)?, session.finish(&request.id)?))
+                    let results = pipeline.run(&request.requests)?;
+                    concurrent.as_ref().map_or(Ok(()), |it| it.end_run(&mut session))?;
+                    Ok((results, session.finish(&request.id)?))
                 });
+                session.connection.observe(None);
                 let (results, mut ending) = match ran {
                     // Tills send sales again at any time, which must not cost a shop its cache.
+                    // Neither must a concurrent transaction that starts again.
                     Err(failure)
-                        if !was_open && matches!(failure.error, Error::Identical { .. }) =>
+                        if (!was_open && matches!(failure.error, Error::Identical { .. }))
+                            || failure.is_blocked()
+                            || failure.is_for_want_of_turn() =>
                     {
                         undone = session.undone();
                         return Err(failure);
@@ -157,6 +200,7 @@ impl Attempt {
                 }
                 // What earlier requests have left must not count against an idle transaction.
                 if is_burdened
+                    && !is_on_snapshot
                     && !session.connection.is_autocommit()
                     && session.expires_at().is_none()
                 {
@@ -200,7 +244,8 @@ impl Attempt {
             outcome => outcome,
         }?;
         let grown = bytes.saturating_sub(std::mem::replace(&mut session.bytes, bytes));
-        let is_open = !session.connection.is_autocommit();
+        let (is_open, made) =
+            (!session.connection.is_autocommit(), session.connection.disk().shown());
         // The overdraft ends with the answer, and an open transaction's memory does not.
         if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
             return Err(out_of_memory());
@@ -218,6 +263,7 @@ impl Attempt {
             Ending::Commit(turn, _) => request.terms.check(turn).map(|()| true)?,
             _ => false,
         };
+        concurrent.inspect(|it| it.note_ending(&ending, made));
         let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
         Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
     }

@@ -46,10 +46,18 @@ pub enum Kind {
     Reading,
     /// Its token only reads.
     OnlyReading,
+    /// It is of a [concurrent](crate::concurrent) transaction, on a snapshot.
+    Concurrent,
 }
 
-const KINDS: [Kind; 5] =
-    [Kind::Writing, Kind::Prefetching, Kind::Framing, Kind::Reading, Kind::OnlyReading];
+const KINDS: [Kind; 6] = [
+    Kind::Writing,
+    Kind::Prefetching,
+    Kind::Framing,
+    Kind::Reading,
+    Kind::OnlyReading,
+    Kind::Concurrent,
+];
 
 pub struct Threads {
     usual: Pool,
@@ -68,7 +76,7 @@ impl Kind {
     fn places(self) -> usize {
         match self {
             Self::Writing | Self::Prefetching => WRITERS_MAX.min(node_bytes_max() / THREAD_BYTES),
-            Self::Framing | Self::Reading | Self::OnlyReading => READERS_MAX,
+            Self::Framing | Self::Reading | Self::OnlyReading | Self::Concurrent => READERS_MAX,
         }
     }
 }
@@ -108,7 +116,8 @@ impl Threads {
         let of_volume = share.places[kind as usize].clone().acquire_owned().await;
         let _of_node = self.places[kind as usize].acquire().await;
         let (work, caller) = (prepare.await?, Handle::current());
-        let pool = if kind == Kind::Writing { &self.usual } else { &self.lowered };
+        let keeps_writers_waiting = matches!(kind, Kind::Writing | Kind::Concurrent);
+        let pool = if keeps_writers_waiting { &self.usual } else { &self.lowered };
         let run = pool.run(move || {
             let _held = (caller.enter(), of_volume);
             work()

@@ -124,7 +124,6 @@ impl Connection {
     }
 
     /// Replaces the observer of its statements. Without one, SQLite runs as usual.
-    #[allow(dead_code, reason = "no transaction has an observer yet")]
     pub fn observe(&mut self, observer: Option<Arc<dyn Observer>>) {
         self.guard.naming.hooks.replace(unsafe { observer::install(self.db, observer) });
     }

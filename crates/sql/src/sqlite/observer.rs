@@ -6,8 +6,6 @@
 //! The accesses tell transactions when to wait for each other, and no answer's correctness may rest on
 //! them. `sqlite-build/c/observer.c` makes the calls.
 
-#![allow(dead_code, reason = "no transaction has an observer yet")]
-
 use std::ffi::c_int;
 use std::ptr::null;
 use std::slice;

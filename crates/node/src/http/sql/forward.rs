@@ -40,6 +40,7 @@ struct Question {
     /// The part of the call's time that has passed.
     spent: Duration,
     may_drop_stream: Added<bool>,
+    is_concurrent: Added<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -269,7 +270,9 @@ impl Sql {
         };
         let is_beyond_recall = matches!(purpose, Purpose::Resume(None));
         let (spent, may_drop_stream) = (began.elapsed(), Added(call.may_drop_stream));
-        let question = Question { call: call.clone(), purpose, spent, may_drop_stream };
+        let is_concurrent = Added(call.is_concurrent);
+        let question =
+            Question { call: call.clone(), purpose, spent, may_drop_stream, is_concurrent };
         let question = pack(&question);
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
         let post = self.network.post(SQL_ROUTE, place, question, patience);
@@ -314,8 +317,9 @@ impl Sql {
     }
 
     async fn run_for_peer(self: &Arc<Self>, question: Question) -> Result<Answered, Failure> {
-        let Question { call, purpose, spent, may_drop_stream: Added(may_drop_stream) } = question;
-        let call = Call { may_drop_stream, ..call };
+        let Question { call, purpose, spent, may_drop_stream, is_concurrent } = question;
+        let call =
+            Call { may_drop_stream: may_drop_stream.0, is_concurrent: is_concurrent.0, ..call };
         let began = Instant::now().checked_sub(spent).unwrap_or_else(Instant::now);
         if let Purpose::End(baton) = purpose {
             self.runner.end(&call.volume, baton);

@@ -82,6 +82,9 @@ struct Call {
     /// It travels at the end of a question, where an older node ignores it.
     #[serde(skip)]
     may_drop_stream: bool,
+    /// So does this, and that node then runs the transaction serially.
+    #[serde(skip)]
+    is_concurrent: bool,
     id: CommitId,
     body: Bytes,
 }
@@ -118,12 +121,11 @@ pub fn router(sql: Arc<Sql>) -> Router {
     let mut router = Router::new();
     // A JavaScript client drops the last part of a URL that lacks its final slash. It also refuses
     // a query, so the option is a part of the path.
-    for part in ["/sql/unsaved", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
-        let shows_unsaved = part.ends_with("unsaved");
+    for part in ["/sql/unsaved", "/sql/concurrent", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
         let answer = |endpoint, may_drop_stream| {
             post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
                 // Or each layer around it would copy this large future.
-                Box::pin(sql.serve(endpoint, shows_unsaved, may_drop_stream, caller, params, body))
+                Box::pin(sql.serve(endpoint, part, may_drop_stream, caller, params, body))
             })
         };
         let path = |end| format!("/v1/volumes/{{volume}}{part}/{end}");
@@ -169,7 +171,7 @@ impl Sql {
     async fn serve(
         self: Arc<Self>,
         endpoint: Endpoint,
-        shows_unsaved: bool,
+        options: &str,
         may_drop_stream: bool,
         caller: Caller,
         params: Params,
@@ -188,8 +190,9 @@ impl Sql {
             may_write,
             past: None,
             author: caller.grant().subject().cloned(),
-            shows_unsaved,
+            shows_unsaved: options.ends_with("unsaved"),
             may_drop_stream,
+            is_concurrent: options.ends_with("concurrent"),
             id,
             body: Bytes::new(),
         };
@@ -352,6 +355,7 @@ impl Sql {
             author,
             shows_unsaved,
             may_drop_stream,
+            is_concurrent,
             id,
             body,
         } = call.clone();
@@ -373,6 +377,7 @@ impl Sql {
                 author,
                 will_write,
                 shows_unsaved,
+                is_concurrent,
                 may_drop_stream,
                 id: baton.commit_id().unwrap_or(id),
                 baton,
