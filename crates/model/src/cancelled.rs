@@ -7,7 +7,8 @@
 
 use fencepost_core::Lsn;
 use fencepost_outcome::inquiry::Step;
-use fencepost_outcome::{BanWatch, BatonState, Inquiry, Permit, Verdict};
+use fencepost_outcome::stream::{Aim, Event};
+use fencepost_outcome::{BanWatch, Inquiry, Permit, StreamState, Verdict};
 
 use crate::tenures::{Tenures, Turn, lsn, tenure};
 use crate::{Protocol, Rules, Steps};
@@ -62,9 +63,10 @@ impl Cancelled {
     fn node_steps(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {
         let (step, current) = (self.inquiry.step(), self.tenures.current());
         let is_ended = matches!(step, Step::End(_));
-        let baton = BatonState::Live.after_refusal(false, is_ended);
+        let refused = Event::Refused { aim: Aim::Other, is_unknown: false, is_ended };
         if self.holder == Holder::AwaitsCommit
-            && (baton == BatonState::Live || rules.lack(Rule::RefusalSpendsTheBaton))
+            && (!StreamState::Open.step(refused).is_spent()
+                || rules.lack(Rule::RefusalSpendsTheBaton))
         {
             steps.add(NODE, "refuses the statement, and its client commits", |next| {
                 next.holder = Holder::WantsTurn

@@ -19,6 +19,7 @@ pub mod pins;
 mod protocol;
 pub mod segments;
 pub mod strays;
+pub mod streams;
 mod tenures;
 
 pub use protocol::{Protocol, Rules, Steps, Verdict, explore};

@@ -213,6 +213,18 @@ model! {
 }
 
 model! {
+    streams::Streams,
+    needs_error_fails_the_stream: ErrorFailsTheStream,
+    needs_failed_script_is_rolled_back: FailedScriptIsRolledBack,
+    needs_failed_script_fails_the_stream: FailedScriptFailsTheStream,
+    needs_failed_stream_looks_open: FailedStreamLooksOpen,
+    needs_refused_begin_fails_the_stream: RefusedBeginFailsTheStream,
+    needs_lone_begin_proves_nothing: LoneBeginProvesNothing,
+    needs_refusal_spends_the_baton: RefusalSpendsTheBaton,
+    needs_only_a_rollback_gives_up: OnlyARollbackGivesUp,
+}
+
+model! {
     cancelled::Cancelled,
     needs_bans_the_id: BansTheId,
     needs_recalls_after_the_ban: RecallsAfterTheBan,

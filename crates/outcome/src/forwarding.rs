@@ -86,7 +86,7 @@ pub struct Held {
     pub is_open: bool,
     /// Whether all that the request does is to give that up.
     pub only_rolls_back: bool,
-    /// Whether its baton is no longer [live](crate::BatonState::Live).
+    /// Whether its baton is [spent](crate::StreamState::Spent).
     pub is_spent: bool,
 }
 

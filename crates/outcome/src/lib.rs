@@ -16,17 +16,17 @@
 //! | whoever must know | [`Inquiry`] | It has the id refused, and only then looks for it in the history. |
 //! | the sequencer | [`Recalls`] | It refuses a recalled id for as long as any permit for it lasts. |
 //! | the holder | [`BanWatch`] | Where the sequencer could not know of a recall, it looks for a *ban* in the bucket. |
-//! | the client | [`BatonState`] | After a refusal that left its transaction open, it can only roll back. |
+//! | the client | [`StreamState`] | After its transaction has failed, it can only roll back or begin another. |
 //!
 //! Each machine names its next step, and its driver carries that out and hands back what happened.
 //! `tests/stories.rs` tells the hard cases.
 
-mod baton;
 pub mod forwarding;
 pub mod inquiry;
 mod permit;
+pub mod stream;
 
-pub use baton::BatonState;
 pub use forwarding::Forwarding;
 pub use inquiry::{Inquiry, Verdict};
 pub use permit::{BanWatch, PERMIT_COMMITS, Permit, Recalls};
+pub use stream::StreamState;

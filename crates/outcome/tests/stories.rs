@@ -2,7 +2,7 @@
 
 use fencepost_core::{CommitId, Lsn, Tenure};
 use fencepost_outcome::Verdict::{NotSaved, Saved};
-use fencepost_outcome::{BatonState, Forwarding, Inquiry, Permit, Recalls};
+use fencepost_outcome::{Forwarding, Inquiry, Permit, Recalls, StreamState, stream};
 
 const OLD: Permit = Permit { tenure: Tenure { moves: 0, epoch: 1 }, after: Lsn(10) };
 const NEW: Permit = Permit { tenure: Tenure { moves: 0, epoch: 2 }, after: Lsn(11) };
@@ -100,7 +100,9 @@ mod forwarding {
             Step::Cancel => Event::Cancelled(false),
             ; End::RunHere
         };
-        assert_eq!(BatonState::Live.after_refusal(false, statement.is_ended()), BatonState::Spent);
+        let (aim, is_ended) = (stream::Aim::Other, statement.is_ended());
+        let refused = stream::Event::Refused { aim, is_unknown: false, is_ended };
+        assert!(StreamState::Open.step(refused).is_spent());
         let rollback = Held { only_rolls_back: true, is_spent: true, ..OPEN };
         for (is_cancelled, end) in [(false, End::Refuse), (true, End::RunHere)] {
             story! { Forwarding::to_holder(false, rollback);

@@ -36,7 +36,7 @@ use crate::sqlite::observer::{Access, Observer};
 use crate::streams::Stream;
 use crate::transcript::Transcript;
 use crate::volumes::Volume;
-use crate::words::{leave_open, start_with_begin};
+use crate::words::leave_open;
 use crate::{Failure, Request, Terms};
 use footprint::Footprint;
 use pins::Pins;
@@ -98,14 +98,14 @@ impl Concurrent {
         }
         let is_plain = request.may_write.is_ok()
             && stream.expired.is_none()
-            && !stream.settings.lacks_begin
+            && stream.settings.state.shows_autocommit()
             && !matches!(request.terms, Terms::Replay(_));
         if !is_plain || !(request.is_concurrent || volume.concurrency.is_in_use()) {
             return Ok(None);
         }
         let kind = match leave_open(&request.requests) {
             false if request.will_write => Kind::Batch,
-            true if request.is_concurrent && start_with_begin(&request.requests) => {
+            true if request.is_concurrent && request.intent.starts_with_begin => {
                 if request.will_write { Kind::Immediate } else { Kind::Deferred }
             }
             _ => return Ok(None),
@@ -134,7 +134,7 @@ impl Concurrent {
             it.scheduler.set_silent(state.number, None);
             it.scheduler.has_lost_place(state.number)
         });
-        if has_lost_place && !request.only_rolls_back() {
+        if has_lost_place && !request.intent.only_rolls_back {
             return Err(rival("evicted", "it kept others waiting while its client was silent"));
         }
         match state.stage {

@@ -61,6 +61,4 @@ pub use nesting::Nesting;
 pub use recovery::{Terms, only_reads};
 pub use runner::{Attach, Reply, Request, Runner, set_spare_memory};
 pub use streams::{Baton, Number, Settings};
-pub use words::{
-    is_complete, is_rollback, only_roll_back, plainly_writes, start_with_begin, will_write,
-};
+pub use words::{intent, is_complete, plainly_writes, verb, will_write};

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use fencepost_core::Error;
 use fencepost_dbfile::words::tokens;
+use fencepost_outcome::stream::{Event, StreamState, Verb};
 use tokio::time::Instant;
 
 use crate::concurrent::Concurrent;
@@ -20,7 +21,7 @@ use crate::session::{LeftOpen, Session};
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::transcript::Step;
-use crate::words::{after_read_only_begin, changes_rows, is_commit, is_rollback, starts};
+use crate::words::{after_read_only_begin, changes_rows, verb};
 use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -64,6 +65,7 @@ impl Pipeline<'_> {
             })
         };
         let results: Vec<_> = requests.iter().map(result).collect::<Result<_, Failure>>()?;
+        self.stream.settings.step(Event::Answered);
         let had_expired = self.stream.expired.take().is_some();
         let had_keys = self.stream.settings.foreign_keys;
         self.stream.settings.foreign_keys = self.session.connection.foreign_keys(None);
@@ -129,8 +131,9 @@ impl Pipeline<'_> {
             }
             StreamRequest::Describe(describe) => {
                 let stored = self.stored(&describe.sql, describe.sql_id)?;
-                let result = self.describe(describe.sql.as_deref().unwrap_or(&stored))?;
-                StreamResponse::Describe(hrana::DescribeStreamResp { result })
+                let result = self.describe(describe.sql.as_deref().unwrap_or(&stored));
+                self.note_end(Verb::Other, result.is_ok());
+                StreamResponse::Describe(hrana::DescribeStreamResp { result: result? })
             }
             StreamRequest::StoreSql(store) => {
                 self.store(store.sql_id, &store.sql)?;
@@ -142,7 +145,7 @@ impl Pipeline<'_> {
                 StreamResponse::CloseSql(hrana::CloseSqlStreamResp {})
             }
             StreamRequest::GetAutocommit(_) => {
-                let is_autocommit = self.shows_autocommit();
+                let is_autocommit = self.stream.settings.state.shows_autocommit();
                 StreamResponse::GetAutocommit(hrana::GetAutocommitStreamResp { is_autocommit })
             }
             StreamRequest::Close(_) | StreamRequest::None => {
@@ -163,7 +166,7 @@ impl Pipeline<'_> {
             // Only after an error do they keep the baton. The node holds nothing for it.
             Some(LeftOpen::ByFailedCommit(error)) => {
                 (self.stream.texts, self.stream.text_bytes) = Default::default();
-                self.stream.settings.lacks_begin = true;
+                self.stream.settings.step(Event::CommitFailed);
                 Err(Stop::Statement(error))
             }
             None => {
@@ -232,7 +235,7 @@ impl Pipeline<'_> {
         steps.iter().any(|hrana::BatchStep { stmt, .. }| {
             let stored = self.stored(&stmt.sql, stmt.sql_id).unwrap_or_default();
             let sql = stmt.sql.as_deref().unwrap_or(&stored);
-            if !is_rollback(sql) {
+            if verb(sql) != Verb::Rollback {
                 nesting.follow(sql);
             }
             !nesting.is_open()
@@ -243,13 +246,8 @@ impl Pipeline<'_> {
     /// that transaction, and would write on into it.
     fn abort(&mut self) -> Result<(), Failure> {
         self.execute(&hrana::Stmt::new("ROLLBACK", false)).map_err(Stop::into_failure)?;
-        (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (true, true);
+        self.stream.settings.step(Event::ScriptFailed);
         Ok(())
-    }
-
-    /// Drivers go by this to send a ROLLBACK, and to leave out a BEGIN of their own.
-    fn shows_autocommit(&self) -> bool {
-        self.session.connection.is_autocommit() && !self.stream.settings.lacks_begin
     }
 
     fn holds(&self, condition: &BatchCond, done: &hrana::BatchResult) -> bool {
@@ -263,7 +261,7 @@ impl Pipeline<'_> {
             BatchCond::Not { cond } => !self.holds(cond, done),
             BatchCond::And(list) => list.conds.iter().all(|cond| self.holds(cond, done)),
             BatchCond::Or(list) => list.conds.iter().any(|cond| self.holds(cond, done)),
-            BatchCond::IsAutocommit {} => self.shows_autocommit(),
+            BatchCond::IsAutocommit {} => self.stream.settings.state.shows_autocommit(),
             BatchCond::None => true,
         }
     }
@@ -423,9 +421,7 @@ impl Pipeline<'_> {
         statement: &mut Statement,
         wants_rows: bool,
     ) -> Result<hrana::StmtResult, Stop> {
-        if self.stream.settings.lacks_begin {
-            self.check_without_begin(statement)?;
-        }
+        self.admit(statement)?;
         if self.session.needs_turn_for(statement)? {
             self.enter_turn()?;
         }
@@ -440,21 +436,11 @@ impl Pipeline<'_> {
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
     }
 
-    /// Lets nothing commit until the client has given up the transaction that never began. A request
-    /// that begins another and goes on shows that too. A lone BEGIN may be its driver's own, unless
-    /// the driver was answered, and so takes the transaction to be open.
-    fn check_without_begin(&mut self, statement: &Statement) -> Result<(), Stop> {
-        let (sql, is_open) = (statement.sql(), !self.session.connection.is_autocommit());
-        if self.stream.settings.was_aborted && !is_open && starts(&sql, &["BEGIN"]) {
-            (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (false, false);
-            return Ok(());
-        }
-        if !is_rollback(&sql) && (!is_open || self.session.goes_on) {
-            let frames = is_commit(&sql) || starts(&sql, &["SAVEPOINT"]);
-            if !frames && (!statement.writes() || starts(&sql, &["BEGIN"])) {
-                return Ok(());
-            }
-            return Err(if self.stream.settings.was_aborted {
+    /// Must come before each statement runs.
+    fn admit(&mut self, statement: &Statement) -> Result<(), Stop> {
+        let (state, verb) = (self.stream.settings.state, verb(&statement.sql()));
+        if !state.admits(verb, statement.writes()) {
+            return Err(if state == StreamState::Aborted {
                 let message = "an earlier statement's error has rolled this transaction back; \
                                send ROLLBACK, or BEGIN another";
                 Stop::statement("SQLITE_ABORT_ROLLBACK", message)
@@ -462,11 +448,19 @@ impl Pipeline<'_> {
                 Failure::never_began().into()
             });
         }
-        (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (false, false);
-        if !is_open {
+        self.stream.settings.step(Event::Started(verb));
+        // The ROLLBACK of a transaction that has failed needs one to end.
+        let has_failed = verb == Verb::Rollback && !state.shows_autocommit();
+        if has_failed && self.session.connection.is_autocommit() {
             self.session.connection.begin()?;
         }
         Ok(())
+    }
+
+    /// Must come after each statement, also if it failed.
+    fn note_end(&mut self, verb: Verb, is_ok: bool) {
+        let is_open = !self.session.connection.is_autocommit();
+        self.stream.settings.step(Event::Ended { verb, is_ok, is_open });
     }
 
     fn step_to_end(

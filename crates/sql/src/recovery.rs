@@ -14,8 +14,8 @@ use futures::FutureExt;
 
 use crate::runner::Seat;
 use crate::source::{Remote, Source, Turn};
-use crate::words::{cannot_commit, leave_open, only_roll_back, only_select, run_statements};
-use crate::{Baton, Failure, Request};
+use crate::words::{leave_open, only_select};
+use crate::{Failure, Request};
 
 /// The turns in which a request may commit.
 #[derive(Clone, Default)]
@@ -39,33 +39,18 @@ pub fn only_reads(may_write: &Result<()>) -> bool {
 impl Request {
     /// With `false`, it is known that no run of it saves anything.
     pub fn may_commit(&self) -> bool {
-        self.may_write.is_ok() && self.might_be_a_commit()
-    }
-
-    /// The same for any sending of it. Another may have had more rights.
-    pub(crate) fn might_be_a_commit(&self) -> bool {
-        let is_open = matches!(self.baton, Baton::Held { is_open: true, .. });
-        !(is_open && cannot_commit(&self.requests))
+        self.may_write.is_ok() && self.baton.state().might_commit(self.intent)
     }
 
     /// The answer if it cannot run now. An earlier sending with the same baton may have been saved.
     pub fn put_off(&self, why: Error) -> Failure {
-        let is_query = self.only_selects() && run_statements(&self.requests);
-        let may_be_saved = self.might_be_a_commit() && !is_query && !self.only_rolls_back();
-        match self.baton.commit_id().filter(|_| may_be_saved) {
-            Some(id) => Failure::unknown(id),
-            None => why.into(),
-        }
+        let may_be_saved = self.baton.state().might_have_committed(self.intent);
+        self.baton.commit_id().filter(|_| may_be_saved).map_or_else(|| why.into(), Failure::unknown)
     }
 
     /// Whether it seems to leave a new transaction open.
     pub fn opens_transaction(&self) -> bool {
-        !matches!(self.baton, Baton::Held { is_open: true, .. }) && leave_open(&self.requests)
-    }
-
-    /// Whether all that it does is to give its transaction up.
-    pub fn only_rolls_back(&self) -> bool {
-        only_roll_back(&self.requests)
+        !self.baton.state().is_held_open() && leave_open(&self.requests)
     }
 
     /// Whether it will very likely need no turn.

@@ -20,6 +20,7 @@ mod write_queue;
 use std::sync::Arc;
 
 use fencepost_core::{Author, CommitId, Error, Head, Lsn, Proposal, VolumeName};
+use fencepost_outcome::stream::Intent;
 use fencepost_service::{Service, Transaction};
 use futures::FutureExt;
 use tokio::sync::SemaphorePermit;
@@ -77,6 +78,8 @@ pub struct Request {
     pub baton: Baton,
     /// What to run, in order.
     pub requests: Vec<StreamRequest>,
+    /// What their [words](crate::intent) show.
+    pub intent: Intent,
     /// Where it may start, if it will write.
     pub terms: Terms,
 }

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
+use fencepost_outcome::stream::Verb;
 use tokio::time::Instant;
 
 use crate::concurrent::Concurrent;
@@ -25,7 +26,7 @@ use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement, memory};
 use crate::transcript::Transcript;
 use crate::unsaved::Reads;
-use crate::words::{changes_rows, is_commit, starts};
+use crate::words::{changes_rows, starts, verb};
 
 pub struct Session {
     pub connection: Connection,
@@ -295,7 +296,7 @@ impl Session {
         let sql = statement.sql();
         match self.transcript {
             Some(_) if statement.writes() => changes_rows(&sql),
-            Some(_) => !is_commit(&sql),
+            Some(_) => verb(&sql) != Verb::Commit,
             None => !self.has_run && starts(&sql, &["BEGIN"]),
         }
     }

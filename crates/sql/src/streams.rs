@@ -3,16 +3,16 @@
 //! A stream with no open transaction and no stored SQL lives in its baton alone. So it never
 //! expires, and it survives the loss of its node.
 
+mod baton;
 pub mod gone;
 
 use std::collections::hash_map::{Entry, OccupiedEntry};
 use std::{collections::VecDeque, sync::Arc};
 
-use fencepost_core::{CommitId, Error, Head, Lsn, VolumeName};
+use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,145 +22,13 @@ use crate::patience::Patience;
 use crate::session::Session;
 use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
-use crate::words::only_roll_back;
 use crate::{Failure, Request, only_reads};
+pub use baton::{Baton, Number, Settings};
 pub use gone::Ticket;
 use gone::{Run, Runs};
 
 /// So many transactions are remembered that have ended here unsaved.
 const UNSAVED_KEPT: usize = 4096;
-
-/// What a client sends in order to go on with a stream.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Baton {
-    /// All that there is to the stream. Any node can go on with it.
-    Free(Settings),
-    /// This node holds it. The rest of the baton lets any node roll it back if it expires.
-    Held {
-        /// Under which it is held. Each is good for one request.
-        number: Number,
-        /// Its settings.
-        settings: Settings,
-        /// The state that its open transaction has shown, if that may not be saved.
-        provisional: Option<Head>,
-        /// Whether it has an open transaction.
-        is_open: bool,
-    },
-}
-
-impl Default for Baton {
-    fn default() -> Self {
-        Self::Free(Settings::AT_FIRST)
-    }
-}
-
-impl Baton {
-    /// The rows that its stream has changed last, and in all. Older sealed batons end before these.
-    pub fn changes(&mut self) -> &mut (u64, u64) {
-        let (Self::Free(settings) | Self::Held { settings, .. }) = self;
-        &mut settings.changes
-    }
-
-    /// A baton of the same transaction, under which that cannot go on. If its stream is free, the
-    /// transaction never began.
-    #[must_use]
-    pub fn spent(mut self) -> Self {
-        match &mut self {
-            Self::Free(settings) => (settings.lacks_begin, settings.was_aborted) = (true, false),
-            Self::Held { number, .. } => *number = number.step(-1),
-        }
-        self
-    }
-
-    /// The id under which any request with this baton commits, if its stream is held.
-    pub fn commit_id(&self) -> Option<CommitId> {
-        let Self::Held { number, .. } = self else { return None };
-        Some(number.commit_id())
-    }
-}
-
-/// Its upper half is an LSN that was durable when it was drawn, and its lower half is random. The
-/// numbers of one open transaction differ only in the last 16 bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Number(u128);
-
-impl Number {
-    fn draw(after: Lsn) -> Self {
-        Self(u128::from(after.0) << 64 | u128::from(rand::random::<u64>()))
-    }
-
-    fn after(self) -> Lsn {
-        Lsn((self.0 >> 64) as u64)
-    }
-
-    /// See [`Baton::commit_id`].
-    pub fn commit_id(self) -> CommitId {
-        CommitId::from_random(self.transaction())
-    }
-
-    fn transaction(self) -> u128 {
-        self.0 & !u128::from(u16::MAX)
-    }
-
-    fn step(self, by: i16) -> Self {
-        Self(self.transaction() | u128::from((self.0 as u16).wrapping_add_signed(by)))
-    }
-}
-
-/// What a connection is told of a stream before each request.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "(u8, i64)", into = "(u8, i64)")]
-pub struct Settings {
-    pub(crate) foreign_keys: bool,
-    /// Whether `defer_foreign_keys` is on for a transaction that has yet to begin.
-    pub(crate) defers_keys: bool,
-    /// Whether a token that writes has used the stream.
-    pub(crate) has_had_writer: bool,
-    /// Whether its client may believe in a transaction, as the request that began one was refused.
-    pub(crate) lacks_begin: bool,
-    /// Whether that is instead because a statement's error has rolled it back.
-    pub(crate) was_aborted: bool,
-    pub(crate) last_insert_rowid: i64,
-    /// It is not serialized with the rest. See [`Baton::changes`].
-    pub(crate) changes: (u64, u64),
-}
-
-impl Settings {
-    const AT_FIRST: Self = Self {
-        foreign_keys: true,
-        defers_keys: false,
-        has_had_writer: false,
-        lacks_begin: false,
-        was_aborted: false,
-        last_insert_rowid: 0,
-        changes: (0, 0),
-    };
-}
-
-impl From<(u8, i64)> for Settings {
-    fn from((flags, last_insert_rowid): (u8, i64)) -> Self {
-        Self {
-            foreign_keys: flags & 1 != 0,
-            defers_keys: flags & 2 != 0,
-            has_had_writer: flags & 4 != 0,
-            lacks_begin: flags & 8 != 0,
-            was_aborted: flags & 16 != 0,
-            last_insert_rowid,
-            changes: (0, 0),
-        }
-    }
-}
-
-impl From<Settings> for (u8, i64) {
-    fn from(settings: Settings) -> Self {
-        let flags = u8::from(settings.foreign_keys)
-            | u8::from(settings.defers_keys) << 1
-            | u8::from(settings.has_had_writer) << 2
-            | u8::from(settings.lacks_begin) << 3
-            | u8::from(settings.was_aborted) << 4;
-        (flags, settings.last_insert_rowid)
-    }
-}
 
 #[derive(Clone)]
 pub struct Stream {
@@ -247,9 +115,10 @@ impl Streams {
     ) -> Result<(Stream, Option<Box<Session>>), Failure> {
         let (number, settings, provisional) = match request.baton {
             Baton::Free(settings) => return Ok((Stream::new(settings), None)),
-            Baton::Held { number, settings, provisional, .. } => (number, settings, provisional),
+            Baton::Held { number, settings, provisional } => (number, settings, provisional),
         };
-        let (mut held, now) = (self.take(&request.volume, number)?, Instant::now());
+        let may_resume = settings.state.may_resume(request.intent);
+        let (mut held, now) = (self.take(&request.volume, number, may_resume)?, Instant::now());
         let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
         if held.take_if(|_| expires_at.is_some_and(|end| now >= end)).is_some() {
             self.note_unsaved(number);
@@ -261,12 +130,12 @@ impl Streams {
                 }
                 // One that has given way need not run again only to be rolled back.
                 let has_given_way = session.as_deref().is_some_and(Session::has_given_way);
-                if !has_given_way || !only_roll_back(&request.requests) {
+                if !has_given_way || !request.intent.only_rolls_back {
                     return Ok((stream, session));
                 }
                 stream
             }
-            None if only_roll_back(&request.requests) => Stream::new(settings),
+            None if request.intent.only_rolls_back => Stream::new(settings),
             None => return Err(self.verdict(request, number, settings, remote, deadline).await),
         };
         let has_saved = |state| timeout_at(deadline, remote.has_saved(state));
@@ -305,25 +174,32 @@ impl Streams {
         if is_reader {
             return Failure::unknown(number.commit_id());
         }
-        let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
+        let is_open = settings.state.is_held_open();
         match timeout_at(deadline, self.runs.settle(number, is_open, remote)).await {
             Ok(Ok(None)) => Failure::expired(),
             Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
-            _ if request.might_be_a_commit() => Failure::unknown(number.commit_id()),
+            _ if settings.state.might_commit(request.intent) => {
+                Failure::unknown(number.commit_id())
+            }
             _ => Failure::unsettled(),
         }
     }
 
     /// A request to another volume fails, and leaves the stream as it is. One with an earlier baton
-    /// ends the transaction, as its client has missed an answer.
-    fn take(&self, volume: &VolumeName, number: Number) -> Result<Option<Held>, Failure> {
+    /// ends the transaction, as its client has missed an answer. So does one that may not resume it.
+    fn take(
+        &self,
+        volume: &VolumeName,
+        number: Number,
+        may_resume: bool,
+    ) -> Result<Option<Held>, Failure> {
         let mut all = self.held.lock();
         let Entry::Occupied(held) = all.entry(number.transaction()) else { return Ok(None) };
         if held.get().volume != *volume {
             return Err(Failure::expired());
         }
         let mut held = held.remove();
-        if held.number == number {
+        if held.number == number && may_resume {
             held.stream.run = Some(self.runs.start(number));
             return Ok(Some(held));
         }
@@ -345,9 +221,7 @@ impl Streams {
 
     /// Ends a stream that this node holds, unless it is another volume's.
     pub fn end(&self, volume: &VolumeName, number: Number) {
-        if let Ok(Some(_)) = self.take(volume, number) {
-            self.note_unsaved(number);
-        }
+        _ = self.take(volume, number, false);
     }
 
     /// Spares the client's next statements an inquiry, if a request that resumed `stream` has failed.
@@ -425,6 +299,7 @@ impl Streams {
         let gives_way_at = since + self.patience.lock().of(volume, since);
         let provisional = session.as_deref_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
+        debug_assert_eq!(settings.state.is_held_open(), is_open, "{settings:?}");
         let _open = is_open.then(|| METERS.open());
         let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -442,6 +317,6 @@ impl Streams {
             number.transaction(),
             Held { number, volume: volume.clone(), stream, session, since, share, _open, _expiry },
         );
-        Some(Baton::Held { number, settings, provisional, is_open })
+        Some(Baton::Held { number, settings, provisional })
     }
 }

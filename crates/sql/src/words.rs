@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use fencepost_dbfile::words::tokens;
+use fencepost_outcome::stream::{Intent, Verb};
 use rustc_hash::FxHashMap;
 
 use crate::hrana::{self, BatchCond, BatchStep, StreamRequest};
@@ -22,14 +24,40 @@ fn plainly_write(requests: &[StreamRequest]) -> bool {
     first_statement(requests).is_some_and(plainly_writes)
 }
 
+/// What the requests mean for their stream's transaction. `will_write` is SQLite's word on them.
+pub fn intent(requests: &[StreamRequest], will_write: bool) -> Intent {
+    Intent {
+        starts_with_begin: start_with_begin(requests),
+        only_rolls_back: only_roll_back(requests),
+        only_queries: !will_write && only_select(requests) && run_statements(requests),
+        stays_inside: cannot_commit(requests),
+    }
+}
+
+/// What the text's first statement does to a transaction.
+pub fn verb(sql: &str) -> Verb {
+    let mut words = words(sql).take_while(|word| *word != ";");
+    let first = words.next().unwrap_or_default();
+    let is = |keyword| first.eq_ignore_ascii_case(keyword);
+    match () {
+        () if is("BEGIN") => Verb::Begin,
+        () if is("COMMIT") || is("END") => Verb::Commit,
+        () if is("ROLLBACK") && !words.any(|word| word.eq_ignore_ascii_case("TO")) => {
+            Verb::Rollback
+        }
+        () if is("SAVEPOINT") => Verb::Savepoint,
+        () => Verb::Other,
+    }
+}
+
 /// Whether the first thing that the requests run is a BEGIN.
-pub fn start_with_begin(requests: &[StreamRequest]) -> bool {
+fn start_with_begin(requests: &[StreamRequest]) -> bool {
     let first = requests.iter().position(|it| run_statements(std::slice::from_ref(it)));
     let sql = match &requests[first.unwrap_or_default()..] {
         [StreamRequest::Sequence(sequence), ..] => sequence.sql.as_deref(),
         requests => first_statement(requests),
     };
-    sql.is_some_and(|sql| starts(sql, &["BEGIN"]))
+    sql.map(verb) == Some(Verb::Begin)
 }
 
 fn first_statement(requests: &[StreamRequest]) -> Option<&str> {
@@ -88,7 +116,7 @@ pub fn run_statements(requests: &[StreamRequest]) -> bool {
 }
 
 /// Whether all that the requests do is to run one ROLLBACK, or to close their stream.
-pub fn only_roll_back(requests: &[StreamRequest]) -> bool {
+fn only_roll_back(requests: &[StreamRequest]) -> bool {
     use StreamRequest::{Batch, Close, CloseSql, Execute, GetAutocommit, Sequence};
     let rolls_back = |sql: &Option<String>| sql.as_deref().is_some_and(is_rollback);
     let mut work =
@@ -108,17 +136,13 @@ pub fn changes_schema(sql: &str) -> bool {
     ["ALTER", "CREATE", "DROP"].iter().any(|word| starts(sql, &[word]))
 }
 
-pub fn is_commit(sql: &str) -> bool {
-    starts(sql, &["COMMIT"]) || starts(sql, &["END"])
-}
-
 /// Whether it is a statement of the kinds whose rows SQLite counts.
 pub fn changes_rows(sql: &str) -> bool {
     ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"].iter().any(|word| starts(sql, &[word]))
 }
 
-/// Whether the text is a ROLLBACK, and not one to a savepoint.
-pub fn is_rollback(sql: &str) -> bool {
+/// Whether the text is a ROLLBACK, and has no other statement.
+fn is_rollback(sql: &str) -> bool {
     spells(sql, &["ROLLBACK"]) || spells(sql, &["ROLLBACK", "TRANSACTION"])
 }
 
@@ -138,7 +162,7 @@ fn steps(batch: &hrana::Batch) -> &[BatchStep] {
 /// Whether the requests cannot commit, if they start in an open transaction. Of two statements, the
 /// first could roll that back and the second commit by itself. A statement that is described counts too,
 /// as libSQL's Python client reports an error there as that of its run.
-pub fn cannot_commit(requests: &[StreamRequest]) -> bool {
+fn cannot_commit(requests: &[StreamRequest]) -> bool {
     let stays_inside = |sql: &&str| {
         let queries = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
         let others = ["CREATE", "ALTER", "DROP", "BEGIN", "SAVEPOINT", "ROLLBACK"];
@@ -164,9 +188,9 @@ pub fn leave_open(requests: &[StreamRequest]) -> bool {
     }
     let (mut has_begun, mut has_ended) = (false, false);
     let mut note = |sql: &Option<String>| {
-        let is = |word| starts(sql.as_deref().unwrap_or_default(), &[word]);
-        has_begun |= is("BEGIN") || is("SAVEPOINT");
-        has_ended |= is("COMMIT") || is("END");
+        let verb = verb(sql.as_deref().unwrap_or_default());
+        has_begun |= matches!(verb, Verb::Begin | Verb::Savepoint);
+        has_ended |= verb == Verb::Commit;
     };
     for request in requests {
         match request {
@@ -219,63 +243,33 @@ fn statements(requests: &[StreamRequest]) -> Option<Vec<&str>> {
 /// If the first statement is libSQL's `BEGIN READONLY`, which SQLite lacks or takes for a name, the
 /// text after it.
 pub fn after_read_only_begin(sql: &str) -> Option<&str> {
-    let (mut tokens, mut is_read_only) = (Tokens::of(sql), false);
+    let (mut tokens, mut is_read_only) = (words(sql), false);
     tokens.next().filter(|first| first.eq_ignore_ascii_case("BEGIN"))?;
-    for token in tokens.by_ref().take_while(|token| *token != ";") {
+    for token in tokens {
+        if token == ";" {
+            let end = token.as_ptr().addr() - sql.as_ptr().addr() + token.len();
+            return is_read_only.then_some(&sql[end..]);
+        }
         let words = ["READONLY", "TRANSACTION", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"];
         is_read_only |= *words.iter().find(|it| it.eq_ignore_ascii_case(token))? == "READONLY";
     }
-    is_read_only.then_some(tokens.0)
+    is_read_only.then_some("")
 }
 
 pub fn starts(sql: &str, spelling: &[&str]) -> bool {
-    Tokens::of(sql).skip_over(spelling)
+    skip_over(&mut words(sql), spelling)
 }
 
 fn spells(sql: &str, spelling: &[&str]) -> bool {
-    let mut tokens = Tokens::of(sql);
-    tokens.skip_over(spelling) && tokens.all(|token| token == ";")
+    let mut words = words(sql);
+    skip_over(&mut words, spelling) && words.all(|word| word == ";")
 }
 
-/// The words and signs of a text, without spaces and comments. It knows no quotes, so it is good
-/// only up to the first.
-#[derive(Clone)]
-struct Tokens<'a>(&'a str);
-
-impl<'a> Tokens<'a> {
-    /// SQLite passes over empty statements.
-    fn of(sql: &'a str) -> Self {
-        let mut tokens = Self(sql);
-        while let mut next = tokens.clone()
-            && next.next() == Some(";")
-        {
-            tokens = next;
-        }
-        tokens
-    }
-
-    fn skip_over(&mut self, spelling: &[&str]) -> bool {
-        spelling.iter().all(|word| self.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
-    }
+fn skip_over<'a>(words: &mut impl Iterator<Item = &'a str>, spelling: &[&str]) -> bool {
+    spelling.iter().all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
 }
 
-impl<'a> Iterator for Tokens<'a> {
-    type Item = &'a str;
-
-    fn next(&mut self) -> Option<&'a str> {
-        loop {
-            self.0 = self.0.trim_start_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r', '\u{feff}']);
-            let end = match self.0.get(..2) {
-                Some("--") => "\n",
-                Some("/*") => "*/",
-                _ => break,
-            };
-            self.0 = self.0[2..].split_once(end).map_or("", |(_, rest)| rest);
-        }
-        let is_sign = |it: char| it.is_ascii() && !it.is_ascii_alphanumeric() && it != '_';
-        let (token, rest) =
-            self.0.split_at(self.0.find(is_sign).map_or(self.0.len(), |at| at.max(1)));
-        self.0 = rest;
-        (!token.is_empty()).then_some(token)
-    }
+/// SQLite passes over empty statements, and stops at a NUL.
+fn words(sql: &str) -> impl Iterator<Item = &str> {
+    tokens(sql).skip_while(|word| *word == ";").take_while(|word| *word != "\0")
 }

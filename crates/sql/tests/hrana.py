@@ -26,6 +26,8 @@ class SqlError(Exception):
 
 
 class Stream:
+    version = "v3"
+
     def __init__(self, node, volume, token=None, unsaved=False, concurrent=False):
         self.option = "unsaved/" * unsaved + "concurrent/" * concurrent
         self.node, self.volume, self.token = node, volume, token
@@ -47,7 +49,7 @@ class Stream:
 
     def send(self, *requests):
         body, self.baton = {"baton": self.baton, "requests": requests}, None
-        answer = json.loads(self.post("v3/pipeline", json.dumps(body).encode()))
+        answer = json.loads(self.post(f"{self.version}/pipeline", json.dumps(body).encode()))
         self.baton = answer["baton"]
         for result in answer["results"]:
             if result["type"] == "error":

@@ -91,6 +91,18 @@ def test_nor_after_a_cursor_until_the_next_transaction(till, stream, failing):
     assert stream().run(ITEMS, TEA) == [[("tea",)], [(8,)]]
 
 
+def test_a_lone_begin_after_a_refusal_saves_no_rest(till, stream):
+    """That refusal has told the driver nothing, so the BEGIN may be its own."""
+    send(till, "v3/pipeline", requests=FAILURES["conflict"])
+    with pytest.raises(SqlError, match="INVALID") as refusal:
+        till.run("SELECT 9e999")
+    till.baton = refusal.value.body["baton"]
+    till.run("BEGIN")
+    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+        till.run(RICE, "COMMIT")
+    assert stream().run(ITEMS, TEA) == [[("tea",)], [(10,)]]
+
+
 @pytest.mark.parametrize(
     "requests",
     [

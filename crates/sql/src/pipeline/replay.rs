@@ -1,12 +1,14 @@
 //! Keeps the open transaction's [transcript](crate::transcript), and runs it again.
 
+use fencepost_outcome::stream::Verb;
+
 use super::Pipeline;
 use crate::failure::{Failure, Stop};
 use crate::meters::METERS;
 use crate::mixing::Counts;
 use crate::session::LeftOpen;
 use crate::transcript::{Step, Told, Transcript};
-use crate::words::is_commit;
+use crate::words::verb;
 
 /// How things stood before a statement.
 pub struct Before {
@@ -39,6 +41,8 @@ impl Pipeline<'_> {
         step: impl FnOnce() -> Step,
         told: Told,
     ) -> Result<(), Failure> {
+        let verb = verb(sql);
+        self.note_end(verb, told.is_ok());
         let (work, session) = (self.work() - before.work, &mut *self.session);
         let connection = &mut session.connection;
         let changed = connection.changes().1.wrapping_sub(before.changes.1);
@@ -48,17 +52,12 @@ impl Pipeline<'_> {
             let has_triggered = changed > connection.changes().0;
             session.mixing.note_end(sql, has_triggered, before.counts, connection.disk().counts());
         }
-        // As by `ON CONFLICT ROLLBACK`. A client that could see that may still write on.
-        let has_ended = !before.is_autocommit && connection.is_autocommit();
-        if has_ended && told.is_err() && !is_commit(sql) {
-            (self.stream.settings.lacks_begin, self.stream.settings.was_aborted) = (true, true);
-        }
         session.left_open = match told {
             _ if connection.is_autocommit() => None,
             Ok(_) if before.is_autocommit => Some(LeftOpen::ByItsBegin),
             // Drivers do not know that a savepoint opens a transaction, whatever work follows it.
             Ok(_) if before.has_savepoints => session.left_open.take(),
-            Err(error) if is_commit(sql) && session.goes_on => {
+            Err(error) if verb == Verb::Commit && session.goes_on => {
                 Some(LeftOpen::ByFailedCommit(error.clone()))
             }
             _ => None,

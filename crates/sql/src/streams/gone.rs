@@ -35,7 +35,7 @@ impl Ticket {
     }
 
     pub fn next(self) -> Self {
-        Self { number: self.number.step(1), ..self }
+        Self { number: self.number.next(), ..self }
     }
 
     /// Says whether a turn's sequencer would know of a recall.

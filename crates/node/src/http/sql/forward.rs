@@ -221,8 +221,9 @@ impl Sql {
     /// A holder that this node cannot reach may still have the transaction, and others may reach it.
     /// With `false`, it may still be able to commit.
     async fn forbid_commit(&self, call: &Call, baton: Baton) -> bool {
-        let Baton::Held { number, is_open: true, .. } = baton else { return true };
-        only_reads(&call.may_write)
+        let Baton::Held { number, .. } = baton else { return true };
+        !baton.state().is_held_open()
+            || only_reads(&call.may_write)
             || timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await == Ok(true)
     }
 
@@ -355,11 +356,11 @@ impl Sql {
     }
 }
 
-fn forwarding_of(Decoded { request, holder, is_spent, .. }: &Decoded) -> Forwarding {
+fn forwarding_of(Decoded { request, holder, .. }: &Decoded) -> Forwarding {
     if holder.is_none() {
         return Forwarding::to_home(request.may_write.is_ok(), request.only_selects());
     }
-    let is_open = matches!(request.baton, Baton::Held { is_open: true, .. });
-    let held = Held { is_open, only_rolls_back: request.only_rolls_back(), is_spent: *is_spent };
+    let (state, only_rolls_back) = (request.baton.state(), request.intent.only_rolls_back);
+    let held = Held { is_open: state.is_held_open(), only_rolls_back, is_spent: state.is_spent() };
     Forwarding::to_holder(request.may_commit(), held)
 }

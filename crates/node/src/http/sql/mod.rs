@@ -27,7 +27,7 @@ use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::{At, Service};
 use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::{
-    Baton, Failure, Reply, Request, Runner, Terms, limits::BODY_BYTES_MAX, plainly_writes,
+    Baton, Failure, Reply, Request, Runner, Terms, intent, limits::BODY_BYTES_MAX, plainly_writes,
     will_write,
 };
 use serde::{Deserialize, Serialize};
@@ -104,8 +104,6 @@ struct Decoded {
     request: Request,
     holder: Option<String>,
     sent_baton: Option<String>,
-    /// Whether its baton is spent. It then has a holder only if it rolls back.
-    is_spent: bool,
     _ticket: Ticket,
 }
 
@@ -362,15 +360,14 @@ impl Sql {
         let decode = move || {
             let PipelineReqBody { baton: sent_baton, requests } =
                 requests::decode(endpoint, &body)?;
-            let sent_baton = sent_baton.map(|it| baton::renewed_for(&requests, it, &sql.keys));
-            let is_spent = sent_baton.as_deref().is_some_and(baton::is_spent);
-            let (baton, mut holder) = sent_baton
-                .as_ref()
-                .map(|text| baton::open(&sql.keys, text))
-                .transpose()?
-                .unwrap_or_default();
             let will_write = may_write.is_ok() && will_write(&requests);
-            let mut request = Request {
+            let intent = intent(&requests, will_write);
+            let sent_baton = sent_baton.map(|it| baton::on_arrival(&sql.keys, it, intent));
+            let opened = sent_baton.as_ref().map(|text| baton::open(&sql.keys, text));
+            let (baton, holder) = opened.transpose()?.unwrap_or_default();
+            // Any node can tell such a request what became of its transaction.
+            let holder = holder.filter(|_| baton.state().may_resume(intent));
+            let request = Request {
                 volume,
                 may_write,
                 past,
@@ -382,12 +379,10 @@ impl Sql {
                 id: baton.commit_id().unwrap_or(id),
                 baton,
                 requests,
+                intent,
                 terms: Terms::Any,
             };
-            if is_spent && (holder.is_none() || !request.only_rolls_back()) {
-                (request.baton, holder) = (baton.spent(), None);
-            }
-            Ok::<_, Error>(Decoded { request, holder, sent_baton, is_spent, _ticket })
+            Ok::<_, Error>(Decoded { request, holder, sent_baton, _ticket })
         };
         let decoded = off_thread_if(is_large, decode).await;
         decoded.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)

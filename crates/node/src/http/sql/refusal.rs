@@ -12,12 +12,12 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_access::Keys;
 use fencepost_core::Error;
-use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest, is_rollback, only_roll_back};
+use fencepost_outcome::stream::{Aim, Verb};
+use fencepost_sql::{Baton, Failure, Nesting, hrana::StreamRequest, intent, verb};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::baton::Aim;
 use super::searched::{SEARCH_TIME_MAX, SQL_KEY, Searched, fields};
 use super::{Endpoint, baton, cursor, off_thread_if, requests};
 use crate::bounds::SMALL_BYTES_MAX;
@@ -95,7 +95,7 @@ impl Outline {
         let first =
             || keys.filter(|_| self.goes_on).map(|it| baton::seal(it, Baton::default(), None));
         let (baton, failure) = match self.baton.or_else(first) {
-            Some(sent) => baton::after_refusal(sent, refused, self.aim, keys),
+            Some(sent) => baton::after_refusal(&sent, refused, self.aim, keys),
             None => match refused {
                 Refused::Ended(failure) | Refused::Unended(failure) => (None, failure),
             },
@@ -141,7 +141,7 @@ impl Outline {
 pub async fn aim(endpoint: Endpoint, body: &Bytes) -> Aim {
     let decoded = (body.len() <= ROLLBACK_BYTES_MAX).then(|| requests::decode(endpoint, body));
     match decoded {
-        Some(Ok(decoded)) if only_roll_back(&decoded.requests) => Aim::RollBack,
+        Some(Ok(decoded)) if intent(&decoded.requests, false).only_rolls_back => Aim::RollBack,
         _ if begins(body).await => Aim::Begin,
         _ => Aim::Other,
     }
@@ -157,7 +157,7 @@ async fn begins(body: &Bytes) -> bool {
         let (has_conditions, has_stored) = (has(b"\"condition\""), has(b"\"store_sql\""));
         for sql in fields(&body, SQL_KEY).flatten() {
             // Turso's drivers add that query to each cursor. A batch rolls back only after an error.
-            if sql != "SELECT 1" && !(has_conditions && is_rollback(&sql)) {
+            if sql != "SELECT 1" && !(has_conditions && verb(&sql) == Verb::Rollback) {
                 nesting.follow(&sql);
             }
             // Stored texts can run in any order, or never.
