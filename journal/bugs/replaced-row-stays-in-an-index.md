@@ -2,11 +2,19 @@
 
 - **Found by:** a reading of other projects' bug reports, by a model.
 - **How it showed:** A till corrected a customer with `INSERT OR REPLACE`. The customer was later erased by the manual, every step succeeded, and the index's vocabulary still had the old name.
-- **Cause:** A replacement runs no trigger for the old row, so the index is never told to remove its words. A node's `VACUUM` only merged segments, which drops the words that have been removed.
-- **Fix:** `VACUUM` first compares each index with its `content` table, by SQLite's own check. An index of FTS5 without content is compared with itself: a row that was added twice leaves its count of rows above the number that it lists.
-  If they differ, or the node cannot open the index, `VACUUM` fails with the statement that mends it.
-- **Why not rebuild it unasked:** A program may index only some rows. A rebuild would make the others turn up in its searches.
-- **Tests:** `test_it_names_an_index_that_has_outlived_a_replaced_row` and `test_it_names_an_index_that_has_outlived_its_table`.
-  The second takes over one case of `test_nor_does_one_that_only_its_program_can_open`, an index whose content table is gone. That case used to expect success, although such an index has outlived all its rows.
-- **What it cannot see:** An index with its own copy of the text is a table like any other, and so is an R-tree. An index without content that still lists the old row under another id is consistent in itself, and so is one that lists no rows. The manual says to search those.
-- **Cost:** `VACUUM` reads each indexed table once more, within a transaction's limits.
+- **Cause:** A replacement runs no trigger for the old row, so the index is never told to remove its words. A node's `VACUUM` only merged segments, which drops the words that have been removed. Any virtual table that triggers fill has this fault, so an R-tree has it too.
+- **Fix:** `erase` copies the oldest state that it keeps to a temporary file. There it notes what each index holds, fills it afresh, and refuses if it had held more. It fills an index by `rebuild`, or by running the index's own insert triggers once for each row. It also refuses an index that it cannot fill, until the operator names it with `--trust-index`.
+- **Tests:** `tests/test_stale_indexes.py`.
+- **Cost:** A shop that has such an index is read whole, and its indexes are built once, on the machine that runs the command. Other shops cost a read of their schema.
+
+## What else was tried
+
+| design | why not |
+|---|---|
+| `VACUUM` rebuilds each index unasked | A program may index only some rows, and the others would then turn up in its searches. An index without content cannot be rebuilt. |
+| `VACUUM` runs SQLite's `integrity-check`, and fails. This was built first. | That check demands equality, so a shop that indexes only some rows, or has its own tokenizer, could never be vacuumed again. It does not see an R-tree, an index with its own text, or one without content that lists the old row under another id. And a large shop is vacuumed through the extension, which had no check. |
+
+## What it cannot see
+
+Words are compared by the number of rows that have them. So a stale word passes if a live row that the index leaves out has the same word. That word is in the shop anyway.
+A virtual table with rows of its own that no trigger fills has nothing to be compared with, and the manual says to delete from it.

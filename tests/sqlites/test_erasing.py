@@ -71,6 +71,7 @@ def test_a_full_text_index_keeps_no_word_of_it(commands, module, remove):
         ("fts5(email, tokenize=porter)", "porter"),
         ("fts4(email, tokenize=porter, prefix='18', order=DESC)", "porter"),
         ("fts3(email, tokenize porter)", "porter"),
+        ("fts4(content=people)", "people"),
     ],
 )
 def test_nor_does_one_that_only_its_program_can_open(commands, till, module, own):
@@ -90,40 +91,6 @@ def test_nor_does_one_that_only_its_program_can_open(commands, till, module, own
     edit("unknown", own)
     assert commands.values("SELECT rowid FROM notes WHERE notes MATCH 'ann' ORDER BY 1") == [1, 3]
     assert module in commands.values("SELECT sql FROM sqlite_schema WHERE name = 'notes'")[0]
-
-
-@pytest.mark.parametrize(
-    ("module", "remove", "remedy"),
-    [
-        ("fts5(email, content=customers, content_rowid=id)", COMMAND, "rebuild"),
-        ("fts5(email, Content = 'customers', detail=none, columnsize=0)", COMMAND, "rebuild"),
-        ("fts4(email, content=customers)", DELETE, "rebuild"),
-        ("fts5(email, content='')", COMMAND, "delete-all"),
-    ],
-)
-def test_it_names_an_index_that_has_outlived_a_replaced_row(commands, module, remove, remedy):
-    """A REPLACE runs no trigger for the row that it removes."""
-    commands.values(f"""{CUSTOMERS} CREATE VIRTUAL TABLE "by name" USING {module}; {ADD}
-        CREATE TRIGGER gone BEFORE DELETE ON customers BEGIN {remove}; END;
-        INSERT INTO customers VALUES (1, 'xyzzq'), (2, 'bob')""")
-    commands.values("VACUUM")
-    commands.values("REPLACE INTO customers VALUES (1, 'ann'); DELETE FROM customers WHERE id = 1")
-    code, printed = commands.run("sql", commands.volume, "VACUUM")
-    advice = f"INSERT INTO `by name`(`by name`) VALUES ('{remedy}')"
-    assert code == 1 and advice in printed, printed
-    commands.values(advice)
-    commands.values("VACUUM")
-    assert commands.run("export", commands.volume, path := commands.folder / "head.db")[0] == 0
-    assert b"xyzzq" not in path.read_bytes()
-
-
-@pytest.mark.parametrize("module", ["fts4(content=people)", "fts5(email, content=people)"])
-def test_it_names_an_index_that_has_outlived_its_table(commands, module):
-    commands.values(f"""CREATE TABLE people(email); INSERT INTO people VALUES ('xyzzq');
-        CREATE VIRTUAL TABLE notes USING {module}; INSERT INTO notes(notes) VALUES ('rebuild');
-        DROP TABLE people""")
-    code, printed = commands.run("sql", commands.volume, "VACUUM")
-    assert code == 1 and 'index "notes" may keep words' in printed, printed
 
 
 def test_it_names_an_index_that_it_cannot_clear(commands, till):

@@ -118,46 +118,6 @@ pub fn is_full_text(sql: &str) -> bool {
     module(&Vec::from_iter(tokens(sql).take_while(|word| *word != "("))).is_some()
 }
 
-/// What can show that a full-text index has kept the words of a row that is gone.
-pub enum Evidence {
-    /// It indexes a table of its program, and this command fails if the two differ.
-    Command(String),
-    /// It has no content. These queries give its record of totals, which starts with the number of
-    /// rows that it has taken in and not given up, and the number of rows that it lists.
-    Counts(String, String),
-}
-
-/// `None` for an index that removes all of a row's words by itself, or has no list of its rows.
-pub fn evidence_of_stale_words(name: &str, sql: &str) -> Option<Evidence> {
-    let words = lexemes(sql);
-    let (is_fts5, arguments) = module(&words)?;
-    let arguments = list(arguments);
-    let option = |key| {
-        arguments.iter().find_map(|item| match item {
-            [first, "=", value @ ..] if is(first, key) => Some(value.first().map(|it| folded(it))),
-            _ => None,
-        })
-    };
-    let is_set_to = |key, value| option(key).flatten().is_some_and(|it| it == value);
-    // FTS3 takes every such argument for a column.
-    let module = words.iter().skip_while(|word| !is(word, "USING")).nth(1)?;
-    let content = option("content").filter(|_| folded(module) != "fts3")?;
-    let (index, own) = (quoted(name), |suffix| quoted(&format!("{name}_{suffix}")));
-    match (content.is_some_and(|table| !table.is_empty()), is_fts5) {
-        (true, true) => Some(Evidence::Command(format!(
-            "INSERT INTO {index}({index}, rank) VALUES ('integrity-check', 1)"
-        ))),
-        (true, false) => Some(Evidence::Command(format!(
-            "INSERT INTO {index}({index}) VALUES ('integrity-check')"
-        ))),
-        (false, true) if !is_set_to("contentless_delete", "1") && !is_set_to("columnsize", "0") => {
-            let totals = format!("SELECT block FROM {} WHERE id = 1", own("data"));
-            Some(Evidence::Counts(totals, format!("SELECT count(*) FROM {}", own("docsize"))))
-        }
-        _ => None,
-    }
-}
-
 /// A statement for the same index of FTS3 or FTS4 that is good only for merging its segments. It names
 /// no tokenizer, function or content, so any SQLite can open it.
 pub fn for_merging(name: &str, sql: &str) -> Option<String> {
@@ -173,7 +133,7 @@ pub fn for_merging(name: &str, sql: &str) -> Option<String> {
 }
 
 /// The table that a statement inserts into, and the words after its name.
-fn inserted<'a, 'b>(statement: &'a [&'b str]) -> Option<(String, &'a [&'b str])> {
+pub(crate) fn inserted<'a, 'b>(statement: &'a [&'b str]) -> Option<(String, &'a [&'b str])> {
     let into = statement.iter().position(|word| is(word, "INTO"))?;
     let ([_, ".", name, rest @ ..] | [name, rest @ ..]) = &statement[into + 1..] else {
         return None;

@@ -21,6 +21,7 @@ mod lineage;
 mod literal;
 pub mod rare;
 pub mod records;
+pub mod refill;
 mod results;
 pub mod rtree;
 pub mod samples;
@@ -34,7 +35,7 @@ pub mod words;
 
 pub use catalog::{Catalog, Decimals};
 pub use draft::Draft;
-pub use fulltext::{Evidence, evidence_of_stale_words, for_merging, inserts_into, is_full_text};
+pub use fulltext::{for_merging, inserts_into, is_full_text};
 pub use schema::{Schema, is_other_dialect, root_page};
 pub use stored::Rewrite;
 pub use table::Owner;

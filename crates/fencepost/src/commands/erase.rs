@@ -11,7 +11,8 @@ use fencepost_log::{Holder, Remains, lasting_fork, read_states};
 use tokio::time::{Instant, sleep};
 
 use super::migrate::dry_runs_fork;
-use super::output::{remark, show_setting};
+use super::output::{printable, remark, show_setting};
+use super::schemas::find_stale_indexes;
 use super::store_options::{self, StoreOptions};
 use super::upgrade::{Roll, addresses};
 use super::{signals::interruption, values};
@@ -39,6 +40,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ERASE_WAIT", default_value = "15m", value_parser = values::duration)]
     wait: Duration,
 
+    /// Do not compare the full-text index or R-tree of this name with its table, as it is known to
+    /// hold no deleted row.
+    #[arg(long, env = "FENCEPOST_ERASE_TRUST_INDEX", value_name = "NAME", value_delimiter = ',')]
+    trust_index: Vec<String>,
+
     #[command(flatten)]
     roll: Roll,
 }
@@ -56,6 +62,11 @@ pub async fn run(args: Args) -> Result<()> {
     let fork = patiently(is_late, async || lasting_fork(&store, &states).await).await?;
     if let Some(fork) = fork.map(Holder::Fork) {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
+    }
+    tokio::select! {
+        checked = refuse_stale_indexes(&store, &states, &args.trust_index) => checked?,
+        // The copies of the volumes are then removed.
+        () = interruption()? => bail!("interrupted, and nothing was erased"),
     }
     let everywhere = async {
         erase_in_bucket(&store, &states, &mut remains, is_late).await?;
@@ -81,6 +92,15 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     show_setting(&lines.join("\n"), true)
+}
+
+async fn refuse_stale_indexes(store: &Store, states: &Erased, trusted: &[String]) -> Result<()> {
+    let mut lines = String::new();
+    for (volume, findings) in find_stale_indexes(store, states, trusted).await? {
+        lines.extend(findings.iter().map(|it| format!("\nIn {volume}, {}.", printable(it))));
+    }
+    ensure!(lines.is_empty(), "nothing was erased, as an index may keep a deleted row.{lines}");
+    Ok(())
 }
 
 async fn erase_in_bucket(

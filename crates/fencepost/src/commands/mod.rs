@@ -17,6 +17,7 @@ mod retention;
 mod schemas;
 mod signals;
 mod sql;
+mod stale_indexes;
 mod status;
 mod store;
 mod store_options;

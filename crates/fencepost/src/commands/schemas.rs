@@ -1,4 +1,4 @@
-//! For `fencepost verify`: what in the shops' databases needs an operator's attention.
+//! For `fencepost verify` and `erase`: what in the shops' databases needs an operator's attention.
 
 use std::collections::{BTreeMap, HashMap};
 use std::{io::Write, sync::Arc};
@@ -6,13 +6,14 @@ use std::{io::Write, sync::Arc};
 use fencepost_bucket::Store;
 use fencepost_core::{Commit, Error, Fork, Head, Page, PageNo, Result, Shard, VolumeName};
 use fencepost_dbfile::records::{self, Outline};
-use fencepost_dbfile::{Catalog, Schema, header};
+use fencepost_dbfile::{Catalog, Schema, header, refill};
 use fencepost_history::{History, Parents, Priority, ShardHistory};
 use fencepost_log::{Depth, ShardState, read_shards};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tempfile::NamedTempFile;
 use tokio::sync::{OnceCell, Semaphore};
 
-use super::client::foreign;
+use super::{client::foreign, stale_indexes};
 
 const CACHE_BYTES: usize = 256 << 20;
 /// Shards, and volumes of each.
@@ -32,8 +33,7 @@ pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings
     let history = History::new(store.clone(), CACHE_BYTES, None);
     let (mut left, mut findings) = (Vec::from_iter(Shard::all()), Findings::new());
     for pass in 1..=PASSES_MAX {
-        let states = read_shards(store, &history, Depth::Thorough).await?.into_iter();
-        let shards = Arc::new(Shards(states.map(|(n, it)| (n, (it, OnceCell::new()))).collect()));
+        let shards = Shards::read(store, &history, Depth::Thorough).await?;
         let history = &history.clone().with_parents(shards.clone());
         let look = async |shard| (shard, shards.findings(history, shard, reads_records).await);
         let mut looks = stream::iter(std::mem::take(&mut left)).map(look).buffer_unordered(AT_ONCE);
@@ -51,6 +51,35 @@ pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings
     Ok(findings)
 }
 
+/// The indexes that may hold a deleted row in these states, but for those with a `trusted` name.
+pub async fn find_stale_indexes(
+    store: &Store,
+    states: &BTreeMap<VolumeName, Head>,
+    trusted: &[String],
+) -> anyhow::Result<Findings> {
+    let history = History::new(store.clone(), CACHE_BYTES, None);
+    let mut findings = Findings::new();
+    let mut pass = 0;
+    loop {
+        pass += 1;
+        let look = async {
+            let shards = Shards::read(store, &history, Depth::Quick).await?;
+            let history = history.clone().with_parents(shards.clone());
+            for (name, state) in states {
+                if !findings.contains_key(name) {
+                    let volume = shards.state(&history, name, *state).await?;
+                    findings.insert(name.clone(), volume.stale_indexes(trusted).await?);
+                }
+            }
+            anyhow::Ok(())
+        };
+        match look.await {
+            Err(_) if pass < PASSES_MAX => {}
+            outcome => return outcome.map(|()| findings),
+        }
+    }
+}
+
 /// Each volume's last state in the segments, and its commits since.
 type Volumes = BTreeMap<VolumeName, (Head, Vec<Arc<Commit>>)>;
 
@@ -58,6 +87,26 @@ type Volumes = BTreeMap<VolumeName, (Head, Vec<Arc<Commit>>)>;
 struct Shards(BTreeMap<Shard, (Result<ShardState>, OnceCell<Volumes>)>);
 
 impl Shards {
+    async fn read(store: &Store, history: &History, depth: Depth) -> Result<Arc<Self>> {
+        let states = read_shards(store, history, depth).await?.into_iter();
+        Ok(Arc::new(Self(states.map(|(n, it)| (n, (it, OnceCell::new()))).collect())))
+    }
+
+    async fn state<'a>(
+        &'a self,
+        history: &'a History,
+        name: &'a VolumeName,
+        state: Head,
+    ) -> Result<Volume<'a>> {
+        let (segments, volumes) = self.open(history, name.shard()).await?;
+        let too_new = || Error::Unavailable(format!("{name} has changed since it was read"));
+        let (compacted, later) = volumes.get(name).ok_or_else(too_new)?;
+        let count = state.lsn.0.saturating_sub(compacted.lsn.0) as usize;
+        let later = later.get(..count).ok_or_else(too_new)?;
+        let compacted = if later.is_empty() { state } else { *compacted };
+        Ok(Volume { history, segments, name, compacted, later })
+    }
+
     async fn open(&self, history: &History, shard: Shard) -> Result<(&ShardHistory, &Volumes)> {
         let (state, volumes) = &self.0[&shard];
         let ShardState { history: segments, logged, .. } = state.as_ref().map_err(Clone::clone)?;
@@ -97,15 +146,7 @@ impl Parents for Shards {
         pages: Vec<PageNo>,
         _: Priority,
     ) -> BoxFuture<'a, Result<Vec<Page>>> {
-        Box::pin(async move {
-            let (segments, volumes) = self.open(history, name.shard()).await?;
-            let too_new = || Error::Unavailable(format!("{name} was forked after it was read"));
-            let (compacted, later) = volumes.get(name).ok_or_else(too_new)?;
-            let count = state.lsn.0.saturating_sub(compacted.lsn.0) as usize;
-            let later = later.get(..count).ok_or_else(too_new)?;
-            let compacted = if later.is_empty() { *state } else { *compacted };
-            Volume { history, segments, name, compacted, later }.read(&pages).await
-        })
+        Box::pin(async move { self.state(history, name, *state).await?.read(&pages).await })
     }
 }
 
@@ -128,25 +169,42 @@ impl Volume<'_> {
     }
 
     /// Only SQLite can work out what an index should hold, and it needs a file for that.
-    async fn spoiled_indexes(
-        &self,
-        catalog: Catalog,
-        page_count: u32,
-    ) -> anyhow::Result<Vec<String>> {
+    async fn spoiled_indexes(&self, catalog: Catalog) -> anyhow::Result<Vec<String>> {
         if catalog.of_nodes().next().is_none() && catalog.watched.is_empty() {
             return Ok(Vec::new());
         }
         let _permit = COPIES.acquire().await?;
-        let mut copy = tempfile::NamedTempFile::new()?;
-        for pages in Vec::from_iter(0..page_count).chunks(BATCH_PAGES) {
-            copy.write_all(&self.read(pages).await?.concat())?;
-        }
+        let copy = self.copy().await?;
         let look = move || Ok(foreign::spoiled_indexes(&foreign::open(copy.path())?, &catalog));
         tokio::task::spawn_blocking(look).await?
     }
 
-    async fn findings(&self, reads_records: bool) -> anyhow::Result<Vec<String>> {
-        let page_count = self.later.last().map_or(self.compacted, |last| last.head).page_count;
+    async fn stale_indexes(&self, trusted: &[String]) -> anyhow::Result<Vec<String>> {
+        let Some((schema, _)) = self.schema().await? else { return Ok(Vec::new()) };
+        let mut indexes = refill::indexes(&schema);
+        indexes.retain(|index| !trusted.iter().any(|name| name.eq_ignore_ascii_case(&index.name)));
+        if indexes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let copy = self.copy().await?;
+        tokio::task::spawn_blocking(move || stale_indexes::find(copy.path(), &indexes)).await?
+    }
+
+    fn page_count(&self) -> u32 {
+        self.later.last().map_or(self.compacted, |last| last.head).page_count
+    }
+
+    async fn copy(&self) -> anyhow::Result<NamedTempFile> {
+        let mut copy = NamedTempFile::new()?;
+        for pages in Vec::from_iter(0..self.page_count()).chunks(BATCH_PAGES) {
+            copy.write_all(&self.read(pages).await?.concat())?;
+        }
+        Ok(copy)
+    }
+
+    /// It comes with the first page. `None` unless the volume is a database.
+    async fn schema(&self) -> Result<Option<(Schema, Page)>> {
+        let page_count = self.page_count();
         let mut known = HashMap::<PageNo, Page>::new();
         // The walk starts again whenever it lacks a page, which is cheap beside the read.
         let schema = loop {
@@ -158,23 +216,23 @@ impl Volume<'_> {
                 Err(page) => known.extend([page].into_iter().zip(self.read(&[page]).await?)),
             }
         };
-        let first = known.get(&0).filter(|first| header::is_sqlite(first));
-        let Some(first) = first.filter(|it| header::usable_bytes(it).is_some()) else {
-            return Ok(Vec::new());
-        };
+        let first = known.remove(&0).filter(|first| header::is_sqlite(first));
+        Ok(first.filter(|it| header::usable_bytes(it).is_some()).map(|first| (schema, first)))
+    }
+
+    async fn findings(&self, reads_records: bool) -> anyhow::Result<Vec<String>> {
+        let Some((schema, first)) = self.schema().await? else { return Ok(Vec::new()) };
         let catalog = Catalog::of(&schema);
         let mut found = Vec::from_iter(catalog.owned.iter().map(ToString::to_string));
         if reads_records {
             let mut outlines = Vec::new();
-            for pages in Vec::from_iter(0..page_count).chunks(BATCH_PAGES) {
+            for pages in Vec::from_iter(0..self.page_count()).chunks(BATCH_PAGES) {
                 let read = pages.iter().zip(self.read(pages).await?);
-                outlines.extend(read.map(|(page, data)| Outline::with_values(*page, data, first)));
+                outlines.extend(read.map(|(page, data)| Outline::with_values(*page, data, &first)));
             }
             let outline = |page| Result::<_>::Ok(outlines.get(page as usize).cloned().flatten());
             found.extend(records::flaw(&Catalog::default(), &catalog, outline)?);
-            found.extend(
-                self.spoiled_indexes(Catalog::of_file(&schema, outline)?, page_count).await?,
-            );
+            found.extend(self.spoiled_indexes(Catalog::of_file(&schema, outline)?).await?);
         }
         Ok(found)
     }

@@ -2,16 +2,12 @@
 //!
 //! A full-text index keeps a deleted row's words until its segments are merged, and statistics keep
 //! samples of each index. An R-tree keeps old cells. No step changes the result of a query.
-//!
-//! An index that its program has not told of a deletion keeps those words for good. The `VACUUM` then
-//! fails. It does not rebuild the index, as a program may have left rows out of that on purpose.
 
 use std::collections::HashMap;
 
-use fencepost_dbfile::btree::varint;
 use fencepost_dbfile::samples::{Field, query_of_row};
 use fencepost_dbfile::words::{quoted, tokens};
-use fencepost_dbfile::{Evidence, evidence_of_stale_words, for_merging, is_full_text, rtree};
+use fencepost_dbfile::{for_merging, is_full_text, rtree};
 
 use super::Connection;
 use crate::failure::{Failure, Stop};
@@ -39,7 +35,6 @@ impl Connection {
         for table in self.rows(TABLES)? {
             let [name, sql] = table.each_ref().map(text);
             if is_full_text(sql) {
-                self.refuse_stale_words(name, sql)?;
                 self.merge_segments(name, sql)?;
             } else if let Some(clear) = rtree::clear_unused(name, sql) {
                 // Only so may a statement write to a virtual table's own tables.
@@ -101,44 +96,6 @@ impl Connection {
 
     fn drop_samples(&mut self, rowids: &str) -> Result<(), Stop> {
         self.first_value(&format!("DELETE FROM sqlite_stat4 WHERE rowid IN ({rowids})")).map(drop)
-    }
-
-    fn refuse_stale_words(&mut self, index: &str, sql: &str) -> Result<(), Stop> {
-        let command = |name| format!("INSERT INTO {0}({0}) VALUES ('{name}')", quoted(index));
-        let (cause, remedy) = match evidence_of_stale_words(index, sql) {
-            None => return Ok(()),
-            Some(Evidence::Command(check)) => match self.first_value(&check) {
-                Err(Stop::Statement(error)) if error.code.starts_with("SQLITE_CORRUPT") => (
-                    "it differs from its table, as after an INSERT OR REPLACE there".into(),
-                    format!("run {}", command("rebuild")),
-                ),
-                Err(Stop::Statement(error)) => (
-                    format!("a node cannot compare it with its table ({})", error.message),
-                    format!("have its own program run {}", command("rebuild")),
-                ),
-                checked => return checked.map(drop),
-            },
-            Some(Evidence::Counts(totals, listed)) => {
-                let (totals, listed) = (self.first_value(&totals)?, self.first_value(&listed)?);
-                let taken_in = match totals {
-                    Some(Value::Blob { value }) => varint(&mut &value[..]).unwrap_or(0),
-                    _ => 0,
-                };
-                if matches!(listed, Some(Value::Integer { value }) if value as u64 == taken_in) {
-                    return Ok(());
-                }
-                (
-                    "a row was added to it twice, as after an INSERT OR REPLACE in its table"
-                        .into(),
-                    format!("run {}, insert its rows again", command("delete-all")),
-                )
-            }
-        };
-        let message = format!(
-            "the full-text index {index:?} may keep words of deleted rows, since {cause}; {remedy}, \
-             and then VACUUM"
-        );
-        Err(Stop::statement("SQLITE_ERROR", message))
     }
 
     fn merge_segments(&mut self, index: &str, sql: &str) -> Result<(), Stop> {

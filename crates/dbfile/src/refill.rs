@@ -1,0 +1,161 @@
+//! How to see whether a virtual table has outlived rows of the tables that it indexes.
+//!
+//! SQLite keeps an ordinary index in step with its table, but leaves a full-text index or an R-tree to
+//! its program. That easily misses a row: `INSERT OR REPLACE` runs no trigger for the one that it
+//! replaces. So the index is filled afresh in a copy of the database, and must not have held more.
+
+use crate::fulltext::inserted;
+use crate::schema::{Entry, Schema};
+use crate::words::{folded, is, lexemes, list, quoted};
+
+/// Modules that store nothing.
+const VIEWS: [&str; 4] = ["dbstat", "fts3tokenize", "fts4aux", "fts5vocab"];
+const ROWIDS: [&str; 3] = ["rowid", "oid", "_rowid_"];
+
+/// A virtual table that may hold what its tables no longer do.
+pub struct Index {
+    /// As in the schema.
+    pub name: String,
+    /// How to find out, or why nobody can.
+    pub comparison: Result<Comparison, &'static str>,
+}
+
+/// Scripts for a copy of the database, which they change.
+pub struct Comparison {
+    /// Runs first, and notes what the index holds.
+    pub note: String,
+    /// Each fills the index afresh, from its content table or by its triggers.
+    pub refills: Vec<String>,
+    /// A query for how much of what was noted the index then lacks.
+    pub surplus: String,
+    /// What that counts.
+    pub unit: &'static str,
+    /// What takes it out of the real index.
+    pub remedy: String,
+}
+
+/// It leaves out a virtual table that has rows of its own and that no trigger fills. That is a table
+/// like any other.
+pub fn indexes(schema: &Schema) -> Vec<Index> {
+    let entries = schema.entries();
+    let index = |table: &Entry| {
+        Some(Index { name: table.name.clone(), comparison: comparison(table, &entries)? })
+    };
+    entries.iter().filter(|it| it.kind == "table" && it.root.is_none()).filter_map(index).collect()
+}
+
+fn comparison(table: &Entry, entries: &[Entry]) -> Option<Result<Comparison, &'static str>> {
+    let words = lexemes(&table.sql);
+    let using = words.iter().position(|word| is(word, "USING"))?;
+    let module = folded(words.get(using + 1)?);
+    let arguments = list(words.get(using + 3..).unwrap_or_default());
+    let option = |key| {
+        arguments.iter().find_map(|item| match item {
+            [name, "=", value @ ..] if is(name, key) => Some(folded(&value.concat())),
+            _ => None,
+        })
+    };
+    let name = quoted(&table.name);
+    let emptied = format!("DROP TABLE main.{name}; {};", table.sql);
+    let firings = String::from_iter(entries.iter().filter_map(|it| firing(it, &table.name)));
+    let by_triggers = (!firings.is_empty()).then(|| format!("{emptied} {firings}"));
+    let command = |word| format!("INSERT INTO {name}({name}) VALUES ('{word}')");
+    Some(match (&*module, option("content")) {
+        ("fts4", Some(_)) if option("languageid").is_some() => Err("it has several languages"),
+        ("fts4" | "fts5", Some(content)) if !content.is_empty() => {
+            let refills = [command("rebuild")].into_iter().chain(by_triggers).collect();
+            Ok(of_words(&name, &module, refills, format!("run {}", command("rebuild"))))
+        }
+        ("fts4" | "fts5", Some(_)) => match by_triggers {
+            Some(refill) => {
+                Ok(of_words(&name, &module, vec![refill], "make it anew and fill it".into()))
+            }
+            None => Err("it has no content table, and no trigger fills it"),
+        },
+        ("fts3" | "fts4" | "fts5" | "geopoly" | "rtree" | "rtree_i32", _) => {
+            Ok(of_rows(&name, by_triggers?))
+        }
+        _ if VIEWS.contains(&&*module) || !has_own_tables(table, entries) => return None,
+        _ => Err("only its own program has its module"),
+    })
+}
+
+/// No word may be in more rows than it is after a refill.
+fn of_words(name: &str, module: &str, refills: Vec<String>, remedy: String) -> Comparison {
+    let (vocabulary, counts) = match module {
+        "fts5" => (format!("fts5vocab(main, {name}, row)"), "term, doc AS n FROM fencepost_words"),
+        _ => (
+            format!("fts4aux(main, {name})"),
+            "term, documents AS n FROM fencepost_words WHERE col = '*'",
+        ),
+    };
+    let count_into = |table| {
+        format!(
+            "DROP TABLE IF EXISTS temp.fencepost_words; DROP TABLE IF EXISTS temp.{table};
+             CREATE VIRTUAL TABLE temp.fencepost_words USING {vocabulary};
+             CREATE TEMP TABLE {table} AS SELECT {counts};"
+        )
+    };
+    let counted = |refill| format!("{refill}; {}", count_into("fencepost_due"));
+    Comparison {
+        note: count_into("fencepost_held"),
+        refills: refills.into_iter().map(counted).collect(),
+        surplus: "SELECT count(*) FROM fencepost_held AS held
+                  LEFT JOIN fencepost_due AS due USING (term) WHERE held.n > coalesce(due.n, 0)"
+            .into(),
+        unit: "words",
+        remedy,
+    }
+}
+
+fn of_rows(name: &str, refill: String) -> Comparison {
+    Comparison {
+        note: format!(
+            "DROP TABLE IF EXISTS temp.fencepost_held;
+             CREATE TEMP TABLE fencepost_held AS SELECT * FROM {name}"
+        ),
+        refills: vec![refill],
+        surplus: format!(
+            "SELECT count(*) FROM (SELECT * FROM fencepost_held EXCEPT SELECT * FROM {name})"
+        ),
+        unit: "rows",
+        remedy: "delete them from it".into(),
+    }
+}
+
+/// If `trigger` fills the index as rows are inserted, a script that does so for each row of its table.
+fn firing(trigger: &Entry, index: &str) -> Option<String> {
+    let words = (trigger.kind == "trigger").then(|| lexemes(&trigger.sql))?;
+    let begin = 1 + words.windows(2).position(|it| it[0] != "." && is(it[1], "BEGIN"))?;
+    let (header, body) = (&words[..begin], &words[begin + 1..]);
+    header.windows(2).find(|it| is(it[0], "INSERT") && is(it[1], "ON"))?;
+    let adds_a_row = |statement: &&[&str]| match inserted(statement) {
+        // A column with the index's own name takes a command.
+        Some((_, ["(", column, ..])) if is(&folded(column), index) => false,
+        target => target.is_some_and(|(table, _)| is(&table, index)),
+    };
+    let inserts = body.split(|word| *word == ";").filter(adds_a_row);
+    let inserts = String::from_iter(inserts.map(|statement| statement.join(" ") + ";"));
+    let when = header.iter().position(|word| is(word, "WHEN")).unwrap_or(begin);
+    let rowids = ROWIDS.iter().filter(|name| {
+        words.windows(3).any(|it| is(&folded(it[0]), "new") && is(&folded(it[2]), name))
+    });
+    let rowids = String::from_iter(rowids.map(|name| format!("{name} AS {name}, ")));
+    (!inserts.is_empty()).then(|| {
+        format!(
+            "DROP VIEW IF EXISTS temp.fencepost_rows;
+             CREATE TEMP VIEW fencepost_rows AS SELECT {rowids}* FROM main.{};
+             CREATE TEMP TRIGGER fencepost_fill INSTEAD OF INSERT ON fencepost_rows {}
+             BEGIN {inserts} END;
+             INSERT INTO fencepost_rows SELECT * FROM fencepost_rows;",
+            quoted(&trigger.table),
+            header[when..].join(" ")
+        )
+    })
+}
+
+/// SQLite's modules keep their data in tables whose names start with the virtual table's.
+fn has_own_tables(table: &Entry, entries: &[Entry]) -> bool {
+    let start = format!("{}_", table.name.to_ascii_lowercase());
+    entries.iter().any(|it| it.root.is_some() && it.name.to_ascii_lowercase().starts_with(&start))
+}
