@@ -199,3 +199,106 @@ fn it_hears_of_every_change_to_a_row() {
         assert!(exact_updates > 500, "{exact_updates} {option}");
     }
 }
+
+/// Whether a write can change what a read has found.
+fn meet(read: &Access, write: &Access) -> bool {
+    read.tree == write.tree
+        && match (read.what, write.what) {
+            (_, Cleared) | (Scanned, AddedOrRemoved { .. }) => true,
+            (Probed { key, .. } | Read { row: key, .. }, AddedOrRemoved { key: written }) => {
+                written == Some(key)
+            }
+            (Read { row, column, .. }, Changed { row: changed, columns }) => {
+                row == changed && columns & 1 << column != 0
+            }
+            _ => false,
+        }
+}
+
+const QUERIES: [&str; 24] = [
+    "SELECT b FROM t WHERE id = $1",
+    "SELECT * FROM t WHERE id IN ($1, $2)",
+    "SELECT id FROM t WHERE name = 'N$1'",
+    "SELECT b, name FROM t WHERE name = 'n$1' OR id = $2",
+    "SELECT id FROM t WHERE name IS NULL",
+    "SELECT b FROM t WHERE x = $1 % 3 AND y = $2",
+    "SELECT b FROM t WHERE x = '$1' AND y = $2.0",
+    "SELECT y FROM t WHERE x = $1 % 3",
+    "SELECT id FROM t WHERE x IN (0, 1) AND y IN ($1, $2)",
+    "SELECT id FROM t WHERE y = $1",
+    "SELECT id FROM t WHERE b + 1 = $1",
+    "SELECT id FROM t WHERE b > 8 AND y = $1",
+    "SELECT twice, late FROM t WHERE id = $1",
+    "SELECT max(id) FROM t",
+    "SELECT min(y) FROM t WHERE x = 1",
+    "SELECT count(*) FROM t",
+    "SELECT $1 IN (SELECT id FROM t), 'n$2' IN (SELECT name FROM t)",
+    "SELECT (1, $1) NOT IN (SELECT x, y FROM t)",
+    "SELECT b FROM t WHERE id > $1 ORDER BY id LIMIT 1",
+    "SELECT two.b FROM t one LEFT JOIN t two ON two.id = one.b WHERE one.id = $1",
+    "SELECT one.id, two.id FROM t one FULL JOIN t two ON two.id = one.b",
+    "SELECT 1 FROM t one WHERE id = $1 AND NOT EXISTS (SELECT 1 FROM t WHERE name = 'n' || one.b)",
+    "SELECT rowid FROM words WHERE words MATCH 'w$1'",
+    "SELECT id FROM map WHERE low <= $1",
+];
+const WRITES: [&str; 14] = [
+    "REPLACE INTO t(id, name, x, y, b) VALUES ($1, 'n$2', $3 % 3, $2, $3)",
+    "INSERT OR IGNORE INTO t(id, x, y, b) VALUES ($1, $2 % 3, nullif($3, 0), $2)",
+    "INSERT INTO t(id, name, b) VALUES ($1, 'N$2', 1) ON CONFLICT DO UPDATE SET b = $3",
+    "UPDATE t SET b = $2 WHERE id = $1",
+    "UPDATE t SET late = $2 WHERE id = $1",
+    "UPDATE OR REPLACE t SET name = 'N$2' WHERE id = $1",
+    "UPDATE OR IGNORE t SET y = $2 WHERE x = $1 % 3",
+    "UPDATE OR IGNORE t SET id = $2 WHERE name = 'n$1'",
+    "UPDATE t SET b = other.y FROM t other WHERE other.id = $1 AND t.id = $2",
+    "DELETE FROM t WHERE id = $1 OR b = $2",
+    "REPLACE INTO words(rowid, text) VALUES ($1, 'w$2 w$3')",
+    "DELETE FROM words WHERE rowid = $1",
+    "REPLACE INTO map VALUES ($1, $2, 20)",
+    "DELETE FROM map WHERE id = $1",
+];
+
+/// The oracle is the query itself, which runs before and after the write.
+#[test]
+fn a_write_that_changes_a_result_meets_one_of_its_reads() {
+    for (seed, option) in [(1, ""), (2, "WITHOUT ROWID")] {
+        let shop = Observed::new(&format!(
+            "CREATE TABLE t(name TEXT COLLATE NOCASE UNIQUE, twice AS (b * 2), x INTEGER, y REAL,
+                 id INTEGER PRIMARY KEY, b, UNIQUE (x, y DESC)) {option};
+             CREATE INDEX by_term ON t(b + 1); CREATE INDEX of_some ON t(y) WHERE b > 8;
+             INSERT INTO t(id, b) VALUES (1, 1), (2, 2); ALTER TABLE t ADD late DEFAULT 5;
+             CREATE VIRTUAL TABLE words USING fts5(text);
+             CREATE VIRTUAL TABLE map USING rtree(id, low, high)"
+        ));
+        let run = |sql: &str| {
+            let mut statement = shop.db.prepare(sql).unwrap();
+            let width = statement.column_count();
+            let values = |row: &rusqlite::Row| (0..width).map(|at| row.get(at)).collect();
+            shop.recorder.0.lock().clear();
+            let rows: Result<Vec<Vec<rusqlite::types::Value>>, _> =
+                statement.raw_query().mapped(values).collect();
+            (rows.unwrap(), std::mem::take(&mut *shop.recorder.0.lock()))
+        };
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut changes, mut passes) = ([0; QUERIES.len()], 0);
+        for _ in 0..1000 {
+            let write = WRITES[random.random_range(0..WRITES.len())];
+            let mut fill = |sql: &str| {
+                let with =
+                    |sql: String, at| sql.replace(at, &random.random_range(0..12).to_string());
+                ["$1", "$2", "$3"].into_iter().fold(sql.into(), with)
+            };
+            let queries = QUERIES.map(&mut fill);
+            let (before, write) = (queries.each_ref().map(|query| run(query)), fill(write));
+            let (_, writes) = run(&write);
+            for (at, (query, (rows, reads))) in queries.iter().zip(before).enumerate() {
+                let is_met = reads.iter().any(|read| writes.iter().any(|it| meet(read, it)));
+                let has_changed = run(query).0 != rows;
+                assert!(is_met || !has_changed, "{query}: {reads:?}\n{write}: {writes:?}");
+                changes[at] += usize::from(has_changed);
+                passes += usize::from(!is_met);
+            }
+        }
+        assert!(!changes.contains(&0) && passes > 12_000, "{changes:?} {passes} {option}");
+    }
+}
