@@ -40,3 +40,10 @@ So it needs a migration that finds and rebuilds those indexes, which has not bee
 
 It passes only if both nodes answer or both refuse. So it fails on this remedy, in which the node in UTC answers and the other refuses. To refuse in UTC too would break every program whose nodes are in UTC, and those never had a wrong answer.
 `test_without_the_setting_only_a_node_in_utc_answers` stands in its place.
+
+## Two faults of the first fix
+
+A review by a model found that the patch still called `gmtime_r`. glibc takes leap seconds off its result on a machine with a zone such as `right/UTC`, so that node's times were 27 s early. SQLite's own calendar now does that step.
+
+Its test then found a node that never started. If a zone's file has no rule for the future, `jiff` repeats the last transition without end, and the check for UTC walked all transitions. It now stops after 1,000.
+`test_a_machine_that_counts_leap_seconds_gives_the_same_times` covers both.

@@ -19,6 +19,8 @@ const KEY: &str = "time-zone";
 /// How long a node goes by what it has read. After a change, no node uses the old zone for longer.
 pub const LEASE: Duration = Duration::from_secs(20);
 const READ_GAP: Duration = Duration::from_secs(5);
+/// More than any zone has between 1970 and 2038, which are the years that SQLite asks about.
+const TRANSITIONS_MAX: usize = 1000;
 
 const UNSET: &CStr = c"this node's machine is not in UTC, and the cluster has no time zone for \
     'localtime' and 'utc'; set one with `fencepost time-zone NAME`";
@@ -97,7 +99,9 @@ pub async fn follow(store: Store) {
 /// A machine that names no zone is in UTC, as it is for the C library.
 fn is_machine_in_utc() -> bool {
     let (zone, start) = (tz::TimeZone::system(), Timestamp::UNIX_EPOCH);
-    let mut offsets = zone.following(start).map(|transition| transition.offset());
+    // If a zone's file has no rule for the future, `jiff` repeats its last transition without end.
+    let mut offsets =
+        zone.following(start).take(TRANSITIONS_MAX).map(|transition| transition.offset());
     zone.to_offset(start).is_zero() && offsets.all(tz::Offset::is_zero)
 }
 

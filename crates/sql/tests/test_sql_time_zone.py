@@ -1,6 +1,7 @@
 """`localtime` goes by the cluster's setting, and never by a node's machine."""
 
 import json
+import struct
 import subprocess
 import time
 
@@ -76,3 +77,15 @@ def test_every_node_goes_by_the_setting_and_one_that_missed_it_refuses(in_three_
     cluster.run("recover", "--from", "s3://test/backup")
     cluster.add_node()
     assert times(cluster, cluster.nodes[-1]) == IN_NEW_YORK
+
+
+def test_a_machine_that_counts_leap_seconds_gives_the_same_times(start_cluster, tmp_path):
+    """The C library would take those seconds off even a time in UTC."""
+    counts = struct.pack(">6I", 0, 0, 1, 0, 1, 4)
+    one_leap_second = struct.pack(">iBB4sii", 0, 0, 0, b"UTC", 78_796_800, 1)
+    (zone := tmp_path / "right").write_bytes(b"TZif" + bytes(16) + counts + one_leap_second)
+    cluster = start_cluster(nodes=0)
+    cluster.env["TZ"] = str(zone)
+    cluster.add_node()
+    cluster.run("sql", "shop", "CREATE TABLE t(a)")
+    assert times(cluster, cluster.nodes[0]) == IN_UTC
