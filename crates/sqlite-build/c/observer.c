@@ -196,7 +196,9 @@ static int observeInsert(sqlite3 *db, VdbeCursor *pC, i64 iRowid, Mem *pNew, int
   Mem old;
   int rc;
   if( !isObserved(db, pC) ) return SQLITE_OK;
-  if( !(flags & OPFLAG_ISUPDATE) || !sqlite3BtreeCursorIsValidNN(pAt) || sqlite3BtreeIntegerKey(pAt)!=iRowid ){
+  /* A deletion can leave the cursor on an inner page, which has keys but no rows. */
+  if( !(flags & OPFLAG_ISUPDATE) || !sqlite3BtreeCursorIsValidNN(pAt) || !pAt->pPage->leaf
+   || sqlite3BtreeIntegerKey(pAt)!=iRowid ){
     db->pObserver->xAddOrRemove(db->pObserver, pC->pgnoRoot, &iKey);
     return SQLITE_OK;
   }

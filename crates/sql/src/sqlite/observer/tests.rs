@@ -200,6 +200,19 @@ fn it_hears_of_every_change_to_a_row() {
     }
 }
 
+/// The deletion leaves SQLite's cursor on the root page, whose first key may be the new rowid.
+#[test]
+fn a_row_that_moves_is_not_taken_for_one_on_an_inner_page() {
+    let shop = Observed::new(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, b);
+         WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100)
+         INSERT INTO t SELECT i, zeroblob(200) FROM n",
+    );
+    shop.db.execute("UPDATE t SET id = id - 1", []).unwrap();
+    assert_eq!(shop.text("SELECT min(id) || '-' || max(id) FROM t"), "0-99");
+    assert!(!shop.recorder.0.lock().iter().any(|it| matches!(it.what, Changed { .. })));
+}
+
 /// Whether a write can change what a read has found.
 fn meet(read: &Access, write: &Access) -> bool {
     read.tree == write.tree
