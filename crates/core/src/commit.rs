@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::limits::PAGES_MAX;
 use crate::rows::Origin;
-use crate::writes::ShortEntry;
+use crate::writes::{ShortEntry, too_many_pages};
 use crate::{
     Attributes, Checksum, CommitId, Fork, Lsn, PageNo, PageSet, Patch, Result, Tenure, Timestamp,
     VolumeName, Write, WriteRef, WriteRun, Writes,
@@ -165,6 +166,9 @@ impl Changes {
     /// Sorts and checks writes, and copies them into one buffer.
     pub fn of(mut writes: Vec<Write>) -> Result<Self> {
         writes.sort_by_key(|write| (write.page, write.offset));
+        if writes.last().is_some_and(|last| last.page >= PAGES_MAX) {
+            return Err(too_many_pages());
+        }
         Writes::pack(writes.iter().map(Write::borrowed)).map(Self::Inline)
     }
 

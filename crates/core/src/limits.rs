@@ -5,7 +5,13 @@ use std::time::Duration;
 /// The size of every page.
 pub const PAGE_BYTES: usize = 4096;
 /// Pages in a volume: 2 GiB.
+///
+/// Stored format 6 has room for [`FORMAT_PAGES_MAX`], which would let a busy shop sell for longer.
+/// The limit stays until memory follows the pages in use, and a larger commit is refused before the
+/// upgrade to that format is finished. `journal/wide-writes.md` lists what that takes.
 pub const PAGES_MAX: u32 = 524_288;
+/// The pages that stored commits and segments can address: 1 TiB.
+pub const FORMAT_PAGES_MAX: u32 = 1 << 28;
 /// Characters in a volume's name.
 pub const NAME_CHARS_MAX: usize = 128;
 /// Characters in a commit's id.

@@ -88,7 +88,7 @@ impl Proposal {
             return Err(Error::TooLarge(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
         }
         let page_count = self.page_count_after(0);
-        if page_count > PAGES_MAX {
+        if page_count.max(self.changes.end()) > PAGES_MAX {
             return Err(too_many_pages());
         }
         // Its pin names its LSN.

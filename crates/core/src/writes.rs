@@ -4,10 +4,14 @@
 //! |---|---|
 //! | 4 | the number of writes |
 //! | 8 each | its page times 4,096 plus its offset; then where its data ends, from the start of all data |
+//! | 2 each | only in a *wide* buffer: its *region*, which is its page divided by 2^19 |
 //! | rest | the data, in order |
 //!
-//! Numbers are little-endian, and have 4 bytes. The top bit of the first in each pair marks a shift,
+//! Numbers are little-endian, and the others have 4 bytes. The top bit of the first in each pair marks a shift,
 //! whose data starts with the number of bytes that it pushes along, in 2 bytes.
+//!
+//! A pair has room for the pages of one region, which is 2 GiB. A buffer is wide if and only if a write
+//! lies beyond the first, and the top bit of its number of writes then says so. Formats before 6 have none.
 //!
 //! In memory an [attachment](crate::attachment) may lie behind the data. It is no part of the writes.
 
@@ -16,21 +20,27 @@ use std::{fmt, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::limits::{PAGE_BYTES, PAGES_MAX};
+use crate::limits::{FORMAT_PAGES_MAX, PAGE_BYTES, PAGES_MAX};
 use crate::{Checksum, ContentHasher, Error, PageNo, Result, Write};
 
 const COUNT_BYTES: usize = 4;
 const OFFSET_BITS: u32 = PAGE_BYTES.ilog2();
 
-const SHIFT_BIT: u32 = 1 << 31;
+/// The bits of a byte's address that lie within its region.
+const REGION_BITS: u32 = 31;
+const REGION_PAGE_BITS: u32 = REGION_BITS - OFFSET_BITS;
+
+const SHIFT_BIT: u32 = 1 << REGION_BITS;
+const WIDE_BIT: u32 = 1 << 31;
 
 type Entry = [u8; 8];
+type Region = [u8; 2];
 /// An entry as its differences from the one before, with the shift's bit as the key's lowest. As
 /// varints they take about 3 bytes.
-pub(crate) type ShortEntry = (u32, u16);
+pub(crate) type ShortEntry = (u64, u16);
 
 /// Writes that lie inside their pages, ascend by page and offset, and do not overlap. Clones share
-/// the buffer.
+/// the buffer. They may lie past the limit of a volume, which a proposal checks.
 #[derive(Clone, Eq)]
 pub struct Writes {
     content: Checksum,
@@ -65,6 +75,8 @@ pub struct Patch<'a> {
 #[derive(Clone, Default)]
 pub struct WriteRun<'a> {
     entries: &'a [Entry],
+    /// One for each entry, or none at all.
+    regions: &'a [Region],
     /// Where the first one's bytes start in `data`.
     start: usize,
     data: &'a [u8],
@@ -75,19 +87,15 @@ impl Writes {
     pub fn pack<'a>(writes: impl Iterator<Item: Into<Patch<'a>>> + Clone) -> Result<Self> {
         let writes = writes.map(Into::into);
         let content = check_and_hash(writes.clone())?;
-        let (count, data_bytes) =
-            writes.clone().fold((0, 0), |(n, sum), write| (n + 1, sum + write.stored_bytes()));
-        let mut bytes = Vec::with_capacity(COUNT_BYTES + count * size_of::<Entry>() + data_bytes);
-        // Each byte of a volume is written at most once, so every number fits.
-        bytes.extend((count as u32).to_le_bytes());
-        let mut end = 0;
-        for write in writes.clone() {
-            end += write.stored_bytes() as u32;
-            let kind = if write.is_shift() { SHIFT_BIT } else { 0 };
-            bytes
-                .extend((kind | write.page << OFFSET_BITS | u32::from(write.offset)).to_le_bytes());
-            bytes.extend(end.to_le_bytes());
+        let data_bytes: usize = writes.clone().map(Patch::stored_bytes).sum();
+        if u32::try_from(data_bytes).is_err() {
+            return Err(Error::TooLarge("a commit in memory has less than 4 GiB of writes".into()));
         }
+        let placed = writes.clone().scan(0, |end, write| {
+            *end += write.stored_bytes() as u32;
+            Some(Placed { address: write.address(), is_shift: write.is_shift(), end: *end })
+        });
+        let mut bytes = table(placed, data_bytes);
         for write in writes {
             if write.is_shift() {
                 bytes.extend(write.pushed.to_le_bytes());
@@ -104,26 +112,27 @@ impl Writes {
 
     /// Its table for a link, and all that lies behind the table.
     pub(crate) fn shortened(&self) -> (Vec<ShortEntry>, &[u8]) {
-        let WriteRun { entries, data, .. } = self.iter();
-        let shorten = |(entry, last): (&Entry, &Entry)| {
-            let key = key_of(entry) - (key_of(last) & !SHIFT_BIT);
-            (key.rotate_left(1), (end_of(entry) - end_of(last)) as u16)
+        let (all, mut last) = (self.iter(), 0);
+        let shorten = |write: Patch| {
+            let step = write.address() - std::mem::replace(&mut last, write.address());
+            (step << 1 | u64::from(write.is_shift()), write.stored_bytes() as u16)
         };
-        (entries.iter().zip([&[0; 8]].into_iter().chain(entries)).map(shorten).collect(), data)
+        (all.clone().map(shorten).collect(), all.data)
     }
 
     /// The inverse, which checks them.
-    pub(crate) fn from_shortened(table: &[ShortEntry], rest: &[u8]) -> Result<Self> {
-        let table_end = COUNT_BYTES + table.len() * size_of::<Entry>();
-        let (mut bytes, mut key, mut end) = (Vec::with_capacity(table_end + rest.len()), 0, 0u32);
-        bytes.extend((table.len() as u32).to_le_bytes());
-        for &(step, length) in table {
-            key = step.rotate_right(1).wrapping_add(key & !SHIFT_BIT);
-            end = end.wrapping_add(length.into());
-            bytes.extend([key, end].map(u32::to_le_bytes).as_flattened());
-        }
+    pub(crate) fn from_shortened(entries: &[ShortEntry], rest: &[u8]) -> Result<Self> {
+        let placed = entries.iter().scan(Placed::default(), |last, &(step, length)| {
+            let (address, end) =
+                (last.address.saturating_add(step >> 1), last.end.wrapping_add(length.into()));
+            *last = Placed { address, is_shift: step & 1 != 0, end };
+            Some(*last)
+        });
+        let data_bytes = placed.clone().last().map_or(0, |last| last.end as usize);
+        let mut bytes = table(placed, rest.len());
+        let table_end = bytes.len();
         bytes.extend(rest);
-        let content = Self::check(bytes.get(..table_end + end as usize).unwrap_or_default())?;
+        let content = Self::check(bytes.get(..table_end + data_bytes).unwrap_or_default())?;
         Ok(Self { content, bytes: bytes.into() })
     }
 
@@ -146,7 +155,8 @@ impl Writes {
     /// The buffer.
     pub fn as_bytes(&self) -> &[u8] {
         let all = self.iter();
-        &self.bytes[..COUNT_BYTES + size_of_val(all.entries) + all.data_bytes()]
+        &self.bytes
+            [..COUNT_BYTES + size_of_val(all.entries) + size_of_val(all.regions) + all.data_bytes()]
     }
 
     /// What lies behind the buffer. Mostly that is nothing.
@@ -285,6 +295,10 @@ impl<'a> Patch<'a> {
         self.new_bytes()
     }
 
+    fn address(self) -> u64 {
+        u64::from(self.page) << OFFSET_BITS | u64::from(self.offset)
+    }
+
     fn stored_bytes(self) -> usize {
         self.bytes.len() + usize::from(self.is_shift()) * size_of::<u16>()
     }
@@ -293,9 +307,16 @@ impl<'a> Patch<'a> {
 impl<'a> WriteRun<'a> {
     fn of(bytes: &'a [u8]) -> Option<Self> {
         let (count, rest) = bytes.split_first_chunk::<COUNT_BYTES>()?;
-        let table_bytes = (u32::from_le_bytes(*count) as usize).checked_mul(size_of::<Entry>())?;
-        let (table, data) = rest.split_at_checked(table_bytes)?;
-        Some(Self { entries: table.as_chunks().0, start: 0, data })
+        let word = u32::from_le_bytes(*count);
+        let (count, is_wide) = ((word & !WIDE_BIT) as usize, word & WIDE_BIT != 0);
+        let (table, rest) = rest.split_at_checked(count.checked_mul(size_of::<Entry>())?)?;
+        let (regions, data) = match is_wide {
+            true if count == 0 => return None,
+            true => rest.split_at_checked(count * size_of::<Region>())?,
+            false => (&[][..], rest),
+        };
+        let (entries, regions) = (table.as_chunks().0, regions.as_chunks().0);
+        Some(Self { entries, regions, start: 0, data })
     }
 
     /// The same, with a check that the table fits the data.
@@ -305,6 +326,7 @@ impl<'a> WriteRun<'a> {
                 (start + header_bytes(entry) <= end_of(entry)).then(|| end_of(entry))
             };
             all.entries.iter().try_fold(0, follow) == Some(all.data.len())
+                && all.regions.last() != Some(&[0; 2])
                 && all.shifted_pages().count() == all.clone().filter(|it| it.is_shift()).count()
         };
         let malformed = || Error::Invalid("a commit's writes do not fit their table".into());
@@ -313,7 +335,8 @@ impl<'a> WriteRun<'a> {
 
     /// The page of each shift.
     pub fn shifted_pages(&self) -> impl Iterator<Item = PageNo> + use<'a> {
-        self.entries.iter().filter(|entry| header_bytes(entry) > 0).map(page_of)
+        let pages = self.pages().zip(self.entries);
+        pages.filter(|(_, entry)| header_bytes(entry) > 0).map(|(page, _)| page)
     }
 
     /// Whether any of them is a shift.
@@ -333,13 +356,26 @@ impl<'a> WriteRun<'a> {
 
     /// The page of each. It touches none of their bytes.
     pub fn pages(&self) -> impl DoubleEndedIterator<Item = PageNo> + use<'a> {
-        self.entries.iter().map(page_of)
+        let regions = self.regions;
+        self.entries.iter().enumerate().map(move |(at, entry)| page_of(entry, regions.get(at)))
     }
 
     /// Those that fall on these pages.
     pub fn within(mut self, pages: Range<PageNo>) -> Self {
-        self.take_first(self.entries.partition_point(|entry| page_of(entry) < pages.start));
-        self.take_first(self.entries.partition_point(|entry| page_of(entry) < pages.end))
+        self.take_first(self.count_before(pages.start));
+        self.take_first(self.count_before(pages.end))
+    }
+
+    fn count_before(&self, page: PageNo) -> usize {
+        let mut unknown = 0..self.entries.len();
+        while !unknown.is_empty() {
+            let at = unknown.start.midpoint(unknown.end);
+            match page_of(&self.entries[at], self.regions.get(at)) < page {
+                true => unknown.start = at + 1,
+                false => unknown.end = at,
+            }
+        }
+        unknown.start
     }
 
     /// Each page with its writes.
@@ -352,7 +388,8 @@ impl<'a> WriteRun<'a> {
 
     fn take_first(&mut self, count: usize) -> Self {
         let (first, rest) = self.entries.split_at(count);
-        let taken = Self { entries: first, ..*self };
+        let regions = self.regions.split_off(..count).unwrap_or_default();
+        let taken = Self { entries: first, regions, ..*self };
         (self.entries, self.start) = (rest, first.last().map_or(self.start, end_of));
         taken
     }
@@ -367,7 +404,7 @@ impl<'a> Iterator for WriteRun<'a> {
         let (header, bytes) = self.data[self.start..end_of(entry)].split_at(header_bytes(entry));
         self.start = end_of(entry);
         Some(Patch {
-            page: page_of(entry),
+            page: page_of(entry, self.regions.split_off_first()),
             offset: (key_of(entry) % PAGE_BYTES as u32) as u16,
             bytes,
             pushed: header.try_into().map_or(0, u16::from_le_bytes),
@@ -385,8 +422,39 @@ fn key_of(entry: &Entry) -> u32 {
     u64::from_le_bytes(*entry) as u32
 }
 
-fn page_of(entry: &Entry) -> PageNo {
-    (key_of(entry) & !SHIFT_BIT) >> OFFSET_BITS
+fn page_of(entry: &Entry, region: Option<&Region>) -> PageNo {
+    let region = region.map_or(0, |region| u16::from_le_bytes(*region));
+    // A region that is too large must not wrap round to a sound page.
+    let first = PageNo::from(region).saturating_mul(1 << REGION_PAGE_BITS);
+    first | (key_of(entry) & !SHIFT_BIT) >> OFFSET_BITS
+}
+
+/// One write, as the table holds it.
+#[derive(Clone, Copy, Default)]
+struct Placed {
+    /// Of its first byte in the volume.
+    address: u64,
+    is_shift: bool,
+    /// Where its data ends.
+    end: u32,
+}
+
+/// All of a buffer but its data, with room for that. `placed` must ascend.
+fn table(placed: impl Iterator<Item = Placed> + Clone, data_bytes: usize) -> Vec<u8> {
+    let (count, last) = placed.clone().fold((0, Placed::default()), |(n, _), it| (n + 1, it));
+    let is_wide = last.address >> REGION_BITS > 0;
+    let each_bytes = size_of::<Entry>() + usize::from(is_wide) * size_of::<Region>();
+    let mut bytes = Vec::with_capacity(COUNT_BYTES + count * each_bytes + data_bytes);
+    bytes.extend((count as u32 | if is_wide { WIDE_BIT } else { 0 }).to_le_bytes());
+    for Placed { address, is_shift, end } in placed.clone() {
+        let key = address as u32 & !SHIFT_BIT | if is_shift { SHIFT_BIT } else { 0 };
+        bytes.extend([key, end].map(u32::to_le_bytes).as_flattened());
+    }
+    if is_wide {
+        let region = |it: Placed| u16::try_from(it.address >> REGION_BITS).unwrap_or(u16::MAX);
+        bytes.extend(placed.flat_map(|it| region(it).to_le_bytes()));
+    }
+    bytes
 }
 
 /// What its data has before the new bytes.
@@ -401,7 +469,7 @@ fn end_of(entry: &Entry) -> usize {
 fn check_and_hash<'a>(writes: impl Iterator<Item = Patch<'a>>) -> Result<Checksum> {
     let (mut previous, mut hasher) = (None, ContentHasher::default());
     for write in writes {
-        check_next(previous.replace(write), write)?;
+        check_next(previous.replace(write), write, FORMAT_PAGES_MAX)?;
         if write.is_shift() {
             let (offset, data) =
                 (write.offset | Patch::HASHED_SHIFT_BIT, &write.pushed.to_le_bytes());
@@ -420,12 +488,12 @@ pub fn check_writes(writes: &[Write]) -> Result<()> {
 /// The same for patches.
 pub fn check_patches<'a>(mut patches: impl Iterator<Item = Patch<'a>>) -> Result<()> {
     let mut previous = None;
-    patches.try_for_each(|patch| check_next(previous.replace(patch), patch))
+    patches.try_for_each(|patch| check_next(previous.replace(patch), patch, PAGES_MAX))
 }
 
-fn check_next(previous: Option<Patch>, write: Patch) -> Result<()> {
+fn check_next(previous: Option<Patch>, write: Patch, pages_max: PageNo) -> Result<()> {
     let page = write.page;
-    if page >= PAGES_MAX {
+    if page >= pages_max {
         return Err(too_many_pages());
     }
     if write.bytes.is_empty() || write.span().end > PAGE_BYTES {

@@ -1,11 +1,14 @@
 //! The buffer of a commit's writes, against plain lists of writes.
 
-use fencepost_core::{Changes, ContentHasher, Error, PAGE_BYTES, Patch, Write, Writes};
+use fencepost_core::limits::{FORMAT_PAGES_MAX, PAGES_MAX};
+use fencepost_core::{
+    Changes, CommitId, ContentHasher, Error, PAGE_BYTES, Patch, Proposal, Resize, Write, Writes,
+};
 use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 
-/// Sound ones, on the first pages and the last.
+/// Sound ones, on the first pages, around the end of the first region, and on the last.
 fn writes() -> impl Strategy<Value = Vec<Write>> {
-    let page = prop_oneof![0..4u32, Just(fencepost_core::limits::PAGES_MAX - 1)];
+    let page = prop_oneof![6 => 0..4u32, 3 => (1 << 19) - 2..(1u32 << 19) + 1, 1 => Just(FORMAT_PAGES_MAX - 1)];
     let offset = prop_oneof![Just(0), Just(8), Just(PAGE_BYTES as u16 - 8)];
     let data = prop::collection::vec(any::<u8>(), 1..=8);
     prop::collection::btree_map((page, offset), data, 0..8).prop_map(|writes| {
@@ -28,6 +31,34 @@ fn the_bytes_are_those_of_the_stored_format() {
     let bytes = b"\x02\0\0\0\x02\x10\0\0\x02\0\0\0\0\0\x01\0\x03\0\0\0abc";
     assert_eq!(packed(&writes).as_bytes(), bytes);
     assert_eq!(packed(&[]), Writes::default());
+
+    let wide = [writes[0].clone(), Write { page: (3 << 19) + 16, ..writes[1].clone() }];
+    let bytes = b"\x02\0\0\x80\x02\x10\0\0\x02\0\0\0\0\0\x01\0\x03\0\0\0\0\0\x03\0abc";
+    assert_eq!(packed(&wide).as_bytes(), bytes);
+    // Equal writes must have equal bytes, so a buffer is wide only if it has to be.
+    for region in [0, 512, 1 << 13, u16::MAX] {
+        let other = [&bytes[..22], &region.to_le_bytes(), b"abc"].concat();
+        assert!(Writes::from_bytes(&other).is_err(), "{region}");
+    }
+    assert!(Writes::from_bytes(b"\0\0\0\x80").is_err());
+}
+
+#[test]
+fn no_proposal_may_write_past_the_limit_of_a_volume_yet() {
+    let changes =
+        Changes::Inline(packed(&[Write { page: PAGES_MAX, offset: 0, data: "a".into() }]));
+    for resize in [Resize::Fit, Resize::To(1), Resize::Delete] {
+        let proposal = Proposal {
+            volume: "shop".parse().unwrap(),
+            id: CommitId::from_random(1),
+            base: Default::default(),
+            reads: None,
+            changes: changes.clone(),
+            resize,
+            attributes: Default::default(),
+        };
+        assert!(matches!(proposal.check(), Err(Error::TooLarge(_))), "{resize:?}");
+    }
 }
 
 #[test]
@@ -69,7 +100,7 @@ fn a_list_with_a_malformed_write_is_invalid_and_one_past_the_last_page_is_too_la
     ] {
         assert!(matches!(pack(wrong), Err(Error::Invalid(_))), "{wrong:?}");
     }
-    assert!(matches!(pack(&[write(u32::MAX, 0, 1)]), Err(Error::TooLarge(_))));
+    assert!(matches!(pack(&[write(FORMAT_PAGES_MAX, 0, 1)]), Err(Error::TooLarge(_))));
 }
 
 #[test]
@@ -93,13 +124,15 @@ proptest! {
     })]
 
     #[test]
-    fn it_holds_what_it_was_given(writes in writes(), start in 0..5u32, count in 0..3u32) {
+    fn it_holds_what_it_was_given(writes in writes(), start in prop_oneof![0..5u32, (1 << 19) - 2..(1u32 << 19) + 2], count in 0..3u32) {
         let (buffer, mut hasher) = (packed(&writes), ContentHasher::default());
         writes.iter().for_each(|write| hasher.add(write));
         prop_assert_eq!(buffer.content(), hasher.finish());
         prop_assert_eq!(&Vec::from_iter(buffer.shared()), &writes);
         prop_assert_eq!(&Writes::from_bytes(buffer.as_bytes()).unwrap(), &buffer);
-        prop_assert_eq!(Changes::of(writes.iter().rev().cloned().collect()), Ok(Changes::Inline(buffer.clone())));
+        let is_allowed = writes.iter().all(|write| write.page < PAGES_MAX);
+        let changes = Changes::of(writes.iter().rev().cloned().collect()).map_err(|it| it.code());
+        prop_assert_eq!(changes, if is_allowed { Ok(Changes::Inline(buffer.clone())) } else { Err("too_large") });
 
         let (pages, plain) = (start..start + count, || writes.iter().map(Write::borrowed).map(Patch::from));
         let within = buffer.iter().within(pages.clone());

@@ -6,7 +6,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
-use fencepost_core::limits::PAGES_MAX;
+use fencepost_core::limits::FORMAT_PAGES_MAX;
 use fencepost_core::{
     Attributes, Bulk, Changes, Checksum, Commit, Fork, Head, Lsn, PAGE_BYTES, PageNo, PageSet,
     Patch, Timestamp, VolumeName, Write, Writes,
@@ -206,7 +206,7 @@ impl Body<'_> {
             Self::Fork(fork) => (Changes::Fork(fork.into_owned().into()), None),
         };
         let end = paged.as_ref().map_or(changes.end(), |paged| paged.pages.end());
-        (end <= PAGES_MAX).then_some((changes, paged))
+        (end <= FORMAT_PAGES_MAX).then_some((changes, paged))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use fencepost_core::{
-    Attributes, Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName, Write,
+    Attributes, Changes, Commit, Error, Head, Lsn, Result, Timestamp, VolumeName, Write, Writes,
 };
 use fencepost_wire::segments::Segment;
 use futures::future::{try_join, try_join_all};
@@ -249,7 +249,10 @@ impl Reader<'_> {
             writes.extend(rows.filter_map(Row::to_write).map(own));
             rest = later;
         }
-        let Some(changes) = Changes::of(writes).ok().filter(|it| it.content() == paged.content)
+        let Some(changes) = Writes::pack(writes.iter().map(Write::borrowed))
+            .map(Changes::Inline)
+            .ok()
+            .filter(|it| it.content() == paged.content)
         else {
             let reason = format!("the writes of {} at LSN {lsn} are wrong", self.volume);
             return Err(segment.id().damaged(reason));

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, slice::from_ref, sync::Arc};
 
-use fencepost_core::limits::PAGES_MAX;
+use fencepost_core::limits::FORMAT_PAGES_MAX;
 use fencepost_core::{
     Changes, Commit, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName, zero_page,
 };
@@ -77,14 +77,14 @@ impl History {
                     // Either may be long, so each leaps to the other's next page.
                     let mut rest = writes.iter();
                     while let Some(written) = rest.pages().next()
-                        && let Some((page, _)) = among(written..PAGES_MAX).next()
+                        && let Some((page, _)) = among(written..FORMAT_PAGES_MAX).next()
                     {
                         for (_, position) in among(page..page + 1) {
                             let own = rest.clone().within(page..page + 1);
                             chains[position]
                                 .extend(own.flat_map(|it| Row::of(commit.lsn(), writes, it)));
                         }
-                        rest = rest.within(page + 1..PAGES_MAX);
+                        rest = rest.within(page + 1..FORMAT_PAGES_MAX);
                     }
                 }
                 Changes::Bulk(bulk) => {
@@ -133,7 +133,7 @@ impl History {
         at: Lsn,
         ahead: Range<u64>,
     ) {
-        let within = |page: u64| page.min(PAGES_MAX.into()) as PageNo;
+        let within = |page: u64| page.min(FORMAT_PAGES_MAX.into()) as PageNo;
         let pages: Vec<_> = (within(ahead.start)..within(ahead.end)).collect();
         if pages.is_empty() {
             return;

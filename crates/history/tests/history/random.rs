@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use fencepost_core::{Error, Lsn, PageNo, PageSet, Resize, Timestamp, Write};
+use fencepost_core::limits::{FORMAT_PAGES_MAX, PAGES_MAX};
+use fencepost_core::{Changes, Error, Lsn, PageNo, PageSet, Resize, Timestamp, Write, Writes};
 use fencepost_history::{History, Pin, Priority, Tuning};
 use rand::{RngExt, seq::SliceRandom};
 
@@ -49,6 +50,28 @@ async fn thousands_of_shifts_of_one_page_read_back_alone_and_among_many_pages() 
         world.assert_pages(&world.cold(), 0, Lsn(at), &[1]).await;
         world.assert_pages(&world.cold(), 0, Lsn(at), &Vec::from_iter(0..40)).await;
     }
+    world.assert_verifies().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_up_to_the_last_that_the_format_has_read_back() {
+    let mut world = World::new(1, 1, Tuning::tiny());
+    let pages = [1, PAGES_MAX - 1, PAGES_MAX, PAGES_MAX + 1, FORMAT_PAGES_MAX - 1];
+    for round in 0..12 {
+        let write = |page| if round % 3 == 0 { world.whole(page) } else { world.patch(page) };
+        let writes = pages.map(write);
+        let packed = Writes::pack(writes.iter().map(Write::borrowed)).unwrap();
+        world.accept(0, Changes::Inline(packed), &writes, Resize::Fit);
+        world.commit_shifts(0, &pages[2..]);
+        if round == 7 {
+            world.commit(0, Vec::new(), Resize::To(PAGES_MAX));
+        }
+        world.compact().await;
+    }
+    for at in (0..=world.flushed(0).0).map(Lsn) {
+        world.assert_pages(&world.cold(), 0, at, &pages).await;
+    }
+    world.assert_feed(&world.cold(), 0, Lsn::EMPTY, 100).await;
     world.assert_verifies().await;
 }
 

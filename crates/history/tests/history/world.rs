@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use fencepost_bucket::envelope::{FORMAT_VERSION, raise_written_format};
 use fencepost_bucket::{Store, VirtualHost};
+use fencepost_core::limits::PAGES_MAX;
 use fencepost_core::{
     Changes, Fork, Lsn, PAGE_BYTES, Page, PageNo, Patch, Proposal, Resize, Result, Shard, Tenure,
     Timestamp, VolumeName, Write, Writes,
@@ -162,8 +163,10 @@ impl World {
             resize,
             attributes,
         };
+        // History holds what the format has room for, which is more than a proposal may write.
+        assert!(proposal.changes.end() > PAGES_MAX || proposal.check().is_ok());
         model.push(
-            proposal.checked().unwrap().into_commit(
+            proposal.into_commit(
                 &before,
                 self.stopped_clock.unwrap_or_else(|| self.store.host().now()),
             ),

@@ -1,6 +1,6 @@
 //! Attached rows cross links, and reach no slot and no other commit.
 
-use fencepost_core::limits::{PAGE_BYTES, PAGES_MAX};
+use fencepost_core::limits::{FORMAT_PAGES_MAX, PAGE_BYTES, PAGES_MAX};
 use fencepost_core::{Changes, Commit, CommitId, Head, Patch, Proposal, Timestamp, Write, Writes};
 use fencepost_log::{Batch, PackedBatch};
 use fencepost_wire::encoding::{decode, encode};
@@ -62,10 +62,13 @@ fn packed_writes_as_clients_send_and_get_them_have_no_place_for_rows() {
 
 #[test]
 fn writes_with_rows_cross_a_link_whole_in_fewer_bytes_or_are_refused() {
+    [PAGES_MAX - 1, FORMAT_PAGES_MAX - 1].into_iter().for_each(cross_a_link);
+}
+
+fn cross_a_link(last_page: u32) {
     let patch = |page, offset, bytes, pushed| Patch { page, offset, bytes, pushed };
     let small = (0..40).map(|at| patch(7 + at / 8, at as u16 % 8 * 90, b"ab", at as u16 % 3 * 20));
-    let patches =
-        small.chain([patch(99, 0, &[1; PAGE_BYTES], 0), patch(PAGES_MAX - 1, 9, b"z", 4)]);
+    let patches = small.chain([patch(99, 0, &[1; PAGE_BYTES], 0), patch(last_page, 9, b"z", 4)]);
     let changes = Changes::Inline(Writes::pack(patches).unwrap());
     let mut proposal = Proposal { changes, ..sale("sold") };
     let bare = first(proposal.clone());
