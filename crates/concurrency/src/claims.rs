@@ -174,11 +174,10 @@ impl Locks {
         }
     }
 
-    pub fn release_gate(&mut self, holder: TransactionNo) {
-        if self.by_holder.get_mut(&holder).is_some_and(|it| it.items.remove(&Item::Gate).is_some())
-        {
-            self.remove(holder, Item::Gate);
-        }
+    /// Says whether it had the gate.
+    pub fn release_gate(&mut self, holder: TransactionNo) -> bool {
+        let gate = self.by_holder.get_mut(&holder).and_then(|it| it.items.remove(&Item::Gate));
+        gate.inspect(|_| self.remove(holder, Item::Gate)).is_some()
     }
 
     /// Gives what it held.

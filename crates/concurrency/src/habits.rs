@@ -14,9 +14,24 @@ const HARMLESS_COMMITS_AFTER_WRITE: u32 = 100_000;
 const RISK_OF_WAIT: u32 = 16;
 /// From this risk on, a transaction takes the gate.
 const RISK_GATED: u32 = 3 * RISK_OF_WAIT;
+/// That of a statement which is new. It takes the gate until this is gone.
+const RISK_AT_FIRST: u32 = 4 * RISK_OF_WAIT;
+/// While no such transaction could have had such a wait, each takes this much away.
+const RELIEF_UNEXPOSED: u32 = 8;
 const RISK_MAX: u32 = 16 * RISK_OF_WAIT;
 /// With this many shapes, those that have not been used since the last such time are forgotten.
 const SHAPES_MAX: usize = 1024;
+
+/// How near a transaction has come to a deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exposure {
+    /// It took its exclusive locks on rows and trees before it held anything else.
+    None,
+    /// It took one while it held a lock or a place, but did not have to wait.
+    Locked,
+    /// It waited for a lock while it held a lock or a place.
+    Waited,
+}
 
 /// One volume's.
 #[derive(Default)]
@@ -32,11 +47,18 @@ struct Habit {
     /// That of the transactions which begin with it.
     risk: u32,
     is_gated: bool,
+    was_exposed: bool,
 }
 
 impl Default for Habit {
     fn default() -> Self {
-        Self { harmless_commits: 0, has_led_to_write: false, risk: RISK_GATED, is_gated: true }
+        Self {
+            harmless_commits: 0,
+            has_led_to_write: false,
+            risk: RISK_AT_FIRST,
+            is_gated: true,
+            was_exposed: false,
+        }
     }
 }
 
@@ -65,12 +87,14 @@ impl Habits {
         self.get(first).is_gated
     }
 
-    /// Notes whether a transaction that began with `first` waited for a lock while it held anything.
-    pub fn note_end(&mut self, first: Shape, waited_while_holding: bool) {
+    /// Notes the end of a transaction that began with `first`.
+    pub fn note_end(&mut self, first: Shape, exposure: Exposure) {
         let habit = self.entry(first);
-        habit.risk = match waited_while_holding {
-            true => RISK_MAX.min(habit.risk + RISK_OF_WAIT),
-            false => habit.risk.saturating_sub(1),
+        habit.was_exposed |= exposure != Exposure::None;
+        habit.risk = match exposure {
+            Exposure::Waited => RISK_MAX.min(habit.risk + RISK_OF_WAIT),
+            _ if habit.was_exposed => habit.risk.saturating_sub(1),
+            _ => habit.risk.saturating_sub(RELIEF_UNEXPOSED),
         };
         habit.is_gated = habit.risk >= RISK_GATED || (habit.is_gated && habit.risk > 0);
     }
@@ -108,15 +132,20 @@ mod tests {
     #[test]
     fn only_transactions_that_often_wait_while_they_hold_something_take_the_gate() {
         let mut habits = Habits::default();
-        assert!(habits.takes_gate(1));
-        (0..RISK_GATED).for_each(|_| habits.note_end(1, false));
+        let waited_if = |has| if has { Exposure::Waited } else { Exposure::Locked };
+        for _ in 0..RISK_AT_FIRST / RELIEF_UNEXPOSED {
+            assert!(habits.takes_gate(1) && habits.takes_gate(2));
+            habits.note_end(1, Exposure::None);
+            habits.note_end(2, Exposure::Locked);
+        }
+        assert!(habits.takes_gate(2));
         for round in 0..1000 {
-            habits.note_end(1, round % 50 == 0);
+            habits.note_end(1, waited_if(round % 50 == 0));
             assert!(!habits.takes_gate(1));
         }
-        (0..20).for_each(|round| habits.note_end(1, round % 4 == 0));
+        (0..20).for_each(|round| habits.note_end(1, waited_if(round % 4 == 0)));
         assert!(habits.takes_gate(1));
-        (0..RISK_MAX).for_each(|_| habits.note_end(1, false));
+        (0..RISK_MAX).for_each(|_| habits.note_end(1, Exposure::Locked));
         assert!(!habits.takes_gate(1));
     }
 

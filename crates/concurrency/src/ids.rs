@@ -22,8 +22,8 @@ const SAMPLES_LEAST: i64 = 16;
 /// Why a transaction gets no id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
-    /// It must wait for [`Need::Front`](crate::Need::Front), and then draw again.
-    NotAtFront,
+    /// It must wait for [`Need::Block`](crate::Need::Block) in this table, and then draw again.
+    NoBlock(Tree),
     /// Its block is used up, or it was evicted, so it cannot commit. The table then has no
     /// blocks for a while, so that the next try succeeds.
     NoRoom,
@@ -90,35 +90,24 @@ impl Table {
     }
 
     /// Closes the last block, leaves one for each later place `ahead`, and opens one for `place`.
-    fn open_block(
-        &mut self,
+    /// It gives those blocks and their cost, unless the table cannot afford them.
+    fn plan_blocks(
+        &self,
         place: Place,
         ahead: impl Iterator<Item = Place>,
         least: i64,
-        size: Option<i64>,
-    ) -> Result<(), Refusal> {
-        let last = self.blocks.last_key_value().map(|(place, block)| (*place, *block));
-        if last.is_some_and(|(last, _)| last > place) {
-            return Err(Refusal::NoRoom);
+        all_commits: i64,
+    ) -> Option<(Vec<(Place, Block)>, i64)> {
+        let last = self.blocks.keys().next_back().copied();
+        let (mut next, mut cost, mut blocks) = (least.max(self.floor), 0, Vec::new());
+        for earlier in last.into_iter().chain(ahead.filter(|it| Some(*it) > last)) {
+            let open = self.blocks.get(&earlier).copied().unwrap_or(Block::at(next));
+            let closed = open.closed(self.block_size(all_commits)?);
+            (next, cost) = (next.max(closed.end), cost + closed.paid - open.paid);
+            blocks.push((earlier, closed));
         }
-        let (mut next, mut cost, mut closed) = (least.max(self.floor), 0, Vec::new());
-        let lacking = ahead.filter(|it| last.is_none_or(|(last, _)| *it > last));
-        for (place, block) in last
-            .map(|(it, block)| (it, Some(block)))
-            .into_iter()
-            .chain(lacking.map(|it| (it, None)))
-        {
-            let before = block.unwrap_or(Block::at(next));
-            let block = before.closed(size.ok_or(Refusal::NotAtFront)?);
-            (next, cost) = (next.max(block.end), cost + block.paid - before.paid);
-            closed.push((place, block));
-        }
-        if cost > self.credit {
-            return Err(Refusal::NotAtFront);
-        }
-        self.credit -= cost;
-        self.blocks.extend(closed.into_iter().chain([(place, Block::at(next))]));
-        Ok(())
+        blocks.push((place, Block::at(next)));
+        if cost > self.credit { None } else { Some((blocks, cost)) }
     }
 
     fn is_last(&self, place: Place) -> bool {
@@ -140,7 +129,13 @@ impl Ids {
             .entry(tree)
             .or_insert_with(|| Table { floor: i64::MIN, ..Table::default() });
         if !table.blocks.contains_key(&place) {
-            table.open_block(place, ahead, least, table.block_size(self.commits.iter().sum()))?;
+            if !table.is_last(place) {
+                return Err(Refusal::NoRoom);
+            }
+            let plan = table.plan_blocks(place, ahead, least, self.commits.iter().sum());
+            let (blocks, cost) = plan.ok_or(Refusal::NoBlock(tree))?;
+            table.blocks.extend(blocks);
+            table.credit -= cost;
         }
         let is_last = table.is_last(place);
         let block = table.blocks.get_mut(&place).expect("it has just been opened");
@@ -153,6 +148,14 @@ impl Ids {
         }
         (block.next, block.rows) = (id.saturating_add(1), block.rows + 1);
         Ok(id)
+    }
+
+    /// Whether a draw would no longer be refused with [`Refusal::NoBlock`].
+    pub fn has_block(&self, tree: Tree, place: Place, ahead: impl Iterator<Item = Place>) -> bool {
+        self.tables.get(&tree).is_some_and(|table| {
+            let is_settled = table.blocks.range(place..).next().is_some();
+            is_settled || table.plan_blocks(place, ahead, 0, self.commits.iter().sum()).is_some()
+        })
     }
 
     /// Ends the blocks of a place, whose commit `is_sent` or never will be.

@@ -23,7 +23,7 @@ mod order;
 mod scheduler;
 
 pub use claims::{Claim, Claims, Item, MEMBERS, Tree};
-pub use habits::{Habits, Shape};
+pub use habits::{Exposure, Habits, Shape};
 pub use ids::Refusal;
 pub use order::Tip;
 pub use scheduler::{Kind, Need, SILENCE_MAX, Scheduler, Standing, Verdict};

@@ -14,7 +14,7 @@ use crate::changes::Changes;
 use crate::claims::Locks;
 use crate::ids::Ids;
 use crate::order::{Order, Place};
-use crate::{Claims, Item, Refusal, Tip, TransactionNo, Tree};
+use crate::{Claims, Exposure, Item, Refusal, Tip, TransactionNo, Tree};
 
 /// A transaction that keeps another waiting is evicted once its client has been silent for this long.
 pub const SILENCE_MAX: Duration = Duration::from_millis(500);
@@ -37,6 +37,8 @@ pub enum Need {
     Locks(Claims),
     /// All that are ahead of it in the order have sent their commits.
     Front,
+    /// It can draw an id in this table. At the latest it can at the front.
+    Block(Tree),
 }
 
 /// How a wait ends.
@@ -67,6 +69,8 @@ pub struct Scheduler {
     transactions: FxHashMap<TransactionNo, Transaction>,
     /// Those that wait for locks, as they asked.
     queue: Vec<TransactionNo>,
+    /// Those that wait for blocks of ids.
+    block_queue: Vec<TransactionNo>,
     verdicts: VecDeque<(TransactionNo, Verdict)>,
     locks: Locks,
     changes: Changes,
@@ -81,7 +85,7 @@ struct Transaction {
     need: Option<Need>,
     /// Whether it may pass those who asked earlier, as one of them waits for it.
     passes_queue: bool,
-    has_waited_while_holding: bool,
+    exposure: Exposure,
     silent_since: Option<Duration>,
 }
 
@@ -95,7 +99,7 @@ impl Scheduler {
             has_lost_place: false,
             need: None,
             passes_queue: false,
-            has_waited_while_holding: false,
+            exposure: Exposure::None,
             silent_since: None,
         };
         self.transactions.insert(TransactionNo(self.last), transaction);
@@ -105,23 +109,43 @@ impl Scheduler {
     /// Says whether the need is met at once. If not, [`poll`](Self::poll) will give its verdict.
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
         let held = self.locks.of(asker);
-        if let (Need::Locks(wanted), Some(held)) = (&mut need, held) {
-            wanted.drop_covered(held);
-            wanted.fit_beside(held);
-        }
         let holds_rows = held.is_some_and(|it| it.iter().any(|(item, _)| item != Item::Gate));
-        let is_for_locks = matches!(need, Need::Locks(_));
+        let is_holding = holds_rows || self.transactions[&asker].place.is_some();
+        let (is_for_locks, mut is_exclusive) = (matches!(need, Need::Locks(_)), false);
+        match &mut need {
+            Need::Locks(wanted) => {
+                held.inspect(|held| wanted.drop_covered(held))
+                    .inspect(|held| wanted.fit_beside(held));
+                let is_key = |item| matches!(item, Item::Key(..));
+                is_exclusive = wanted.iter().any(|(item, it)| it.exclusive != 0 && !is_key(item));
+                self.queue.push(asker);
+            }
+            Need::Block(_) => self.block_queue.push(asker),
+            Need::Front => {}
+        }
         let own = self.get(asker);
         assert!(own.need.replace(need).is_none(), "a transaction waits for one thing at a time");
         own.passes_queue = false;
-        self.queue.extend(is_for_locks.then_some(asker));
-        if self.try_grant(asker) {
-            return true;
-        }
+        let is_granted = self.try_grant(asker) || {
+            self.break_deadlocks(asker);
+            let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
+            granted.and_then(|at| self.verdicts.remove(at)).is_some()
+        };
+        let exposure = match is_granted {
+            false if is_holding && is_for_locks => Exposure::Waited,
+            true if is_holding && is_exclusive => Exposure::Locked,
+            _ => Exposure::None,
+        };
         let own = self.get(asker);
-        own.has_waited_while_holding |= is_for_locks && (holds_rows || own.place.is_some());
-        self.break_deadlocks(asker);
-        false
+        own.exposure = own.exposure.max(exposure);
+        is_granted
+    }
+
+    /// It has found that it does not need the gate, for which it may have waited.
+    pub fn leave_gate(&mut self, transaction: TransactionNo) {
+        if self.locks.release_gate(transaction) {
+            self.grant_all();
+        }
     }
 
     /// The next wait that has ended. Any call that takes `&mut self` may end some.
@@ -159,8 +183,8 @@ impl Scheduler {
     }
 
     /// For [`Habits::note_end`](crate::Habits::note_end).
-    pub fn has_waited_while_holding(&self, transaction: TransactionNo) -> bool {
-        self.transactions[&transaction].has_waited_while_holding
+    pub fn exposure(&self, transaction: TransactionNo) -> Exposure {
+        self.transactions[&transaction].exposure
     }
 
     /// Whether it may commit on `tip`. This must be asked of each tip before it does.
@@ -235,11 +259,13 @@ impl Scheduler {
             (Some(Need::Locks(wanted)), _) => {
                 self.locks.blockers(waiter, wanted).chain(self.queued_before(waiter)).collect()
             }
-            (Some(Need::Front), Some(place)) => {
+            (Some(Need::Front | Need::Block(_)), Some(place)) => {
                 // One that also waits for the front stands for all that are ahead of it.
                 let mut is_covered = false;
                 let ahead = self.order.ahead(place).rev().map(|it| it.1);
-                let needs_front = |it: &_| matches!(self.transactions[it].need, Some(Need::Front));
+                let needs_front = |it: &_| {
+                    matches!(self.transactions[it].need, Some(Need::Front | Need::Block(_)))
+                };
                 ahead
                     .take_while(|it| !std::mem::replace(&mut is_covered, needs_front(it)))
                     .collect()
@@ -250,7 +276,10 @@ impl Scheduler {
 
     /// How much it remembers of transactions. That is nothing once all have ended.
     pub fn entries(&self) -> usize {
-        let own = self.transactions.len() + self.queue.len() + self.verdicts.len();
+        let own = self.transactions.len()
+            + self.queue.len()
+            + self.block_queue.len()
+            + self.verdicts.len();
         own + self.locks.entries()
             + self.changes.entries()
             + self.order.entries()
@@ -279,28 +308,40 @@ impl Scheduler {
         earlier.filter(move |it| wanted.zip(self.wanted_by(*it)).is_some_and(|(a, b)| a.clash(b)))
     }
 
+    fn has_block(&self, tree: Tree, place: Place) -> bool {
+        self.ids.has_block(tree, place, self.order.ahead(place).map(|it| it.0))
+    }
+
     fn try_grant(&mut self, waiter: TransactionNo) -> bool {
         let own = &self.transactions[&waiter];
         let blocker = match &own.need {
             Some(Need::Locks(wanted)) => {
                 self.locks.blockers(waiter, wanted).chain(self.queued_before(waiter)).next()
             }
-            Some(Need::Front) => own.place.and_then(|it| Some(self.order.ahead(it).next()?.1)),
+            Some(Need::Block(tree)) if own.place.is_some_and(|it| self.has_block(*tree, it)) => {
+                None
+            }
+            Some(Need::Front | Need::Block(_)) => {
+                own.place.and_then(|it| Some(self.order.ahead(it).next()?.1))
+            }
             None => return false,
         };
-        if blocker.is_none()
-            && let Some(Need::Locks(wanted)) = self.get(waiter).need.take()
-        {
-            self.locks.grant(waiter, &wanted);
-            self.queue.retain(|it| *it != waiter);
+        if blocker.is_some() {
+            return false;
         }
-        blocker.is_none()
+        if let Some(Need::Locks(wanted)) = self.get(waiter).need.take() {
+            self.locks.grant(waiter, &wanted);
+        }
+        self.queue.retain(|it| *it != waiter);
+        self.block_queue.retain(|it| *it != waiter);
+        true
     }
 
     /// One pass is enough, since a grant frees nothing: its locks block all that its need did.
     fn grant_all(&mut self) {
         let front = self.order.front().filter(|it| self.wanted_by(*it).is_none());
-        for waiter in self.queue.clone().into_iter().chain(front) {
+        let waiters = self.queue.iter().chain(&self.block_queue).copied().chain(front);
+        for waiter in Vec::from_iter(waiters) {
             if self.try_grant(waiter) {
                 self.verdicts.push_back((waiter, Verdict::Granted));
             }
@@ -317,6 +358,7 @@ impl Scheduler {
             self.ids.close(place, false);
         }
         self.queue.retain(|it| *it != transaction);
+        self.block_queue.retain(|it| *it != transaction);
         self.locks.release(transaction)
     }
 

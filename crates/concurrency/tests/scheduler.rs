@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Item, Kind, Need, Refusal, SILENCE_MAX, Scheduler, Standing, Tip, TransactionNo,
-    Verdict,
+    Claims, Exposure, Item, Kind, Need, Refusal, SILENCE_MAX, Scheduler, Standing, Tip,
+    TransactionNo, Verdict,
 };
 use fencepost_core::{Checksum, Head, Lsn, Tenure};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -183,6 +183,10 @@ impl World {
     fn has(&mut self, open: &mut Open, need: Need) -> bool {
         let is_granted = self.scheduler.ask(open.number, need);
         open.waits_since = (!is_granted).then_some(self.now);
+        if is_granted {
+            // It may have the locks of a deadlock's victim.
+            self.take_verdicts();
+        }
         is_granted
     }
 
@@ -209,8 +213,8 @@ impl World {
             Step::Write { row } => _ = open.work.writes.insert(row),
             Step::Insert { table, rows } => match self.insert(&mut open, table, rows) {
                 Ok(()) => {}
-                Err(Refusal::NotAtFront) => {
-                    assert!(!self.has(&mut open, Need::Front), "it was refused at the front");
+                Err(Refusal::NoBlock(table)) => {
+                    self.has(&mut open, Need::Block(table));
                     return Some(open);
                 }
                 Err(Refusal::NoRoom) => {
@@ -429,9 +433,8 @@ fn a_deadlock_fails_the_deferred_transaction_though_it_is_older() {
     let mut scheduler = Scheduler::default();
     let [deferred, immediate] = [Kind::Deferred, Kind::Immediate].map(|it| scheduler.begin(it));
     assert!(scheduler.ask(deferred, exclusive(1)) && scheduler.ask(immediate, exclusive(2)));
-    assert!(!scheduler.ask(deferred, exclusive(2)) && !scheduler.ask(immediate, exclusive(1)));
-    let verdicts = Vec::from_iter(std::iter::from_fn(|| scheduler.poll()));
-    assert_eq!(verdicts, [(deferred, Verdict::Deadlock), (immediate, Verdict::Granted)]);
+    assert!(!scheduler.ask(deferred, exclusive(2)) && scheduler.ask(immediate, exclusive(1)));
+    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((deferred, Verdict::Deadlock)), None));
 }
 
 #[test]
@@ -441,8 +444,8 @@ fn a_holder_passes_those_who_wait_for_it_and_nobody_fails() {
     let mut written = Claims::default();
     written.write(Item::Row(STOCK, 1), 1);
     assert!(scheduler.ask(holder, exclusive(1)) && !scheduler.ask(waiter, exclusive(1)));
-    scheduler.ask(holder, Need::Locks(written));
-    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((holder, Verdict::Granted)), None));
+    assert!(scheduler.ask(holder, Need::Locks(written)) && scheduler.poll().is_none());
+    assert_eq!(scheduler.exposure(holder), Exposure::None);
 }
 
 #[test]

@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use fencepost_concurrency::{Claims, Kind, Need, Refusal, Standing, Tip, TransactionNo, Verdict};
 use fencepost_core::{Head, Lsn};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -53,7 +54,6 @@ pub struct Concurrent {
     kind: Kind,
     /// Whether its own URL asked for this.
     has_opted_in: bool,
-    began: Instant,
     state: Mutex<State>,
 }
 
@@ -79,6 +79,8 @@ struct State {
     /// Why the running statement got no id of its own.
     refusal: Option<Refusal>,
     wait: Option<oneshot::Receiver<Verdict>>,
+    /// When it began, moved on by the time of its waits.
+    began: Instant,
     is_sent: bool,
     losses: u8,
     saved: Option<Lsn>,
@@ -120,12 +122,13 @@ impl Concurrent {
             footprint: Footprint::default(),
             refusal: None,
             wait: None,
+            began: Instant::now(),
             is_sent: false,
             losses: 0,
             saved: None,
         };
-        let (volume, has_opted_in, began) = (volume.clone(), request.is_concurrent, Instant::now());
-        Ok(Some(Self { volume, kind, has_opted_in, began, state: state.into() }.into()))
+        let (volume, has_opted_in) = (volume.clone(), request.is_concurrent);
+        Ok(Some(Self { volume, kind, has_opted_in, state: state.into() }.into()))
     }
 
     fn resume(&self, request: &Request, open: &Session) -> Result<(), Failure> {
@@ -165,14 +168,14 @@ impl Concurrent {
     /// Waits for whatever its next run needs.
     pub async fn await_next_run(&self) -> Result<(), Failure> {
         loop {
-            let wait = self.state.lock().wait.take();
-            if let Some(wait) = wait
-                && self.volume.concurrency.verdict(wait).await == Verdict::Deadlock
-                && !self.start_afresh(&mut self.state.lock())
-            {
+            let (wait, since) = (self.state.lock().wait.take(), Instant::now());
+            let verdict =
+                OptionFuture::from(wait.map(|it| self.volume.concurrency.verdict(it))).await;
+            let state = &mut *self.state.lock();
+            state.began += since.elapsed();
+            if verdict == Some(Verdict::Deadlock) && !self.start_afresh(state) {
                 return Err(rival("deadlock", "it and another each waited for the other"));
             }
-            let state = &mut *self.state.lock();
             if state.stage != Stage::InTurn || self.ask_to_commit(state).is_ok() {
                 return Ok(());
             }
@@ -220,10 +223,11 @@ impl Concurrent {
         let tells = state.stage == Stage::OnSnapshot && !session.is_replaying;
         let is_writing = session.connection.is_writing() || statement.writes();
         let opens_with = state.footprint.start_statement(statement, tells, is_writing);
-        let takes_gate = |first| self.volume.concurrency.with(|it| it.habits.takes_gate(first));
-        if is_writing && opens_with.is_some_and(takes_gate) {
-            self.ask(state, Need::Locks(Claims::gate()))?;
+        let Some(first) = opens_with.filter(|_| is_writing) else { return Ok(()) };
+        if self.volume.concurrency.with(|it| it.habits.takes_gate(first)) {
+            return self.ask(state, Need::Locks(Claims::gate()));
         }
+        self.volume.concurrency.with(|it| it.scheduler.leave_gate(state.number));
         Ok(())
     }
 
@@ -236,7 +240,9 @@ impl Concurrent {
         state.footprint.end_statement(is_exclusive);
         match state.refusal.take() {
             None => Ok(()),
-            Some(Refusal::NotAtFront) => self.ask(state, Need::Front).and(Err(Failure::blocked())),
+            Some(Refusal::NoBlock(table)) => {
+                self.ask(state, Need::Block(table)).and(Err(Failure::blocked()))
+            }
             Some(Refusal::NoRoom) if self.start_afresh(state) => Err(Failure::blocked()),
             Some(Refusal::NoRoom) => {
                 Err(rival("no_ids", "it added more rows than the ids that were kept for it"))
@@ -286,7 +292,8 @@ impl Concurrent {
     pub fn note_answer(&self, saved: Option<Lsn>) {
         let state = &mut *self.state.lock();
         (state.saved, state.earlier) = (saved, None);
-        self.volume.concurrency.note_silent(state.number, self.began);
+        state.footprint.note_answer();
+        self.volume.concurrency.note_silent(state.number, state.began);
     }
 
     fn ask(&self, state: &mut State, need: Need) -> Result<(), Failure> {

@@ -17,6 +17,8 @@ const LESSONS_MAX: usize = 32;
 pub struct Footprint {
     /// That of its first statement which does more than frame it.
     first: Option<Shape>,
+    /// Whether its client has that statement's answer. Until then it may come as the first again.
+    is_first_answered: bool,
     running: Running,
     /// What the present run has read.
     fresh: Claims,
@@ -57,6 +59,11 @@ impl Footprint {
 
     pub fn start_run(&mut self) {
         self.fresh = Claims::default();
+        self.first.take_if(|_| !self.is_first_answered);
+    }
+
+    pub fn note_answer(&mut self) {
+        self.is_first_answered = self.first.is_some();
     }
 
     /// Gives the statement's shape, if it is the transaction's first.

@@ -106,8 +106,8 @@ impl Concurrency {
         saved: Option<Lsn>,
     ) {
         self.with(|it| {
-            let has_waited = it.scheduler.has_waited_while_holding(transaction);
-            first.inspect(|first| it.habits.note_end(*first, has_waited));
+            let exposure = it.scheduler.exposure(transaction);
+            first.inspect(|first| it.habits.note_end(*first, exposure));
             it.scheduler.end(transaction, saved);
             it.waiters.remove(&transaction);
             it.opted_in -= usize::from(has_opted_in);
