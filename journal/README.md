@@ -47,6 +47,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [The shape of the tiers](tiers.md). **Replaced in part** by the next entry: not every level stores a commit twice.
 - [Fewer copies of each commit](fewer-copies.md)
 - [Splitting an overfull page alone](split-pages-alone.md)
+- [Running SQLite's own tests on the nodes' SQLite](sqlites-own-tests.md)
 - [Shifts: moved bytes are not sent](shifts.md)
 - [How catch-up reads are shared](catch-up-reads.md). **Replaced in part:** [one queue](cold-loads.md) took the place of its windows, and of the pace of feeds.
 - [A damaged shard must not hold its lane](quarantine.md)

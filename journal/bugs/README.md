@@ -656,6 +656,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [An empty `FENCEPOST_ERASE_LSN` erased up to the head](empty-variable-erases-all-history.md)
 - [A proxy that could not pass a call on was taken for an outage](proxy-passes-for-an-outage.md)
 - [Workers that appended to one file joined their lines](workers-join-their-lines.md)
+- [With an observer, a change of rowids called the database malformed](observer-reads-an-inner-page.md)
 
 ## A check that let things pass
 

@@ -1,0 +1,37 @@
+/*
+** For scripts/test-sqlite: gives each connection an observer that changes nothing. SQLite's tests
+** then run through all of c/observer.c, also on corrupt files.
+*/
+
+static i64 keepTime(Observer *p, i64 iClock){ return iClock; }
+static void keepRandom(Observer *p, void *aByte, i64 nByte){}
+static i64 keepRowid(Observer *p, u32 iTree, i64 iLeast){ return iLeast; }
+static void ignoreRead(Observer *p, u32 iTree, u64 iRow, u32 iColumn, int bSteers){}
+static void ignoreProbe(Observer *p, u32 iTree, u64 iKey, int bFound){}
+static void ignoreTree(Observer *p, u32 iTree){}
+static void ignoreKey(Observer *p, u32 iTree, const u64 *piKey){}
+
+/* A node makes slices of both records, so all of their bytes must be there. */
+static void readRecords(Observer *p, u32 iTree, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew){
+  volatile u8 last;
+  assert( aOld && aNew && nOld>=0 && nNew>=0 );
+  if( nOld ) last = ((const u8*)aOld)[nOld-1];
+  if( nNew ) last = ((const u8*)aNew)[nNew-1];
+}
+
+static Observer passiveObserver = {
+  .xNow = keepTime,
+  .xRandom = keepRandom,
+  .xNewRowid = keepRowid,
+  .xRead = ignoreRead,
+  .xProbe = ignoreProbe,
+  .xScan = ignoreTree,
+  .xUpdate = readRecords,
+  .xAddOrRemove = ignoreKey,
+  .xClear = ignoreTree,
+};
+
+int observePassively(sqlite3 *db){
+  fencepost_observe(db, &passiveObserver);
+  return SQLITE_OK;
+}
