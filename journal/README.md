@@ -14,6 +14,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Planning lanes, and moving shards](planning.md). **Replaced in part:** the planner [no longer looks ahead, or learns a link's capacity](group-commit.md#the-number-of-lanes).
 - [Slots overlap, so a commit is faster than one put](overlap.md). **Replaced in part** by the next entry: the gap between puts, and what a slot carries.
 - [Puts follow the bucket, and lanes the load](group-commit.md)
+- [The log on two of three buckets](log-buckets.md)
 - [One task for a link, and a stamp for the proposer](links-on-the-loop.md)
 - [Turns: 300 commits a second on one page](turns.md)
 - [Refusals that must be true](true-refusals.md)

@@ -338,6 +338,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [Beside running nodes, `verify` left out saved commits](verify-beside-nodes-leaves-out-commits.md)
 - [`verify` never ended beside a busy lane](verify-chases-a-busy-log.md)
 - [`verify` demanded an upload that retention had dropped](verify-misses-an-expired-upload.md)
+- [A sequencer that handed its lane over took its own fence for a successor's](hand-over-meets-its-own-fence.md)
 - [A sequencer that woke from a pause logged damage in a whole bucket](woken-sequencer-logs-damage.md)
 
 ## Memory or work without a bound

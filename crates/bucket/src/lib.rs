@@ -11,6 +11,7 @@ mod clock;
 mod connections;
 mod content_md5;
 mod dns;
+mod elsewhere;
 pub mod envelope;
 mod event_loop;
 mod format;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
+use crate::elsewhere::Elsewhere;
 use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule, overdue_after};
 use crate::thin_link::ThinLink;
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, TransferId, Version};
@@ -156,7 +157,8 @@ pub struct Store {
     host: Arc<dyn Host>,
     shared: Arc<Shared>,
     urgency_max: Urgency,
-    may_be_thin: bool,
+    pub(crate) may_be_thin: bool,
+    pub(crate) elsewhere: Option<Arc<Elsewhere>>,
     /// Where its calls wait before they ask for a connection.
     queue: Option<Arc<Semaphore>>,
     is_wanted: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
@@ -172,6 +174,7 @@ impl Store {
             shared: Arc::default(),
             urgency_max: Urgency::Commit,
             may_be_thin: false,
+            elsewhere: None,
             queue: None,
             is_wanted: None,
         }

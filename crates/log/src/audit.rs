@@ -10,17 +10,18 @@
 //! A shard's folder or another lane's manifest that cannot be read does not keep a lane away. The
 //! shard then stays in doubt, and the lane is [passed by](crate::passing).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use fencepost_bucket::{Listed, Store, any_data};
 use fencepost_core::{Error, Lane, Result, Shard, VolumeCommit};
 use fencepost_history::{History, MIXED_TIMES, ShardHistory};
-use futures::future::{OptionFuture, join_all, try_join, try_join_all};
+use futures::future::{FutureExt, OptionFuture, join, join_all, try_join, try_join_all};
 use tokio::time::timeout;
 
 use crate::giving::may_have_given;
 use crate::passing::{check_no_earlier_holder, may_have_commits, notes, pass_by};
-use crate::{Epoch, Manifest, Position, Slot, Watermark, walk::Walk};
+use crate::{Epoch, LogSetting, Manifest, Position, Slot, SlotStore, Watermark, walk::Walk};
 
 /// A watermark whose key hangs keeps no lane away for longer.
 const WATERMARK_PATIENCE: Duration = Duration::from_secs(2);
@@ -30,6 +31,7 @@ pub(crate) struct Audit<'a> {
     store: &'a Store,
     history: &'a History,
     lanes: Vec<Listed>,
+    setting: LogSetting,
     manifests: Vec<Manifest>,
     /// The lanes whose manifests are damaged, or missing beside their epochs. Each fails by itself.
     lost: Vec<(Lane, Error)>,
@@ -39,14 +41,12 @@ pub(crate) struct Audit<'a> {
     pub unread: Vec<(Lane, Error)>,
 }
 
-/// The folders of the shards that a lane carries or has been given.
-pub(crate) struct Folders(BTreeMap<Shard, Result<Vec<Listed>>>);
-
-impl Folders {
-    /// For a check that does without them.
-    pub fn unlisted() -> Self {
-        Self(Shard::all().map(|shard| (shard, Ok(Vec::new()))).collect())
-    }
+/// What was listed for one lane before its log was walked.
+pub(crate) struct Folders {
+    /// Those of the shards that it carries or has been given.
+    shards: BTreeMap<Shard, Result<Vec<Listed>>>,
+    /// Its own in log buckets, each with its store.
+    pub log: Vec<(Store, Vec<Listed>)>,
 }
 
 /// The shards whose folders or heads could not be read.
@@ -54,9 +54,12 @@ pub(crate) type Unchecked = BTreeMap<Shard, Error>;
 
 impl<'a> Audit<'a> {
     pub async fn begin(store: &'a Store, history: &'a History) -> Result<Self> {
-        let lanes = store.list_soon("lanes/").await?;
+        let (lanes, setting) =
+            join(store.list_soon("lanes/"), LogSetting::load_for_lanes(store)).await;
+        // The setting only says where else to look, so one that cannot be read keeps no lane away.
+        let (lanes, setting) = (lanes?, setting.unwrap_or_default());
         let (manifests, lost, outdated, unread) = Default::default();
-        let mut this = Self { store, history, lanes, manifests, lost, outdated, unread };
+        let mut this = Self { store, history, lanes, setting, manifests, lost, outdated, unread };
         let has = |key: String| this.lanes.binary_search_by(|object| object.key.cmp(&key)).is_ok();
         let is_used =
             |lane: &Lane| has(Manifest::key(*lane)) || this.epochs(*lane).next().is_some();
@@ -88,14 +91,37 @@ impl<'a> Audit<'a> {
         Ok(this)
     }
 
-    /// Lists what [`Audit::check`] needs. If the claims are wrong, that needs nothing.
-    pub async fn list(&self, manifest: &Manifest, patience: Duration) -> Folders {
+    /// Lists what [`Audit::check`] needs. A shard's folder is waited for as long as `patience`, and
+    /// without any it is taken for empty.
+    pub async fn list(&self, manifest: &Manifest, patience: Option<Duration>) -> Result<Folders> {
+        let (shards, log) =
+            join(self.list_shards(manifest, patience), self.list_log(manifest)).await;
+        Ok(Folders { shards, log: log? })
+    }
+
+    /// If the claims are wrong, the check needs nothing.
+    async fn list_shards(
+        &self,
+        manifest: &Manifest,
+        patience: Option<Duration>,
+    ) -> BTreeMap<Shard, Result<Vec<Listed>>> {
+        let Some(patience) = patience else {
+            return Shard::all().map(|shard| (shard, Ok(Vec::new()))).collect();
+        };
         let shards = self.check_claims(manifest).unwrap_or_default().into_iter();
         let list = |(shard, _)| async move {
             let late = |_| Err(Error::Unavailable(format!("shard {shard} cannot be listed")));
             (shard, timeout(patience, self.history.list(shard)).await.unwrap_or_else(late))
         };
-        Folders(join_all(Vec::from_iter(shards.map(list))).await.into_iter().collect())
+        join_all(Vec::from_iter(shards.map(list))).await.into_iter().collect()
+    }
+
+    /// The buckets of the setting are listed too, since a manifest that was put back may not name them.
+    async fn list_log(&self, manifest: &Manifest) -> Result<Vec<(Store, Vec<Listed>)>> {
+        let mut sets = BTreeSet::from_iter(manifest.layout.sets());
+        sets.extend(Some(&self.setting.buckets[..]).filter(|it| !it.is_empty()));
+        let list = async |buckets| SlotStore::new(self.store, buckets).list(manifest.lane).await;
+        Ok(try_join_all(Vec::from_iter(sets.into_iter().map(list))).await?.concat())
     }
 
     /// `manifest` was read before the audit began, and `walk` has gone from it to the log's end
@@ -131,25 +157,27 @@ impl<'a> Audit<'a> {
         walk.commits().try_for_each(|(slot, (volume, _))| {
             walk.manifest.check_carries(volume.shard(), slot)
         })?;
-        Ok(try_join(self.check_log(walk), self.check_segments(shards, folders, walk)).await?.1)
+        Ok(try_join(self.check_log(walk, folders), self.check_segments(shards, folders, walk))
+            .await?
+            .1)
     }
 
     /// For a lane that has passed [`Audit::check`] and is about to be taken. It fails if the lane
     /// cannot go on without a manifest that is unread or lost.
     pub async fn pass_unread_by(&self, manifest: &Manifest, folders: &Folders) -> Result<()> {
-        let (lane, shards) = (manifest.lane, folders.0.keys().copied().collect());
+        let (lane, shards) = (manifest.lane, folders.shards.keys().copied().collect());
         for (other, error) in self.lost.iter().chain(&self.unread).filter(|(it, _)| *it != lane) {
             if may_have_given(self.store, manifest, *other, &self.lanes).await? {
                 return Err(error.clone());
             }
         }
         for (other, damage) in self.lost.iter().filter(|(other, _)| *other != lane) {
-            if may_have_commits(self.store, *other, &shards, &self.lanes).await? {
+            if may_have_commits(self.store, &self.setting, *other, &shards, &self.lanes).await? {
                 return Err(damage.clone());
             }
         }
         for (other, error) in self.unread.iter().filter(|(other, _)| *other != lane) {
-            if !pass_by(self.store, (lane, &shards), *other, &self.lanes).await? {
+            if !pass_by(self.store, &self.setting, (lane, &shards), *other, &self.lanes).await? {
                 return Err(error.clone());
             }
         }
@@ -209,18 +237,39 @@ impl<'a> Audit<'a> {
     }
 
     /// From the floor on, each epoch lies on the walk's path, and has no commits past its end.
-    async fn check_log(&self, walk: &Walk) -> Result<()> {
+    async fn check_log(&self, walk: &Walk, folders: &Folders) -> Result<()> {
         let Manifest { lane, floor, .. } = walk.manifest;
         let ends = Vec::from_iter(walk.fences().map(|(at, _)| at).chain([walk.next]));
         let is_stray = |epoch: Epoch| {
             epoch.number >= floor.epoch.number && ends.iter().all(|end| end.epoch != epoch)
         };
-        if let Some((epoch, _)) = self.epochs(lane).find(|(epoch, _)| is_stray(*epoch)) {
+        // The fences in the main bucket lead to an epoch on log buckets, but not to its slots.
+        let is_unnamed = |epoch: Epoch| {
+            epoch.number >= floor.epoch.number && walk.manifest.layout.buckets(epoch).is_empty()
+        };
+        let mut in_log = folders.log.iter().flat_map(|(_, listed)| epochs(lane, listed));
+        let stray = self.epochs(lane).find(|(epoch, _)| is_stray(*epoch));
+        if let Some((epoch, _)) = stray.or_else(|| in_log.find(|(epoch, _)| is_unnamed(*epoch))) {
             let reason = format!("it does not lead to {}, {MIXED_TIMES}", epoch.folder(lane));
             return Err(Error::damaged(Manifest::key(lane), reason));
         }
-        let checks = ends.iter().map(|end| check_end(self.store, lane, *end, &self.lanes));
-        let unreadable = try_join_all(Vec::from_iter(checks)).await?.pop().flatten();
+        let on_log_buckets = |end: Position| {
+            let checks =
+                folders.log.iter().map(move |(store, listed)| check_end(store, lane, end, listed));
+            // Any one log bucket may fail, or hold a slot that cannot be read.
+            join_all(checks).map(|checks| {
+                checks.into_iter().find_map(|it| it.err().filter(|it| !it.is_transient()))
+            })
+        };
+        let (on_main, on_log) = join(
+            try_join_all(Vec::from_iter(
+                ends.iter().map(|end| check_end(self.store, lane, *end, &self.lanes)),
+            )),
+            join_all(Vec::from_iter(ends.iter().copied().map(on_log_buckets))),
+        )
+        .await;
+        on_log.into_iter().flatten().next().map_or(Ok(()), Err)?;
+        let unreadable = on_main?.pop().flatten();
         // Past the fences that ended an epoch, it does not matter what a slot holds.
         unreadable.map_or(Ok(()), Err)
     }
@@ -238,7 +287,7 @@ impl<'a> Audit<'a> {
         let checks = shards.into_iter().map(|(shard, history)| {
             let logged = logged.get(&shard).map_or(&[][..], Vec::as_slice);
             async move {
-                let listed = folders.0[&shard].as_ref().map_err(Error::clone);
+                let listed = folders.shards[&shard].as_ref().map_err(Error::clone);
                 let check =
                     async { self.history.check_unlisted(shard, listed?, history, logged).await };
                 match check.await {
@@ -252,13 +301,18 @@ impl<'a> Audit<'a> {
 
     /// The keys in a lane's epochs, each with its epoch.
     fn epochs(&self, lane: Lane) -> impl Iterator<Item = (Epoch, &str)> {
-        let folder = format!("lanes/{lane}/");
-        // An empty object is some tool's marker of a folder.
-        self.lanes.iter().filter(|object| object.size_bytes > 0).filter_map(move |object| {
-            let (name, _) = object.key.strip_prefix(&folder)?.split_once('/')?;
-            Some((Epoch::parse(name)?, object.key.as_str()))
-        })
+        epochs(lane, &self.lanes)
     }
+}
+
+/// The same for any listing.
+fn epochs(lane: Lane, listed: &[Listed]) -> impl Iterator<Item = (Epoch, &str)> {
+    let folder = format!("lanes/{lane}/");
+    // An empty object is some tool's marker of a folder.
+    listed.iter().filter(|object| object.size_bytes > 0).filter_map(move |object| {
+        let (name, _) = object.key.strip_prefix(&folder)?.split_once('/')?;
+        Some((Epoch::parse(name)?, object.key.as_str()))
+    })
 }
 
 /// Fails if one of `listed` shows that an epoch did not end at `end`. A walk looks only a little
@@ -273,7 +327,7 @@ pub(crate) async fn check_end(
     let numbers = listed.iter().filter_map(|object| object.key.strip_prefix(&folder)?.parse().ok());
     let check = |number| async move {
         match Slot::load(store, lane, end.epoch.slot(number)).await {
-            Ok(Some(later)) if later.calls_durable(end.slot) => {
+            Ok(Some(later)) if later.durable() > end.slot => {
                 Err(Error::damaged(end.key(lane), "it is missing"))
             }
             Err(damage @ Error::Damaged { .. }) => Ok(Some(damage)),

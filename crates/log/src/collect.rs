@@ -3,16 +3,32 @@
 use std::collections::BTreeSet;
 
 use fencepost_bucket::Store;
-use fencepost_core::{Lane, Result};
-use futures::future::try_join_all;
+use fencepost_core::{Error, Lane, Result};
+use futures::future::{join_all, try_join, try_join_all};
 
 use crate::overlap::{REACH, holders};
-use crate::{Epoch, Manifest, Position, Slot, audit::check_end};
+use crate::{Epoch, LogSetting, Manifest, Position, Slot, SlotStore};
+use crate::{audit::check_end, ending::fence_run};
 
 /// No fence is larger, and every slot with a commit is.
 const FENCE_BYTES_MAX: u64 = 55;
 
-/// The keys of all lanes' letters, and of their slots that may have commits.
+/// The keys of all lanes' letters, and of their slots that may have commits, in the main bucket and in
+/// every log bucket that may hold any. It fails if one of those cannot be listed.
+pub async fn list_all_traffic(main: &Store) -> Result<BTreeSet<String>> {
+    let (mut keys, setting) = try_join(list_traffic(main), LogSetting::load(main)).await?;
+    for location in setting.locations() {
+        let listed = async { list_traffic(&main.elsewhere(location)?).await }.await;
+        keys.extend(listed.map_err(|error| {
+            Error::Unavailable(format!(
+                "the log bucket {location} may hold commits, and cannot be listed: {error}"
+            ))
+        })?);
+    }
+    Ok(keys)
+}
+
+/// The same for one bucket.
 pub async fn list_traffic(store: &Store) -> Result<BTreeSet<String>> {
     let mut listed = store.list("lanes/").await?;
     listed.retain(|it| {
@@ -21,23 +37,17 @@ pub async fn list_traffic(store: &Store) -> Result<BTreeSet<String>> {
     Ok(listed.into_iter().map(|object| object.key).collect())
 }
 
-/// Deletes the letters among `keys`, and the slots that are under their lanes' floors. Those have
-/// landed late, or their node stopped before it had deleted them. A missing letter only ends its link.
-///
-/// If the lane has no shards and some of the slots lie above its floor, it gives the manifest. No
-/// flush will raise that floor, so the caller must [vacate](crate::Takeover::vacate) the lane.
+/// Deletes from one bucket the lane's letters among `keys`, and its slots that are under the floor of a
+/// stored manifest. Those have landed late, or their node stopped before it had deleted them. A missing
+/// letter only ends its link.
 pub async fn collect_lingering(
     store: &Store,
-    lane: Lane,
+    manifest: &Manifest,
     keys: &BTreeSet<String>,
-) -> Result<Option<Manifest>> {
+) -> Result<()> {
+    let Manifest { lane, floor, ref ended, .. } = *manifest;
     let folder = format!("lanes/{lane}/");
     let keys = Vec::from_iter(keys.iter().filter(|key| key.starts_with(&folder)));
-    if keys.is_empty() {
-        return Ok(None);
-    }
-    let manifest = Manifest::load(store, lane).await?;
-    let Manifest { floor, ref ended, .. } = manifest;
     let mut garbage = Vec::new();
     for key in &keys {
         let is_garbage = match position_of(key) {
@@ -57,14 +67,13 @@ pub async fn collect_lingering(
             collect_epoch(store, lane, end).await?;
         }
     }
-    let is_above = |it: Position| (it.epoch.number, it.slot) >= (floor.epoch.number, floor.slot);
-    let has_slots_above = keys.iter().filter_map(|key| position_of(key)).any(is_above);
-    Ok((has_slots_above && manifest.held().next().is_none()).then_some(manifest))
+    Ok(())
 }
 
-/// The positions of a lane's slots among `keys`.
-pub(crate) fn slots_among(keys: &BTreeSet<String>, lane: Lane) -> impl Iterator<Item = Position> {
-    keys.iter().filter_map(move |key| position_of(key).filter(|it| it.key(lane) == *key))
+/// The positions of a lane's slots among `keys`, and of its copies of slots.
+pub fn slots_among(keys: &BTreeSet<String>, lane: Lane) -> impl Iterator<Item = Position> {
+    let folder = format!("lanes/{lane}/");
+    keys.iter().filter(move |key| key.starts_with(&folder)).filter_map(|key| position_of(key))
 }
 
 /// An object's epoch, and its path in that epoch's folder.
@@ -74,7 +83,8 @@ fn place_of(key: &str) -> Option<(Epoch, &str)> {
 }
 
 fn position_of(key: &str) -> Option<Position> {
-    place_of(key).and_then(|(epoch, path)| Some(epoch.slot(path.parse().ok()?)))
+    place_of(key)
+        .and_then(|(epoch, path)| Some(epoch.slot(path.trim_start_matches("kept/").parse().ok()?)))
 }
 
 fn is_letter(key: &str) -> bool {
@@ -97,6 +107,21 @@ pub async fn collect_epoch(store: &Store, lane: Lane, end: Position) -> Result<(
     });
     let garbage: Result<Vec<_>> = try_join_all(garbage).await;
     store.delete(&Vec::from_iter(garbage?.into_iter().flatten())).await
+}
+
+/// The same in an epoch's log buckets, with one try at each. Whatever that leaves is found by a later
+/// listing. A bucket that was away, or was wiped, first gets the fences that it lacks.
+pub async fn collect_from_log_buckets(
+    slots: &SlotStore,
+    lane: Lane,
+    end: Position,
+    successor: u64,
+) {
+    let collect = async |store| {
+        fence_run(store, lane, end, successor).await;
+        collect_epoch(store, lane, end).await
+    };
+    join_all(slots.stores().map(collect)).await;
 }
 
 /// An object that cannot be read may be a fence, and blocks its slot all the same.

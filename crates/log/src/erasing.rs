@@ -8,7 +8,7 @@ use fencepost_history::{History, Pin, ShardHistory};
 use fencepost_wire::segments::{ObjectId, Role};
 use futures::future::try_join_all;
 
-use crate::collect::{list_traffic, slots_among};
+use crate::collect::{list_all_traffic, slots_among};
 use crate::{Depth, Manifest, overlap::REACH, read_shards, survey::View, survey::beside_nodes};
 
 const CACHE_BYTES: usize = 64 << 20;
@@ -311,7 +311,7 @@ impl Remains {
             Ok(strays.filter(|it| it.role != Role::Young).map(|it| it.key()).collect())
         };
         let mut unnamed = BTreeSet::from_iter(self.in_trimmed_shards(view, dropped).await?);
-        unnamed.extend(list_traffic(&self.store).await?);
+        unnamed.extend(list_all_traffic(&self.store).await?);
         let mut strays = Vec::new();
         for shard in own {
             strays.extend(self.strays(shard, view.claim(shard)?.1).await?);

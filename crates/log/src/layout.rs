@@ -7,7 +7,7 @@ use crate::{Epoch, Position};
 /// One life of a log bucket. After a wipe, the same location is another log bucket.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogBucket {
-    /// Its URL, with its endpoint and region. It has no keys.
+    /// Its URL. Each process has its own endpoint and keys for that.
     pub location: String,
     /// What its identity object showed when it joined.
     pub identity: LogIdentity,
@@ -46,6 +46,9 @@ pub struct End {
 }
 
 impl Layout {
+    /// The first stored format that has one.
+    pub const FORMAT: u16 = 6;
+
     /// Whether every epoch lies in the main bucket.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -56,9 +59,9 @@ impl Layout {
         self.entry(epoch).map_or(&[], |entry| &entry.buckets)
     }
 
-    /// The log buckets of all epochs. They may repeat.
-    pub fn all_buckets(&self) -> impl Iterator<Item = &LogBucket> {
-        self.0.iter().flat_map(|entry| &entry.buckets)
+    /// The log buckets of each epoch that has any.
+    pub fn sets(&self) -> impl Iterator<Item = &[LogBucket]> {
+        self.0.iter().map(|entry| &entry.buckets[..])
     }
 
     /// Where an epoch on log buckets has ended. In the main bucket, the fences say that.
@@ -88,9 +91,9 @@ impl Layout {
         }
     }
 
-    /// Drops an epoch that has been collected.
-    pub fn forget(&mut self, epoch: Epoch) {
-        self.0.retain(|entry| entry.epoch != epoch);
+    /// Drops the epochs that the floor has left.
+    pub(crate) fn forget_before(&mut self, floor: Epoch) {
+        self.0.retain(|entry| entry.epoch.number >= floor.number);
     }
 
     fn entry(&self, epoch: Epoch) -> Option<&Entry> {

@@ -1,8 +1,63 @@
 //! A lane in the bucket: its slots and manifest, and how a node takes it.
 //!
-//! A lane's log is a chain of epochs. Each is one sequencer's run of numbered slots, which hold
-//! batches of commits. Fences end it, by the rule in [`overlap`]. The manifest says where the log
-//! starts, who appends to it, and which shards it carries.
+//! A lane's log is a chain of *epochs*. Each is one sequencer's run of numbered slots, which hold
+//! batches of commits. The *manifest* says where the log starts, which is its *floor*, who appends to
+//! it, and which shards it carries. Slots are only ever created, and the manifest is only replaced
+//! by somebody who has read its last version. Nothing else is agreed between nodes.
+//!
+//! # One bucket
+//!
+//! A successor *walks* the log from the floor, and creates *fences* in the free slots at its end. Once
+//! a batch is shut out by the rule in [`overlap`], the old sequencer can acknowledge nothing more. So
+//! fences do two jobs: they stop that sequencer, and they show everybody where its epoch ends. The
+//! successor then *claims* the lane, by naming its own epoch in the manifest.
+//!
+//! # Three log buckets
+//!
+//! An epoch's slots may instead lie on three *log buckets*. Each slot goes to all of them, and is
+//! stored once two hold it. Any two buckets then include a holder of each acknowledged batch. One
+//! bucket is the same code with a majority of one.
+//!
+//! Fences still stop a sequencer, but they can no longer say where its epoch ends:
+//!
+//! ```text
+//! slot         4        5        6
+//! bucket A    [4]      [5]     fence ...
+//! bucket B    [4]     fence    fence ...
+//! bucket C    [4]       ?        ?
+//! ```
+//!
+//! A successor that hears A and B must keep batch 5, since C may hold it too. A rival that hears B and
+//! C may fence slot 5 in C, and end the epoch there. Neither is wrong. So the rules in [`majority`] are:
+//!
+//! 1. A successor keeps a batch that any bucket holds, and ends at the first that two have shut out.
+//! 2. It copies to the main bucket each batch that it keeps and cannot show to be on two.
+//! 3. Its claim records the end in the manifest's [`Layout`]. Only one claim can win, and from then on
+//!    everybody believes that record, and not the fences.
+//! 4. Until then, any other reader keeps a batch only if two buckets hold it, and stops only at one
+//!    that two lack. In between, it has to wait.
+//! 5. A sequencer's lease needs its next slot to be absent in two.
+//!
+//! The layout also names each epoch's buckets. So a change of the [`LogSetting`] takes effect with a
+//! lane's next epoch, and no epoch ever has two sets.
+//!
+//! # A bucket that comes back empty
+//!
+//! Such a bucket has forgotten its slots and its fences, so it would deny an acknowledged batch, and
+//! let a deposed sequencer back in. Each log bucket therefore has an *identity*, which the layout
+//! records. An answer counts only if the bucket still shows that identity afterwards. A wiped bucket
+//! gets a new one, and so joins again only in a new epoch.
+//!
+//! That second request would double a commit's time. So a sequencer skips it for answers that come
+//! within its lease. In return, a successor waits the lease out before it claims, and then sees
+//! the identities of its two fenced buckets once more. If they are still there, any wipe comes too late
+//! for the old sequencer to believe it.
+//!
+//! This assumes that no machine is paused with its clock through both a takeover and a wipe. Even then
+//! the third bucket stops it, if the successor's fences have reached that.
+//!
+//! The models `majority` and `layouts` check these rules, and `journal/log-buckets.md` has what goes
+//! wrong without each.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -10,14 +65,20 @@ mod audit;
 mod batch;
 mod collect;
 mod draining;
+mod ending;
 mod erasing;
 mod forks;
 mod giving;
+mod identity;
 mod layout;
 pub mod majority;
 mod manifest;
 mod passing;
+mod salvage;
+mod setting;
+mod sightings;
 mod slot;
+mod slot_store;
 mod survey;
 mod takeover;
 mod verify;
@@ -25,7 +86,8 @@ mod walk;
 mod watermark;
 
 pub use batch::PackedBatch;
-pub use collect::{collect_epoch, collect_lingering, list_traffic};
+pub use collect::{collect_epoch, collect_from_log_buckets, collect_lingering};
+pub use collect::{list_all_traffic, list_traffic, slots_among};
 pub use draining::drain_lanes;
 pub use erasing::{Holder, Remains, lasting_fork, read_states};
 pub use fencepost_history::MIXED_TIMES;
@@ -34,7 +96,10 @@ pub use giving::give_notice;
 pub use layout::{End, Layout, LogBucket, LogIdentity};
 pub use manifest::{Claim, Manifest, Revision, Save};
 pub use passing::check_passers_by;
+pub use salvage::salvage;
+pub use setting::LogSetting;
 pub use slot::{Content, Fence, FenceKind, Slot};
+pub use slot_store::{Sender, SlotStore, Unleased};
 pub use survey::{Depth, ShardState, read_histories, read_shards};
 pub use takeover::{Taken, Takeover};
 pub use verify::{Report, verify};

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_bucket::{Condition, Race, Store, Version, envelope::Stored};
+use fencepost_bucket::envelope::{Decoder, Encoder, Stored};
+use fencepost_bucket::{Condition, Race, Store, Version};
 use fencepost_core::{Error, Lane, Result, Shard};
 use fencepost_history::ShardHistory;
 use fencepost_wire::peers::Placement;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Position};
+use crate::{Epoch, Layout, Position, SlotStore};
 
 /// Who appends to a lane, where its log starts, and the compacted history of its shards.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +32,9 @@ pub struct Manifest {
     pub inbox: u64,
     /// Every shard that the lane carries or ever did.
     pub shards: BTreeMap<Shard, Claim>,
+    /// Which of the epochs from the floor on lie on log buckets. It is stored from format 6 on.
+    #[serde(skip)]
+    pub layout: Layout,
     /// The version that was read or written.
     #[serde(skip)]
     version: Option<Version>,
@@ -80,6 +84,22 @@ pub enum Save {
 
 impl Stored for Manifest {
     const KIND: [u8; 4] = *b"FPMF";
+
+    fn encode(&self, to: &mut Encoder) {
+        to.put(self);
+        match to.format >= Layout::FORMAT {
+            true => to.put(&self.layout),
+            false => assert!(self.layout.is_empty(), "a setting of log buckets raises the format"),
+        }
+    }
+
+    fn decode(from: Decoder<'_>) -> Result<Self> {
+        if from.format < Layout::FORMAT {
+            return from.take();
+        }
+        let (manifest, layout) = from.take()?;
+        Ok(Self { layout, ..manifest })
+    }
 }
 
 impl Manifest {
@@ -139,6 +159,20 @@ impl Manifest {
     /// As it was read or written.
     pub fn revision(&self) -> Revision {
         Revision { epoch: self.epoch, counter: self.counter, version: self.version.clone() }
+    }
+
+    /// Where the slots of an epoch from the floor on lie.
+    pub fn slots(&self, main: &Store, epoch: Epoch) -> SlotStore {
+        SlotStore::new(main, self.layout.buckets(epoch))
+    }
+
+    /// Moves the floor into the newest epoch. `ends` are those of the epochs that it leaves.
+    pub fn raise_floor(&mut self, slot: u64, ends: impl IntoIterator<Item = Position>) {
+        let floor = self.epoch.slot(slot);
+        assert!(self.floor.epoch != self.epoch || self.floor.slot <= slot, "a floor never falls");
+        self.floor = floor;
+        self.ended.extend(ends);
+        self.layout.forget_before(self.epoch);
     }
 
     /// The shards that the lane carries, each with its moves and its segments.
@@ -208,6 +242,7 @@ impl Manifest {
             ended: Vec::new(),
             inbox: 0,
             shards: shards.collect(),
+            layout: Layout::default(),
             version: None,
         }
     }

@@ -13,7 +13,7 @@ use fencepost_core::{Error, Lane, Result, Shard};
 use fencepost_history::MIXED_TIMES;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use crate::{Epoch, Manifest, Slot};
+use crate::{Epoch, LogSetting, Manifest, Slot, SlotStore};
 
 const NOTE: &str = "A lane was taken while this lane's manifest could not be read.\n";
 const SLOTS_AT_ONCE: usize = 64;
@@ -45,12 +45,15 @@ pub(crate) fn check_no_earlier_holder(own: &Manifest, others: &[Manifest]) -> Re
 /// under `lanes/`.
 pub(crate) async fn pass_by(
     store: &Store,
+    setting: &LogSetting,
     (lane, shards): (Lane, &BTreeSet<Shard>),
     other: Lane,
     listed: &[Listed],
 ) -> Result<bool> {
     let has_note = |of, by, listed: &[Listed]| notes(of, listed).any(|(lane, _)| lane == by);
-    if has_note(lane, other, listed) || may_have_commits(store, other, shards, listed).await? {
+    if has_note(lane, other, listed)
+        || may_have_commits(store, setting, other, shards, listed).await?
+    {
         return Ok(false);
     }
     if !has_note(other, lane, listed) {
@@ -74,8 +77,29 @@ fn folder(of: Lane) -> String {
     format!("lanes/{of}/passed/")
 }
 
-/// Whether any slot of `lane` has a commit of one of `shards`, or is too damaged to tell.
+/// Whether any slot of `lane` has a commit of one of `shards`, or is too damaged to tell. Without the
+/// lane's manifest, only the setting says which log buckets it may have used.
 pub(crate) async fn may_have_commits(
+    store: &Store,
+    setting: &LogSetting,
+    lane: Lane,
+    shards: &BTreeSet<Shard>,
+    listed: &[Listed],
+) -> Result<bool> {
+    if !setting.former.is_empty() || has_commits(store, lane, shards, listed).await? {
+        return Ok(true);
+    }
+    if !setting.buckets.is_empty() {
+        for (log, listed) in SlotStore::new(store, &setting.buckets).list(lane).await? {
+            if has_commits(&log, lane, shards, &listed).await? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+async fn has_commits(
     store: &Store,
     lane: Lane,
     shards: &BTreeSet<Shard>,

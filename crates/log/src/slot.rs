@@ -66,7 +66,17 @@ impl Slot {
     /// Reads a slot. Absence proves little: it may be on its way, carried by another, or collected.
     pub async fn load(store: &Store, lane: Lane, position: Position) -> Result<Option<Self>> {
         let object = store.get(&position.key(lane)).await?;
-        object.map(|object| Self::open_at(lane, position, &object.bytes)).transpose()
+        object.map(|object| Self::open_at(position.key(lane), position, &object.bytes)).transpose()
+    }
+
+    /// Reads a successor's copy of a slot from the main bucket.
+    pub(crate) async fn load_copy(
+        main: &Store,
+        lane: Lane,
+        position: Position,
+    ) -> Result<Option<Self>> {
+        let key = position.copy_key(lane);
+        main.get(&key).await?.map(|object| Self::open_at(key, position, &object.bytes)).transpose()
     }
 
     /// Creates this slot, and says whether its key now holds it.
@@ -84,7 +94,9 @@ impl Slot {
     pub(crate) async fn contest(self, store: &Store, lane: Lane) -> Result<Self> {
         match store.create(&self.position.key(lane), self.seal()).await? {
             Race::Won(_) => Ok(self),
-            Race::Lost(first) => Self::open_at(lane, self.position, &first.bytes),
+            Race::Lost(first) => {
+                Self::open_at(self.position.key(lane), self.position, &first.bytes)
+            }
         }
     }
 
@@ -114,11 +126,11 @@ impl Slot {
         Ok(batches.collect::<Result<Vec<_>>>()?.concat())
     }
 
-    /// Whether its sequencer knew `batch` to be durable when it sent this slot.
-    pub(crate) fn calls_durable(&self, batch: u64) -> bool {
+    /// How many batches its sequencer knew to be durable when it sent this slot.
+    pub(crate) fn durable(&self) -> u64 {
         match self.content {
-            Content::Format1 { durable, .. } | Content::Commits { durable, .. } => durable > batch,
-            Content::Fence(_) => false,
+            Content::Format1 { durable, .. } | Content::Commits { durable, .. } => durable,
+            Content::Fence(_) => 0,
         }
     }
 
@@ -130,8 +142,7 @@ impl Slot {
         }
     }
 
-    fn open_at(lane: Lane, position: Position, bytes: &[u8]) -> Result<Self> {
-        let key = position.key(lane);
+    fn open_at(key: String, position: Position, bytes: &[u8]) -> Result<Self> {
         let slot = Self::open(&key, bytes)?;
         if slot.position != position {
             Err(Error::damaged(key, "it holds another slot"))

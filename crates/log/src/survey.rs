@@ -3,7 +3,7 @@
 //! Commits only go from slots to segments, so the logs are read first, and then the manifests. Each
 //! commit that was saved before the start is in one or the other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::{Listed, Store};
@@ -197,11 +197,8 @@ async fn audit_lane(
     manifest: &Manifest,
     depth: Depth,
 ) -> Result<(Walk, Unchecked)> {
-    let folders = match depth {
-        Depth::Quick => Folders::unlisted(),
-        Depth::Thorough => audit.list(manifest, Duration::MAX).await,
-    };
-    let walk = read_log(store, manifest, depth).await?;
+    let folders = audit.list(manifest, (depth == Depth::Thorough).then_some(Duration::MAX)).await?;
+    let walk = read_log(store, manifest, &folders, depth).await?;
     let places = |of: &Manifest| {
         Vec::from_iter(of.shards.iter().map(|(shard, claim)| (*shard, claim.moves, claim.lane)))
     };
@@ -213,8 +210,13 @@ async fn audit_lane(
 }
 
 /// A walk also ends at a slot that was collected, so it counts only if the floor is still on its path.
-async fn read_log(store: &Store, manifest: &Manifest, depth: Depth) -> Result<Walk> {
-    let mut walk = Walk::new(manifest.clone());
+async fn read_log(
+    store: &Store,
+    manifest: &Manifest,
+    folders: &Folders,
+    depth: Depth,
+) -> Result<Walk> {
+    let mut walk = Walk::new(store, manifest.clone(), None);
     if !manifest.is_stored() {
         return Ok(walk);
     }
@@ -225,14 +227,15 @@ async fn read_log(store: &Store, manifest: &Manifest, depth: Depth) -> Result<Wa
         let slot: u64 = names.next()?.parse().ok()?;
         Some((Epoch::parse(names.next()?)?.number, slot.saturating_add(1)))
     };
-    let ends = Vec::from_iter(listed.iter().filter_map(slot));
+    let listed = listed.iter().chain(folders.log.iter().flat_map(|(_, listed)| listed));
+    let ends = BTreeSet::from_iter(listed.filter_map(slot));
     let floor = (manifest.floor.epoch.number, manifest.floor.slot);
     if depth == Depth::Quick && ends.iter().filter(|end| **end > floor).count() >= SKIM_SLOTS_MIN {
-        walk.skim(store).await?;
+        walk.skim().await?;
     }
     let end = ends.into_iter().max();
     for _ in 0..TRIES_MAX {
-        walk.advance(store, None, |next| Some((next.epoch.number, next.slot)) > end).await?;
+        walk.advance(|next| Some((next.epoch.number, next.slot)) > end).await?;
         if walk.rebase(Manifest::load(store, manifest.lane).await?) {
             return Ok(walk);
         }

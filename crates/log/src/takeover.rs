@@ -1,17 +1,18 @@
 //! Becoming a lane's sequencer: walk the log, fence it, claim the manifest.
 
-use std::{ops::RangeInclusive, pin::pin, time::Duration};
+use std::{mem, ops::RangeInclusive, pin::pin, time::Duration};
 
-use fencepost_bucket::Store;
+use fencepost_bucket::{RequestKind, Store};
 use fencepost_core::{Lane, Result, Shard, VolumeCommit};
 use fencepost_history::History;
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::overlap::{REACH, holders};
 use crate::walk::{STRIDE, Walk};
 use crate::{Content, Epoch, Fence, FenceKind, Manifest, Position, Save, Slot};
-use crate::{Watermark, audit::Audit};
+use crate::{LogBucket, LogSetting, Watermark, audit::Audit, slot_store::Failures};
 
 /// A rival's time to claim the lane is counted in reads, so that it is longer on a slow store.
 const RIVAL_GRACE_READS: u32 = 6;
@@ -51,6 +52,8 @@ pub struct Takeover {
     unchecked: Vec<Shard>,
     /// Whether the audit has just read the log, and found no commit in it.
     is_quiet: bool,
+    /// Where new epochs go. It is read beside all else.
+    setting: oneshot::Receiver<LogSetting>,
 }
 
 impl Takeover {
@@ -63,7 +66,7 @@ impl Takeover {
     /// anything later than that leads to, it fails with the damage, and has written nothing.
     pub async fn audited(store: &Store, history: &History, manifest: Manifest) -> Result<Self> {
         let audit = Audit::begin(store, history).await?;
-        let folders = audit.list(&manifest, LISTING_PATIENCE).await;
+        let folders = audit.list(&manifest, Some(LISTING_PATIENCE)).await?;
         let mut this = Self::new(store, manifest.clone());
         if manifest.is_stored() {
             this.read_log().await?;
@@ -77,10 +80,16 @@ impl Takeover {
     fn new(store: &Store, manifest: Manifest) -> Self {
         // Nonce 0 belongs to epoch 0.
         let (deposing, nonce) = (manifest.epoch, store.host().random().max(1));
+        let ((read, setting), own) = (oneshot::channel(), store.clone());
+        if store.reaches_elsewhere() {
+            let load = async move { drop(LogSetting::load(&own).await.map(|it| read.send(it))) };
+            store.host().detach(load);
+        }
         Self {
             store: store.clone(),
+            setting,
             counter: manifest.counter,
-            walk: Walk::new(manifest),
+            walk: Walk::new(store, manifest, Some(nonce)),
             deposing,
             nonce,
             fenced_from: None,
@@ -93,7 +102,7 @@ impl Takeover {
         if !self.walk.manifest.is_stored()
             && let Save::Lost(first) = self.walk.manifest.save(&self.store).await?
         {
-            self.walk = Walk::new(*first);
+            self.walk = Walk::new(&self.store, *first, Some(self.nonce));
         }
         Ok(self)
     }
@@ -105,12 +114,12 @@ impl Takeover {
 
     /// Reads the log as far as it goes now.
     pub async fn read_log(&mut self) -> Result<()> {
-        self.walk.skim(&self.store).await?;
+        self.walk.skim().await?;
         self.catch_up().await
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        self.walk.advance(&self.store, Some(self.nonce), |_| false).await
+        self.walk.advance(|_| false).await
     }
 
     /// Follows the log until its sequencer fences it for us, and says whether it did in time.
@@ -145,7 +154,7 @@ impl Takeover {
         if self.walk.next.epoch == self.deposing && self.deposing.number > 0 {
             // A skim makes a hundred reads, and a lone node that starts takes every lane at once.
             if !self.is_quiet {
-                self.walk.skim(&self.store).await?;
+                self.walk.skim().await?;
             }
             self.fence_past_skim().await?;
         }
@@ -159,16 +168,10 @@ impl Takeover {
             if manifest.epoch.number >= epoch.number || manifest.counter < self.counter {
                 return Ok(None);
             }
-            (manifest.epoch, manifest.inbox) = (epoch, 0);
-            (manifest.sequencer, manifest.standby) = (address.map(Into::into), None);
-            self.unchecked.iter().for_each(|shard| manifest.put_in_doubt(*shard));
-            if address.is_none() && manifest.held().next().is_none() {
-                self.walk.commits().try_for_each(|(slot, (volume, _))| {
-                    manifest.check_carries(volume.shard(), slot)
-                })?;
-                manifest.floor = epoch.slot(0);
-                manifest.ended.extend(self.walk.fences().map(|(end, _)| end));
+            if let Some(ending) = self.walk.ending.take() {
+                ending.secure(&self.store, self.lane()).await?;
             }
+            self.write_claim(&mut manifest, address).await?;
             // The write succeeds only if the floor is where the walk began, so no slot that it
             // read was collected. It also ends the old sequencer's right to write the manifest.
             match manifest.save(&self.store).await? {
@@ -181,6 +184,33 @@ impl Takeover {
                     }
                 }
             }
+        }
+    }
+
+    /// Adds the new epoch to a copy of the walk's manifest.
+    async fn write_claim(&mut self, manifest: &mut Manifest, address: Option<&str>) -> Result<()> {
+        // An epoch without a sequencer stays empty, and must not depend on buckets that may go.
+        let buckets = if address.is_some() { self.next_buckets().await } else { Vec::new() };
+        self.walk.fences().for_each(|(at, fence)| manifest.layout.close(at, fence.successor));
+        manifest.layout.open(self.walk.next.epoch, buckets);
+        (manifest.epoch, manifest.inbox) = (self.walk.next.epoch, 0);
+        (manifest.sequencer, manifest.standby) = (address.map(Into::into), None);
+        self.unchecked.iter().for_each(|shard| manifest.put_in_doubt(*shard));
+        if address.is_none() && manifest.held().next().is_none() {
+            let mut commits = self.walk.commits();
+            commits
+                .try_for_each(|(slot, (volume, _))| manifest.check_carries(volume.shard(), slot))?;
+            manifest.raise_floor(0, self.walk.fences().map(|(end, _)| end));
+        }
+        Ok(())
+    }
+
+    /// Those of the setting. If that is late or was not read, the lane stays where it was for now.
+    async fn next_buckets(&mut self) -> Vec<LogBucket> {
+        let setting = mem::replace(&mut self.setting, oneshot::channel().1);
+        match timeout(self.store.usual_time(RequestKind::Get), setting).await {
+            Ok(Ok(setting)) => setting.buckets,
+            _ => self.walk.manifest.layout.buckets(self.walk.manifest.epoch).to_vec(),
         }
     }
 
@@ -220,13 +250,14 @@ impl Takeover {
                 continue;
             }
             let reach = if end.epoch.number == 0 { 0 } else { REACH };
-            self.put_fences(holders(end.slot, reach), Vec::new()).await?;
+            self.put_fences(holders(end.slot, reach), self.walk.likeliest(0)).await?;
         }
     }
 
-    /// Tries to fence a run of slots while it reads others, and walks on with what it finds.
-    async fn put_fences(&mut self, run: RangeInclusive<u64>, reads: Vec<Position>) -> Result<()> {
-        let (store, lane, epoch) = (&self.store.clone(), self.lane(), self.walk.next.epoch);
+    /// Tries to fence a run of slots in each bucket while it reads others, and walks on with what it
+    /// finds. It returns once that ends the epoch, or a majority has answered for the whole run.
+    async fn put_fences(&mut self, run: RangeInclusive<u64>, reads: Vec<Vec<u64>>) -> Result<()> {
+        let (slots, lane, epoch) = (&self.walk.slots.clone(), self.lane(), self.walk.next.epoch);
         self.fenced_from.get_or_insert(epoch.slot(*run.start()));
         let was_writing =
             self.walk.commits().next().is_some() || self.walk.next.slot < *run.start();
@@ -234,25 +265,43 @@ impl Takeover {
         let leads = Vec::from_iter(leads.iter().map(|lead| run.start().saturating_add(*lead)));
         let kind = if epoch.number == 0 { FenceKind::Single } else { FenceKind::Run };
         let content = Content::Fence(Fence { successor: self.nonce, kind });
-        let mut puts: FuturesUnordered<_> = (run.chain(leads))
-            .filter_map(|slot| self.walk.unseen(slot))
-            .map(|position| Slot { position, content: content.clone() }.contest(store, lane))
-            .collect();
+        let (mut puts, mut open) = (FuturesUnordered::new(), vec![0; slots.members().len()]);
+        for (bucket, member) in slots.members().iter().enumerate() {
+            for slot in
+                run.clone().chain(leads.clone()).filter(|it| !self.walk.has_seen(bucket, *it))
+            {
+                let fence = Slot { position: epoch.slot(slot), content: content.clone() };
+                let put = member.ask(|store| async move { fence.contest(&store, lane).await });
+                puts.push(put.map(move |found| (bucket, found)));
+                open[bucket] += 1;
+            }
+        }
+        let mut failures = Failures::new(slots, lane);
+        let mut note = |(bucket, found): (usize, Result<Slot>), open: &mut [u32]| match found {
+            Ok(slot) => {
+                open[bucket] -= 1;
+                Ok(Some((bucket, slot)))
+            }
+            Err(error) => failures.note(bucket, error).map(|()| None),
+        };
         // Every read comes first, since any of them may show that a slot has been removed.
         let mut found = Vec::new();
-        let mut reads = pin!(try_join_all(reads.into_iter().map(|at| Slot::load(store, lane, at))));
-        let read = loop {
-            tokio::select! {
-                biased;
-                Some(slot) = puts.next() => found.push(slot?),
-                read = &mut reads => break read?,
+        let (_, read) = {
+            let mut reads = pin!(self.walk.fetch(reads, Duration::ZERO));
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(answer) = puts.next() => found.extend(note(answer, &mut open)?),
+                    read = &mut reads => break read?,
+                }
             }
         };
-        self.walk.learn(read.into_iter().flatten().chain(found))?;
+        self.walk.learn(read.into_iter().chain(found))?;
         while !self.is_fenced()
-            && let Some(slot) = puts.next().await
+            && open.iter().filter(|puts| **puts == 0).count() < slots.majority()
+            && let Some(answer) = puts.next().await
         {
-            self.walk.learn([slot?])?;
+            self.walk.learn(note(answer, &mut open)?)?;
         }
         Ok(())
     }

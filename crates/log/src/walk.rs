@@ -1,13 +1,16 @@
 //! Reads a lane's log from the floor to its end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{mem, time::Duration};
 
 use fencepost_bucket::Store;
 use fencepost_core::{Error, Result, VolumeCommit};
 use futures::future::try_join_all;
+use tokio::time::{Instant, sleep_until};
 
-use crate::overlap::{REACH, Standing, holders, standing};
-use crate::{Content, Fence, Manifest, Position, Slot};
+use crate::majority::{Finding, Verdict, for_reader, for_successor};
+use crate::overlap::{REACH, holders};
+use crate::{Fence, FenceKind, Manifest, Position, Slot, SlotStore};
+use crate::{ending::Ending, sightings::Sightings};
 
 /// Slots read at once past the last that was found: enough for a quiet lane.
 const WIDTH: u64 = 48;
@@ -17,6 +20,10 @@ const SKIM_WIDTH: u64 = 104;
 pub(crate) const STRIDE: u64 = 4;
 /// How far past a missing batch to look for a slot that carries it, or calls it durable.
 const LOOKAHEAD: u64 = 16;
+/// While a majority's answers leave a batch in doubt, the last bucket gets this long for its own.
+/// The time doubles with each try.
+const LINGER_MIN: Duration = Duration::from_millis(20);
+const LINGER_MAX: Duration = Duration::from_secs(4);
 
 const _: () = assert!(LOOKAHEAD > REACH);
 
@@ -24,7 +31,7 @@ const _: () = assert!(LOOKAHEAD > REACH);
 pub(crate) enum Step {
     /// A batch, and the slot in which it was found.
     Batch(Position, Vec<VolumeCommit>),
-    /// The fence that ended an epoch.
+    /// The fence that ended an epoch. On log buckets, it stands for the manifest's record.
     Fence(Fence),
 }
 
@@ -33,45 +40,52 @@ pub(crate) enum Step {
 /// Collection can run under a walk, and a late fence can land in a collected slot. So nothing
 /// here is believed until the floor is seen still to lie on the path.
 pub(crate) struct Walk {
+    store: Store,
+    /// A successor's nonce. It stops at the start of its own epoch, and skims a long log. A reader
+    /// has none, and reads every slot.
+    successor: Option<u64>,
     pub manifest: Manifest,
     pub path: Vec<(Position, Step)>,
     /// The first batch not found yet.
     pub next: Position,
-    /// What is known to be in that epoch's slots, by number, from `next` on.
-    seen: BTreeMap<u64, Slot>,
+    /// Where that epoch's slots lie, and what is known to be in them.
+    pub slots: SlotStore,
+    seen: Sightings,
+    pub ending: Option<Ending>,
 }
 
 impl Walk {
-    pub fn new(manifest: Manifest) -> Self {
-        Self { next: manifest.floor, manifest, path: Vec::new(), seen: BTreeMap::new() }
+    pub fn new(store: &Store, manifest: Manifest, successor: Option<u64>) -> Self {
+        let (next, slots) = (manifest.floor, manifest.slots(store, manifest.floor.epoch));
+        let (store, seen) = (store.clone(), Sightings::new(slots.members().len()));
+        let mut this =
+            Self { store, successor, manifest, path: Vec::new(), next, slots, seen, ending: None };
+        this.learn([]).expect("only a slot can be damaged");
+        this
     }
 
     /// Reads every few slots of the current epoch, until it is past the last.
-    pub async fn skim(&mut self, store: &Store) -> Result<()> {
+    pub async fn skim(&mut self) -> Result<()> {
         let (epoch, mut from) = (self.next.epoch, self.frontier());
         while self.next.epoch == epoch && self.frontier() >= from {
-            let slots = (1..=SKIM_WIDTH).map(|count| epoch.slot(from).ahead(count * STRIDE - 1));
-            self.read(store, slots.collect()).await?;
+            let slots = (1..=SKIM_WIDTH).map(|count| from.saturating_add(count * STRIDE - 1));
+            self.read(vec![slots.collect(); self.slots.members().len()], Duration::ZERO).await?;
             from = from.saturating_add(SKIM_WIDTH * STRIDE);
         }
         Ok(())
     }
 
-    /// Reads on to the first batch that no slot holds.
-    ///
-    /// A `successor` gives its nonce. It stops at the start of its own epoch, and skims a long log.
-    /// Without one, every slot is read.
-    /// A log that goes on is left once the next batch `is_far_enough`.
-    pub async fn advance(
-        &mut self,
-        store: &Store,
-        successor: Option<u64>,
-        is_far_enough: impl Fn(Position) -> bool,
-    ) -> Result<()> {
-        let (lane, mut suspect) = (self.manifest.lane, None);
-        while Some(self.next.epoch.nonce) != successor {
+    /// Reads on to the first batch that is not known to be part of the log. A log that goes on is left
+    /// once the next batch `is_far_enough`.
+    pub async fn advance(&mut self, is_far_enough: impl Fn(Position) -> bool) -> Result<()> {
+        // The batch that is in doubt, and how long the last read of it waited for all buckets.
+        let mut doubt = None;
+        while Some(self.next.epoch.nonce) != self.successor {
             let (epoch, limit) = (self.next.epoch, self.frontier().saturating_add(WIDTH));
-            self.read(store, self.wanted(limit)).await?;
+            let linger = doubt.filter(|(at, _)| *at == self.next).map(|(_, linger)| linger);
+            let (began, from) = (Instant::now(), self.next);
+            let read = self.read(self.wanted(limit), linger.unwrap_or_default()).await?;
+            let linger = linger.filter(|_| self.next == from);
             if self.next.epoch != epoch {
                 continue;
             }
@@ -79,101 +93,216 @@ impl Walk {
                 if is_far_enough(self.next) {
                     break;
                 }
-                if successor.is_some() {
-                    self.skim(store).await?;
+                if self.successor.is_some() {
+                    self.skim().await?;
                 }
                 continue;
             }
-            if !self.is_next_called_durable() && epoch.number >= self.manifest.epoch.number {
+            if self.is_next_called_durable() || epoch.number < self.manifest.epoch.number {
+                // The slot may have landed after we looked, so it is damage only the second time.
+                doubt = Some((self.next, LINGER_MAX));
+                if !self.read_copies().await? && linger == Some(LINGER_MAX) {
+                    self.fail_unless_collected().await?;
+                }
+                continue;
+            }
+            let verdict = for_reader(&self.seen.findings(self.next.slot, &read), false);
+            // A lane without shards has only empty batches, and may have no node to decide on them.
+            let is_moot = is_far_enough(self.next) || self.manifest.held().next().is_none();
+            if self.successor.is_some() || verdict == Verdict::End || is_moot {
                 break;
             }
-            // The slot may have landed after we looked, so it is damage only the second time.
-            if suspect.replace(self.next) == Some(self.next)
-                && self.rebase(Manifest::load(store, lane).await?)
-            {
-                let missing = holders(self.next.slot, REACH).find_map(|slot| self.unseen(slot));
-                let missing = missing.filter(|_| !self.is_next_called_durable());
-                return Err(Error::damaged(
-                    missing.unwrap_or(self.next).key(lane),
-                    "it is missing",
-                ));
-            }
+            doubt = Some((self.next, self.wait_for_a_second_bucket(began, linger).await?));
         }
         Ok(())
     }
 
-    /// The slot after the last one that has been seen or passed.
-    pub fn frontier(&self) -> u64 {
-        self.seen.keys().next_back().map_or(self.next.slot, |last| last.saturating_add(1))
+    /// A reader has found the next batch in one bucket, missed it in another, and not heard the third.
+    /// Its put may yet land, or a successor may decide. Gives the time that the next read may linger.
+    async fn wait_for_a_second_bucket(
+        &mut self,
+        began: Instant,
+        lingered: Option<Duration>,
+    ) -> Result<Duration> {
+        let Some(lingered) = lingered else { return Ok(LINGER_MIN) };
+        sleep_until(began + lingered).await;
+        let (key, manifest) = (self.next.key(self.manifest.lane), self.reload().await?);
+        if self.rebase(manifest) && lingered * 2 >= LINGER_MAX {
+            return Err(Error::Unavailable(format!(
+                "{key} is in one log bucket and another cannot be used, so nobody can tell whether \
+                 it was saved; bring that bucket back, or start a node"
+            )));
+        }
+        Ok((lingered * 2).min(LINGER_MAX / 2))
     }
 
-    /// The slots before `limit` that have not been seen, and may hold a batch that is still lacking.
-    pub fn wanted(&self, limit: u64) -> Vec<Position> {
+    /// The next batch must exist, and is missing. Unless the floor has passed it, that is damage.
+    async fn fail_unless_collected(&mut self) -> Result<()> {
+        let manifest = self.reload().await?;
+        if !self.rebase(manifest) {
+            return Ok(());
+        }
+        let missing = holders(self.next.slot, REACH).find(|slot| !self.seen.has(0, *slot));
+        let missing = missing.filter(|_| !self.is_next_called_durable() && self.slots.is_main());
+        let missing = self.next.epoch.slot(missing.unwrap_or(self.next.slot));
+        Err(Error::damaged(missing.key(self.manifest.lane), "it is missing"))
+    }
+
+    /// Looks in the main bucket for a successor's copy of the next batch. Says whether there was one.
+    async fn read_copies(&mut self) -> Result<bool> {
+        let (at, lane) = (self.next, self.manifest.lane);
+        if self.manifest.layout.end(at.epoch).is_some() {
+            let load = |slot| Slot::load_copy(&self.store, lane, at.epoch.slot(slot));
+            let copies = try_join_all(holders(at.slot, REACH).map(load)).await?;
+            // In an epoch that has ended, it does not matter which bucket has a batch.
+            self.learn(copies.into_iter().flatten().map(|slot| (0, slot)))?;
+        }
+        Ok(self.next != at)
+    }
+
+    async fn reload(&self) -> Result<Manifest> {
+        Manifest::load(&self.store, self.manifest.lane).await
+    }
+
+    /// The slot after the last one that has been seen or passed.
+    pub fn frontier(&self) -> u64 {
+        self.seen.frontier().max(self.next.slot)
+    }
+
+    /// For each bucket, the slots before `limit` that have not been seen there, and may hold a batch
+    /// that is still lacking.
+    fn wanted(&self, limit: u64) -> Vec<Vec<u64>> {
         let lacking = self.lacking(limit);
-        let slots: BTreeSet<_> = lacking.flat_map(|batch| holders(batch, REACH)).collect();
-        slots.range(..limit).filter_map(|slot| self.unseen(*slot)).collect()
+        (0..self.slots.members().len()).map(|it| self.seen.unseen(it, &lacking, limit)).collect()
     }
 
     /// Those of them that are such a batch's own. They are enough unless a put has not landed.
-    pub fn likeliest(&self, limit: u64) -> Vec<Position> {
-        self.lacking(limit).filter_map(|batch| self.unseen(batch)).collect()
+    pub fn likeliest(&self, limit: u64) -> Vec<Vec<u64>> {
+        let lacking = self.lacking(limit);
+        let unseen =
+            |bucket| lacking.iter().copied().filter(|it| !self.has_seen(bucket, *it)).collect();
+        (0..self.slots.members().len()).map(unseen).collect()
     }
 
-    fn lacking(&self, limit: u64) -> impl Iterator<Item = u64> {
-        (self.next.slot..limit).filter(|batch| self.standing(*batch) == Standing::Open)
+    fn lacking(&self, limit: u64) -> Vec<u64> {
+        (self.next.slot..limit).filter(|batch| self.verdict(*batch) == Verdict::Undecided).collect()
     }
 
-    /// The position of a slot of the current epoch, unless its content is known.
-    pub fn unseen(&self, slot: u64) -> Option<Position> {
-        (!self.seen.contains_key(&slot)).then_some(self.next.epoch.slot(slot))
+    /// Whether the content of one of the current epoch's slots in a bucket is known.
+    pub fn has_seen(&self, bucket: usize, slot: u64) -> bool {
+        self.seen.has(bucket, slot)
     }
 
     /// Whether a fence has been seen ahead in the current epoch.
     pub fn sees_a_fence(&self) -> bool {
-        self.seen.values().any(|slot| matches!(slot.content, Content::Fence(_)))
+        self.seen.fences(self.next.slot).next().is_some()
     }
 
-    /// Reads slots at once, and goes as far as they allow.
-    async fn read(&mut self, store: &Store, slots: Vec<Position>) -> Result<()> {
-        let lane = self.manifest.lane;
-        let found = try_join_all(slots.into_iter().map(|at| Slot::load(store, lane, at))).await?;
-        self.learn(found.into_iter().flatten())
+    /// Reads slots at once, and goes as far as they allow. Gives the buckets that answered.
+    async fn read(&mut self, wanted: Vec<Vec<u64>>, linger: Duration) -> Result<Vec<usize>> {
+        let (read, found) = self.fetch(wanted, linger).await?;
+        self.learn(found).map(|()| read)
     }
 
-    /// Notes slots that are in the bucket, and goes as far as they allow.
-    pub fn learn(&mut self, slots: impl IntoIterator<Item = Slot>) -> Result<()> {
-        let is_ahead = |at: Position| at.epoch == self.next.epoch && at.slot >= self.next.slot;
-        let ahead = slots.into_iter().filter(|slot| is_ahead(slot.position));
-        self.seen.extend(ahead.map(|slot| (slot.position.slot, slot)));
+    /// Reads each bucket's slots of the current epoch. Gives the buckets that answered, and their slots.
+    pub async fn fetch(
+        &self,
+        wanted: Vec<Vec<u64>>,
+        linger: Duration,
+    ) -> Result<(Vec<usize>, Vec<(usize, Slot)>)> {
+        let (lane, epoch, wanted) = (self.manifest.lane, self.next.epoch, &wanted);
+        let load = |bucket: usize, store: Store| async move {
+            try_join_all(wanted[bucket].iter().map(|it| Slot::load(&store, lane, epoch.slot(*it))))
+                .await
+        };
+        let (mut read, mut found) = (Vec::new(), Vec::new());
+        for (bucket, slots) in self.slots.ask_each(lane, linger, load).await? {
+            read.push(bucket);
+            found.extend(slots.into_iter().flatten().map(|slot| (bucket, slot)));
+        }
+        Ok((read, found))
+    }
+
+    /// Notes slots, each with the bucket that has it, and goes as far as they allow.
+    pub fn learn(&mut self, slots: impl IntoIterator<Item = (usize, Slot)>) -> Result<()> {
+        for (bucket, slot) in
+            slots.into_iter().filter(|(_, it)| it.position.epoch == self.next.epoch)
+        {
+            self.seen.add(bucket, slot);
+        }
         loop {
             let at = self.next;
-            match (self.standing(at.slot), self.seen.get(&at.slot).map(|slot| &slot.content)) {
-                (Standing::HeldBy(holder), _) => {
-                    let holder = &self.seen[&holder];
+            match self.verdict(at.slot) {
+                Verdict::Keep => {
+                    let holder =
+                        self.seen.holder(at.slot).expect("only a batch that is held is kept");
                     let commits = holder.batch(self.manifest.lane, at.slot)?;
                     self.path.push((at, Step::Batch(holder.position, commits)));
-                    self.seen.remove(&at.slot);
                     self.next = at.ahead(1);
                 }
-                // A fence in the place of a batch that was durable covers up a missing slot.
-                (Standing::ShutOut, Some(&Content::Fence(fence)))
-                    if !self.is_next_called_durable() =>
-                {
-                    self.path.push((at, Step::Fence(fence)));
-                    self.seen.clear();
-                    self.next = at.epoch.next(fence.successor).slot(0);
+                Verdict::End if let Some(fence) = self.ending_fence() => self.pass(fence),
+                Verdict::End | Verdict::Undecided => {
+                    self.seen.forget_before(at.slot);
+                    return Ok(());
                 }
-                _ => return Ok(()),
             }
         }
     }
 
-    /// Moves to a newer manifest, and says whether its floor lies on the path. If not, the walk
-    /// starts again from there.
+    /// What the slots seen so far say of a batch of the current epoch.
+    fn verdict(&self, batch: u64) -> Verdict {
+        let findings = self.seen.findings(batch, &[]);
+        match self.manifest.layout.end(self.next.epoch) {
+            Some(end) if batch >= end.slot => Verdict::End,
+            Some(_) if findings.contains(&Finding::Held) => Verdict::Keep,
+            Some(_) => Verdict::Undecided,
+            None if self.successor.is_some() => for_successor(&findings),
+            None => for_reader(&findings, self.seen.calls_durable(batch)),
+        }
+    }
+
+    /// What leads on from an epoch that ends before the next batch.
+    fn ending_fence(&self) -> Option<Fence> {
+        if let Some(end) = self.manifest.layout.end(self.next.epoch) {
+            return Some(Fence { successor: end.successor, kind: FenceKind::Run });
+        }
+        // A fence in the place of a batch that was durable covers up a missing slot.
+        if self.is_next_called_durable() {
+            return None;
+        }
+        let here = self.seen.fences(self.next.slot).filter(|(slot, _)| *slot == self.next.slot);
+        let fence = here.map(|(_, fence)| fence).max_by_key(|it| it.kind == FenceKind::HandOver)?;
+        match self.slots.is_main() {
+            true => Some(fence),
+            // Each log bucket may have another successor's fence. The claim decides among them.
+            false => Some(Fence { successor: self.successor?, ..fence }),
+        }
+    }
+
+    /// Goes on to the next epoch.
+    fn pass(&mut self, fence: Fence) {
+        let (at, floor) = (self.next, self.manifest.floor);
+        self.path.push((at, Step::Fence(fence)));
+        self.next = at.epoch.next(fence.successor).slot(0);
+        let slots =
+            mem::replace(&mut self.slots, self.manifest.slots(&self.store, self.next.epoch));
+        let seen = mem::replace(&mut self.seen, Sightings::new(self.slots.members().len()));
+        if !slots.is_main() && self.manifest.layout.end(at.epoch).is_none() {
+            let first = if floor.epoch == at.epoch { floor.slot } else { 0 };
+            let (shut_out, unsafe_slots) =
+                (seen.shutting_out(at.slot), seen.unsafe_slots(first, at.slot));
+            self.ending = Some(Ending { at, fence, slots, shut_out, unsafe_slots });
+        }
+    }
+
+    /// Moves to a newer manifest, and says whether its floor lies on the path, and it lays the rest of
+    /// the path out as before. If not, the walk starts again from there.
     pub fn rebase(&mut self, manifest: Manifest) -> bool {
-        let mut positions = self.path.iter().map(|(position, _)| *position).chain([self.next]);
-        let Some(covered) = positions.position(|position| position == manifest.floor) else {
-            *self = Self::new(manifest);
+        let positions = || self.path.iter().map(|(position, _)| *position).chain([self.next]);
+        let agrees = |at: Position| self.manifest.layout.agrees(&manifest.layout, at.epoch);
+        let covered = positions().position(|position| position == manifest.floor);
+        let Some(covered) = covered.filter(|covered| positions().skip(*covered).all(agrees)) else {
+            *self = Self::new(&self.store, manifest, self.successor);
             return false;
         };
         self.path.drain(..covered);
@@ -198,11 +327,7 @@ impl Walk {
         batches.flatten()
     }
 
-    fn standing(&self, batch: u64) -> Standing {
-        standing(batch, REACH, |slot| self.seen.get(&slot).map(Slot::holds))
-    }
-
     fn is_next_called_durable(&self) -> bool {
-        self.seen.values().any(|later| later.calls_durable(self.next.slot))
+        self.seen.calls_durable(self.next.slot)
     }
 }

@@ -13,13 +13,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+pub use fencepost_wire::lease::{CLOCK_RATIO_MAX, LEASE};
+
 use crate::LinkId;
 
-/// For this long after it sent a request that showed it unfenced, a sequencer may call its heads
-/// fresh. A successor waits it out.
-pub const LEASE: Duration = Duration::from_millis(300);
-/// No running clock is faster than another by this factor.
-pub const CLOCK_RATIO_MAX: f64 = 1.1;
 /// How long a question waits for other nodes' clocks, before they are asked again and the manifest is read.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(20);
 /// The least time from one read of the manifest to another that overlaps it.

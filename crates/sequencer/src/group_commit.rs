@@ -72,8 +72,8 @@ impl GroupCommit {
         if self.is_hot {
             return least.max(self.put_time / HOT_SLOTS);
         }
-        let busy = least.max(self.put_time / REACH as u32);
-        busy.mul_f64(self.quietness).clamp(least, QUIET_GAP_MAX.max(busy))
+        let busy = self.put_time / REACH as u32;
+        busy.mul_f64(self.quietness).min(QUIET_GAP_MAX.max(busy)).max(least)
     }
 }
 
@@ -102,7 +102,7 @@ mod tests {
     #[test]
     fn a_quieter_lane_starts_fewer_slots_unless_it_is_a_hot_volumes() {
         let gaps = |put_ms| [8000, 4600, 1000].map(|volumes| gap_ms(lane(&[put_ms], volumes, 1.0)));
-        assert_eq!([gaps(50), gaps(5)], [[7, 10, 13], [2, 3, 4]]);
+        assert_eq!([gaps(50), gaps(5)], [[7, 10, 13], [2, 2, 2]]);
         assert_eq!(gap_ms(lane(&[50], 1, 500.0)), 3);
     }
 

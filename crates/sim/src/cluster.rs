@@ -1,10 +1,12 @@
 //! Nodes that can be started, stopped and killed, with the store and the network between them.
 
-use std::{cell::RefCell, ops::Range, rc::Rc, sync::Arc, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::{ops::Range, rc::Rc, sync::Arc, time::Duration};
 
-use fencepost_bucket::{Host, Identity, Store, prove_conditions};
+use fencepost_bucket::{Identity, Store, prove_conditions};
 use fencepost_core::{Error, Result};
 use fencepost_engine::{Config, Engine};
+use fencepost_log::{LogBucket, LogSetting};
 use fencepost_service::{LaneStatus, Service};
 use tokio::time::sleep;
 
@@ -48,17 +50,25 @@ struct Machine {
 pub struct Cluster {
     /// The object store.
     pub store: SimStore,
+    /// Buckets that can become its log buckets: three, and one to replace any.
+    pub logs: [SimStore; 4],
     /// The network between nodes.
     pub wires: Wires,
     /// What each node's link carries.
     pub interfaces: Interfaces,
     machines: RefCell<Vec<Machine>>,
     setup: Setup,
+    /// Whether processes that start from now on can reach the log buckets.
+    has_log_access: Cell<bool>,
 }
 
 /// The address that a node advertises.
 pub fn address(node: usize) -> String {
     format!("n{node}")
+}
+
+fn log_location(number: usize) -> String {
+    format!("log-{number}")
 }
 
 impl Cluster {
@@ -70,12 +80,15 @@ impl Cluster {
             Machine { disk: Arc::default(), process, engine: None }
         };
         let interfaces = Interfaces::default();
+        let store = SimStore::behind(interfaces.clone());
         Rc::new(Self {
-            store: SimStore::behind(interfaces.clone()),
+            logs: std::array::from_fn(|number| store.log_bucket(number)),
+            store,
             wires: Wires::new(setup.network_latency_ms.clone(), interfaces.clone()),
             interfaces,
             machines: RefCell::new((0..setup.nodes).map(machine).collect()),
             setup,
+            has_log_access: Cell::new(false),
         })
     }
 
@@ -133,8 +146,31 @@ impl Cluster {
 
     /// The store as an operator's tool reaches it, from a machine that no fault singles out.
     pub fn operator(&self) -> Store {
-        let process = Process::new(self.setup.nodes);
-        Store::new(self.store.bucket(&process), Arc::new(process))
+        self.store_of(Process::new(self.setup.nodes))
+    }
+
+    fn store_of(&self, process: Process) -> Store {
+        let (logs, host) = (self.logs.clone(), Arc::new(process.clone()));
+        let store = Store::new(self.store.bucket(&process), host);
+        if !self.has_log_access.get() {
+            return store;
+        }
+        store.reaching(move |location| {
+            let number = (0..logs.len()).find(|number| log_location(*number) == location);
+            Ok(logs[number.expect("no other location is ever named")].bucket(&process))
+        })
+    }
+
+    /// Has new epochs use these of [`Cluster::logs`], as `fencepost log-buckets` does. The first call
+    /// must come before any node starts.
+    pub async fn set_log_buckets(&self, numbers: &[usize]) -> Result<()> {
+        self.has_log_access.set(true);
+        let (store, mut buckets) = (self.operator(), Vec::new());
+        Identity::establish(&store).await?;
+        for number in numbers {
+            buckets.push(LogBucket::establish(&store, &log_location(*number)).await?);
+        }
+        LogSetting::switch(&store, &buckets).await.map(drop)
     }
 
     /// Starts a node as the binary does, unless it runs. Fails if it refuses the store.
@@ -146,8 +182,7 @@ impl Cluster {
         let process = Process::on(node, self.process(node).processor);
         self.machines.borrow_mut()[node].process = process.clone();
         self.wires.listen(address(node), &process, None);
-        let host: Arc<dyn Host> = Arc::new(process.clone());
-        let store = Store::new(self.store.bucket(&process), host);
+        let store = self.store_of(process.clone());
         let mut config = Config::new(address(node));
         config.disk = Some(self.disk(node));
         (self.setup.configure)(node, &mut config);

@@ -9,6 +9,7 @@ use futures::{StreamExt, channel::mpsc};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::log_faults::LogFault;
 use crate::world::{Fate, Kind, Request, Weather, dice, ms, spawn, trace};
 use crate::{Clients, Cluster, sale};
 
@@ -38,6 +39,8 @@ pub enum Fault {
     ClockJump,
     DiskRot,
     DiskFull,
+    /// Only runs with log buckets draw it.
+    Log(LogFault),
 }
 
 impl Fault {
@@ -85,7 +88,7 @@ impl Saboteur {
     }
 
     /// Whether that much time has passed with no order to heal.
-    async fn wait(&self, time: Duration) -> bool {
+    pub async fn wait(&self, time: Duration) -> bool {
         tokio::time::timeout(time, self.heal.cancelled()).await.is_err()
     }
 
@@ -159,6 +162,7 @@ impl Saboteur {
                 self.wait(lasting).await;
                 cluster.disk(victim).set_full(false);
             }
+            Fault::Log(fault) => self.inject_in_log(fault, victim, lasting).await,
         }
         trace::tell(format_args!("UNDONE {fault:?} n{victim}"));
     }
@@ -225,14 +229,13 @@ impl Saboteur {
                 matches!(Slot::open(request.key, request.body).ok()?.content, Content::Fence(_));
             let late = Fate::Late(ms(dice::within(100..2500)));
             // Each repeat meets the same fate as the first put, or it would mend the log.
-            let fate =
-                fates.entry((request.node, request.key.to_owned())).or_insert_with(
-                    || match is_fence {
-                        true => dice::chance(0.3).then_some(late),
-                        false => (request.node == victim && dice::chance(share))
-                            .then(|| dice::pick(&[late, Fate::Lost, Fate::Held(held.clone())])),
-                    },
-                );
+            let fate = fates
+                .entry((request.node, request.log, request.key.to_owned()))
+                .or_insert_with(|| match is_fence {
+                    true => dice::chance(0.3).then_some(late),
+                    false => (request.node == victim && dice::chance(share))
+                        .then(|| dice::pick(&[late, Fate::Lost, Fate::Held(held.clone())])),
+                });
             fate.clone()
         });
         let node = self.cluster.serving(victim);
@@ -267,7 +270,7 @@ impl Saboteur {
         futures::future::join_all(commits).await;
     }
 
-    async fn cut(&self, links: Vec<(usize, usize)>, lasting: Duration) {
+    pub async fn cut(&self, links: Vec<(usize, usize)>, lasting: Duration) {
         trace::tell(format_args!("CUT {links:?}"));
         links.iter().for_each(|(from, to)| self.cluster.wires.cut(*from, *to));
         self.wait(lasting).await;
@@ -275,14 +278,25 @@ impl Saboteur {
     }
 
     async fn cut_store(&self, victim: Option<usize>, part: &'static str, lasting: Duration) {
+        let hits = move |request: Request<'_>| {
+            victim.is_none_or(|node| node == request.node) && request.key.contains(part)
+        };
+        self.spoil(hits, lasting).await;
+    }
+
+    /// Has the requests that it `hits` meet one kind of mishap.
+    pub async fn spoil(
+        &self,
+        hits: impl Fn(Request<'_>) -> bool + Send + 'static,
+        lasting: Duration,
+    ) {
         let release = CancellationToken::new();
         let mishap = dice::pick(&Weather::MISHAPS);
         let held = dice::chance(0.25).then(|| Fate::Held(release.clone()));
         let only_puts = dice::chance(0.25);
         let rule = self.cluster.store.intercept(move |request| {
-            let hit = victim.is_none_or(|node| node == request.node) && request.key.contains(part);
             let spared = only_puts && request.kind != Kind::Put;
-            (hit && !spared).then(|| held.clone().unwrap_or_else(mishap))
+            (hits(request) && !spared).then(|| held.clone().unwrap_or_else(mishap))
         });
         self.wait(lasting).await;
         rule.cancel();

@@ -8,12 +8,14 @@
 mod clients;
 mod cluster;
 mod faults;
+mod log_faults;
 mod meters;
 mod node;
 pub mod outcomes;
 pub mod peak;
 mod plan;
 mod run;
+mod surveys;
 mod sweep;
 pub mod world;
 
@@ -22,5 +24,6 @@ pub use cluster::{Cluster, Setup, address};
 pub use meters::{Meters, Span, seconds};
 pub use node::Node;
 pub use plan::compact_briskly;
-pub use run::{FIRST_SEED_WITH_FORKS, STARTED_AFRESH, outcomes, run_seed, script, trial};
+pub use run::{FIRST_SEED_WITH_FORKS, FIRST_SEED_WITH_LOG_BUCKETS};
+pub use run::{STARTED_AFRESH, outcomes, run_seed, script, trial};
 pub use sweep::{Sweep, sweep};

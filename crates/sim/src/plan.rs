@@ -7,6 +7,7 @@ use fencepost_engine::{Config, FanOut, Tuning};
 
 use crate::Setup;
 use crate::faults::Fault;
+use crate::log_faults::LogFault;
 use crate::world::{Weather, dice, ms};
 
 /// What a client does, over and over.
@@ -22,6 +23,8 @@ pub enum Role {
     Consumer,
     /// Deletes a volume, and makes it again from a state of any.
     Forker,
+    /// Reads heads from the buckets alone, as a backup does.
+    Surveyor,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +55,8 @@ pub struct Plan {
     /// How long faults and load go on.
     pub length: Duration,
     pub weather: Weather,
+    /// That of each log bucket, if the run has any.
+    pub log_weather: Vec<Weather>,
     pub faults: Vec<Fault>,
     pub fault_gap_ms_max: u64,
     pub long_pause: Option<Duration>,
@@ -147,6 +152,7 @@ impl Plan {
             uploads: dice::pick(&[0.0, 0.03, 0.2]),
             length: ms(dice::within(3000..dice::pick(&[10_000, 15_000, 15_000, 30_000]))),
             weather: any_weather(),
+            log_weather: Vec::new(),
             faults,
             fault_gap_ms_max: dice::pick(&[1000, 3000, 6000]),
             long_pause: dice::chance(0.02).then(|| dice::time(60_000..300_000)),
@@ -162,6 +168,22 @@ impl Plan {
             self.retention = Some(dice::time(100..3000));
             self.roles.push(Role::Consumer);
         }
+        self
+    }
+
+    /// The same on three log buckets, which have faults of their own.
+    pub fn with_log_buckets(mut self) -> Self {
+        let latency_ms = dice::pick(&[3..8, 3..8, 1..30, 20..80, 60..200]);
+        let weather = |_| match self.is_calm() {
+            true => Weather { latency_ms: latency_ms.clone(), ..Weather::default() },
+            false => Weather { latency_ms: latency_ms.clone(), ..any_weather() },
+        };
+        self.log_weather = (0..4).map(weather).collect();
+        if !self.faults.is_empty() {
+            let (kinds, count) = (dice::some(&LogFault::ALL), self.faults.len());
+            self.faults.extend((0..count).map(|_| Fault::Log(dice::pick(&kinds))));
+        }
+        self.roles.push(Role::Surveyor);
         self
     }
 

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::faults::{Fault, Saboteur};
 use crate::plan::{Plan, Role};
+use crate::surveys::Surveys;
 use crate::world::trace::{self, Trace};
 use crate::world::{Weather, block_on, dice, ms, now, spawn};
 use crate::{Clients, Cluster, Follower, Setup};
@@ -29,11 +30,18 @@ pub const STARTED_AFRESH: &str = "the sequencer's history is not the cached one;
 /// The runs from this seed on have forks.
 pub const FIRST_SEED_WITH_FORKS: u64 = 1_000_000_000;
 
+/// Those from this seed on have three log buckets, and no forks.
+pub const FIRST_SEED_WITH_LOG_BUCKETS: u64 = 2_000_000_000;
+
 /// Runs one seed.
 pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
     simulate(seed, tells_story, async move {
         let plan = Plan::draw();
-        let plan = if seed >= FIRST_SEED_WITH_FORKS { plan.with_forks() } else { plan };
+        let plan = match seed {
+            FIRST_SEED_WITH_LOG_BUCKETS.. => plan.with_log_buckets(),
+            FIRST_SEED_WITH_FORKS.. => plan.with_forks(),
+            _ => plan,
+        };
         trace::tell(format_args!("{plan:#?}"));
         let clients = Clients::new(Cluster::new(plan.setup()));
         Run::new(plan, clients).all_phases().await;
@@ -107,12 +115,20 @@ struct Run {
     written: CancellationToken,
     /// While a node sleeps for minutes, clients slow down, which keeps the run cheap.
     slow_down: Rc<Cell<u32>>,
+    surveys: Rc<Surveys>,
 }
 
 impl Run {
     fn new(plan: Plan, clients: Rc<Clients>) -> Self {
         let (heal, written) = (CancellationToken::new(), CancellationToken::new());
-        Self { plan: Rc::new(plan), clients, heal, written, slow_down: Rc::new(1.into()) }
+        Self {
+            plan: Rc::new(plan),
+            clients,
+            heal,
+            written,
+            slow_down: Rc::new(1.into()),
+            surveys: Rc::default(),
+        }
     }
 
     async fn all_phases(self) {
@@ -126,7 +142,10 @@ impl Run {
         self.clients.quitting.set(dice::pick(&[0.0, 0.1, 0.7]));
         self.clients.caching.set(dice::pick(&[1.0, 1.0, 0.02]));
         self.clients.straying.set(dice::pick(&[0.0, 0.1]));
-        cluster.store.set_weather(plan.weather.clone());
+        if !plan.log_weather.is_empty() {
+            cluster.set_log_buckets(&[0, 1, 2]).await.expect("the stores are sound");
+        }
+        self.set_weather(Weather::clone);
         cluster.numbers().for_each(|node| cluster.launch(node));
         let workers: Vec<_> =
             plan.roles.iter().map(|role| spawn(self.clone().work(*role))).collect();
@@ -139,6 +158,13 @@ impl Run {
             trace::violation("a subscriber does not catch up");
         }
         self.inspect().await;
+    }
+
+    /// Gives each bucket what `of` makes of the plan's weather for it.
+    fn set_weather(&self, of: impl Fn(&Weather) -> Weather) {
+        let (plan, cluster) = (&self.plan, &self.clients.cluster);
+        cluster.store.set_weather(of(&plan.weather));
+        cluster.logs.iter().zip(&plan.log_weather).for_each(|(log, it)| log.set_weather(of(it)));
     }
 
     async fn suffer(&self) {
@@ -162,10 +188,7 @@ impl Run {
         sleep(plan.length).await;
         trace::tell(format_args!("HEAL"));
         self.heal.cancel();
-        self.clients
-            .cluster
-            .store
-            .set_weather(Weather { mishap_rate: 0.0, ..plan.weather.clone() });
+        self.set_weather(|weather| Weather { mishap_rate: 0.0, ..weather.clone() });
         join_all(faults).await;
     }
 
@@ -221,6 +244,7 @@ impl Run {
         if trace::counted(STARTED_AFRESH) > 0 {
             trace::violation("a replica was dropped, though the bucket has had only one history");
         }
+        self.surveys.check(&self.clients);
         cluster.numbers().for_each(|node| cluster.kill(node));
         if let Err(error) = fencepost_log::verify(&cluster.operator()).await {
             trace::violation(format_args!("verify: {error}"));
@@ -241,8 +265,11 @@ impl Run {
         let mut node = self.any_node().await;
         loop {
             let rest = ms(dice::within(0..plan.rest_ms_max)) * self.slow_down.get();
-            let rest =
-                if matches!(role, Role::Consumer | Role::Forker) { rest + ms(500) } else { rest };
+            let rest = if matches!(role, Role::Consumer | Role::Forker | Role::Surveyor) {
+                rest + ms(500)
+            } else {
+                rest
+            };
             if self.heal.run_until_cancelled(sleep(rest.min(ms(10_000)))).await.is_none() {
                 return;
             }
@@ -264,6 +291,7 @@ impl Run {
                 Role::Forker => {
                     _ = clients.fork_anew(&node, &dice::pick(&plan.volumes), volume).await
                 }
+                Role::Surveyor => self.surveys.look(clients, &plan.volumes).await,
                 Role::Consumer => _ = clients.consume(Some(&node), &plan.volumes).await,
             }
         }

@@ -63,6 +63,11 @@ impl Position {
         format!("{}{:012}", self.epoch.folder(lane), self.slot)
     }
 
+    /// The key under which a successor copies the slot from a log bucket to the main bucket.
+    pub fn copy_key(self, lane: Lane) -> String {
+        format!("{}kept/{:012}", self.epoch.folder(lane), self.slot)
+    }
+
     /// The position `slots` later in the same epoch.
     pub fn ahead(self, slots: u64) -> Self {
         self.epoch.slot(self.slot.saturating_add(slots))

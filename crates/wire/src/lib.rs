@@ -16,6 +16,7 @@
 mod batch;
 pub mod encoding;
 mod epoch;
+pub mod lease;
 mod load;
 pub mod overlap;
 pub mod peers;

@@ -5,7 +5,7 @@ use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lane, Result, Shard, Tenure};
 use fencepost_history::Edit;
-use fencepost_log::{Manifest, Position, Save};
+use fencepost_log::{Manifest, Position, Save, SlotStore, collect_from_log_buckets};
 use fencepost_sequencer::Cut;
 use fencepost_wire::segments::{Change, Segment};
 use futures::future::try_join_all;
@@ -58,6 +58,8 @@ pub struct Compactor {
     pub(super) damaged: DamagedShards,
     /// Keys that the next write of the manifest frees.
     garbage: Vec<String>,
+    /// The epochs on log buckets that it frees, each with its end and its successor's nonce.
+    passed: Vec<(SlotStore, Position, u64)>,
     /// The shards whose histories that write changes, and those of them that retention has trimmed.
     pub(super) edited: BTreeSet<Shard>,
     trimmed: BTreeSet<Shard>,
@@ -89,6 +91,7 @@ impl Compactor {
             fences,
             damaged,
             garbage: Vec::new(),
+            passed: Vec::new(),
             edited: BTreeSet::new(),
             trimmed: BTreeSet::new(),
             unsaved: false,
@@ -287,8 +290,13 @@ impl Compactor {
     fn raise_floor(&mut self, slots: u64) {
         let (lane, epoch, first) = (self.lane.lane, self.lane.epoch, self.first_uncompacted_slot());
         self.garbage.extend((first..slots).map(|slot| epoch.slot(slot).key(lane)));
-        self.manifest.floor = epoch.slot(slots);
-        self.manifest.ended.append(&mut self.fences);
+        let Manifest { layout, .. } = &self.manifest;
+        let on_log_buckets = self.fences.iter().filter_map(|end| {
+            let successor = layout.end(end.epoch)?.successor;
+            Some((self.manifest.slots(&self.lane.env.store, end.epoch), *end, successor))
+        });
+        self.passed.extend(on_log_buckets);
+        self.manifest.raise_floor(slots, self.fences.drain(..));
     }
 
     /// Writes the manifest, and only then acts on what it says.
@@ -314,6 +322,12 @@ impl Compactor {
         }
         self.jobs.delete(mem::take(&mut self.garbage));
         self.jobs.collect_epochs(&self.manifest.ended);
+        for (slots, end, successor) in self.passed.drain(..) {
+            let lane = self.lane.lane;
+            let collect =
+                async move { collect_from_log_buckets(&slots, lane, end, successor).await };
+            self.lane.env.host.detach(collect);
+        }
         self.edited.clear();
         for shard in mem::take(&mut self.trimmed) {
             drop(self.lane.with(|core| core.sequencer.forget_compacted(shard)));

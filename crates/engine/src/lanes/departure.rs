@@ -21,6 +21,8 @@ pub enum Departure {
     Misplaced,
     #[error("a shard can be read again, and a takeover will bring it back")]
     Readable,
+    #[error("its log buckets have changed, and a takeover will move it to them")]
+    Relocated,
     #[error(transparent)]
     Failed(#[from] Error),
 }

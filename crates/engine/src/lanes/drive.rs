@@ -1,10 +1,11 @@
 //! Carries out what a lane's sequencer decides: replies, puts, and what shows it to be in charge.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fencepost_bucket::RequestKind;
-use fencepost_log::{Content, PackedBatch, Slot};
-use fencepost_sequencer::{Probe, Put, Reply, Serial};
+use fencepost_log::{Content, PackedBatch, Sender, Slot};
+use fencepost_sequencer::{LEASE, Probe, Put, Reply, Sequencer, Serial};
 use tokio::time::{Instant, timeout};
 
 use super::{Departure, Running, running::Core};
@@ -44,7 +45,7 @@ impl Running {
         core.sequencer.set_time(core.now, self.env.store.date(core.now));
         let outcome = change(core);
         // A sequencer that hands the lane over has promised to start no further slot.
-        let late_after = || self.env.store.usual_time(RequestKind::Put);
+        let late_after = || self.slots.usual_time(RequestKind::Put);
         core.sequencer.set_late_after(core.leaving_for.is_none().then(late_after));
         for (link, reply) in core.sequencer.poll_replies() {
             if let Reply::Diverged(volume) = &reply {
@@ -74,10 +75,9 @@ impl Running {
         let batches = batches.into_iter().map(|batch| PackedBatch::of(&batch)).collect();
         let (position, content) = (self.epoch.slot(slot), Content::Commits { durable, batches });
         // A later slot may make this one's batch durable first.
-        let (lane, began) = (self.clone(), Instant::now());
-        let is_wanted = move || lane.core.lock().sequencer.slots_durable() <= slot;
-        let store = self.env.store.repeating_while(is_wanted.clone());
-        match (Slot { position, content }).create(&store, self.lane).await {
+        let sender = Request::new(&self, move |sequencer| sequencer.slots_durable() <= slot);
+        let began = Instant::now();
+        match self.slots.create(&Slot { position, content }, self.lane, sender.clone()).await {
             Ok(true) => {
                 let took = began.elapsed();
                 self.clone().spawn_on_loop(async move {
@@ -89,7 +89,7 @@ impl Running {
                 });
             }
             Ok(false) => self.end(Departure::Fenced),
-            Err(error) if is_wanted() => self.end(error.into()),
+            Err(error) if sender.is_wanted() => self.end(error.into()),
             Err(_) => {}
         }
     }
@@ -106,18 +106,48 @@ impl Running {
 
     async fn probe(self: Arc<Self>, probe: Probe) {
         // A later probe or slot may bring the proof first.
-        let (lane, proof) = (self.clone(), self.core.lock().sequencer.proven_at());
-        let store =
-            self.env.store.repeating_while(move || lane.core.lock().sequencer.proven_at() == proof);
-        match store.get(&self.epoch.slot(probe.slot).key(self.lane)).await {
-            Ok(None) => self.clone().spawn_on_loop(async move {
+        let proof = self.core.lock().sequencer.proven_at();
+        let sender = Request::new(&self, move |sequencer| sequencer.proven_at() == proof);
+        match self.slots.lacks(self.epoch.slot(probe.slot), self.lane, sender).await {
+            Ok(true) => self.clone().spawn_on_loop(async move {
                 self.with(|core| core.sequencer.probe_found_nothing(probe));
             }),
-            Ok(Some(_)) if self.with(|core| probe.slot >= core.sequencer.next_slot()) => {
+            Ok(false) if self.with(|core| is_a_successors(core, probe.slot)) => {
                 self.end(Departure::Fenced);
             }
-            // We have started that slot since, and its put will tell whose it is.
-            Ok(Some(_)) | Err(_) => {}
+            Ok(false) | Err(_) => {}
         }
+    }
+}
+
+/// Whether a slot that a probe has found can only be a successor's fence. The sequencer may have started
+/// that slot since, and then its put will tell. Or it may have fenced it itself, to hand the lane over.
+fn is_a_successors(core: &Core, slot: u64) -> bool {
+    slot >= core.sequencer.next_slot() && core.leaving_for.is_none()
+}
+
+/// A put or a probe. It can outlive its lane in the slowest bucket, so it does not keep that alive.
+#[derive(Clone)]
+struct Request<F> {
+    lane: Weak<Running>,
+    is_wanted: F,
+}
+
+impl<F: Fn(&Sequencer) -> bool> Request<F> {
+    fn new(lane: &Arc<Running>, is_wanted: F) -> Self {
+        Self { lane: Arc::downgrade(lane), is_wanted }
+    }
+}
+
+impl<F: Fn(&Sequencer) -> bool + Clone + Send + Sync + 'static> Sender for Request<F> {
+    fn is_wanted(&self) -> bool {
+        self.lane.upgrade().is_some_and(|lane| (self.is_wanted)(&lane.core.lock().sequencer))
+    }
+
+    fn is_leased(&self) -> bool {
+        self.lane.upgrade().is_some_and(|lane| {
+            let proven_at = lane.core.lock().sequencer.proven_at();
+            proven_at.is_some_and(|at| lane.env.host.uptime() < at + LEASE)
+        })
     }
 }

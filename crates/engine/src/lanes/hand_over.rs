@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_core::Shard;
-use fencepost_log::{Content, Fence, FenceKind, Slot};
+use fencepost_log::{Content, Fence, FenceKind, Slot, Unleased};
 use futures::future::{join, select_all};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -81,7 +81,7 @@ impl Compactor {
         let slots = self.close(Shard::all(), Some(successor));
         let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });
         let fence = Slot { position: self.lane.epoch.slot(slots), content };
-        let stored = fence.create(&self.lane.env.store, self.lane.lane);
+        let stored = self.lane.slots.create(&fence, self.lane.lane, Unleased);
         drop(join(stored, self.lane.drained(slots)).await);
         Departure::HandedOver
     }

@@ -7,6 +7,7 @@ use fencepost_bucket::Task;
 use fencepost_core::{Result, Shard, Tenure};
 use fencepost_history::{Edit, ShardHistory};
 use fencepost_log::{Position, collect_epoch};
+use futures::future::join;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 
@@ -72,12 +73,17 @@ impl Jobs {
         gathered.extend(keys);
         if is_first {
             let (env, garbage) = (self.lane.env.clone(), self.garbage.clone());
+            let slots = self.lane.slots.clone();
             self.lane.env.host.detach(async move {
                 let delay = env.config.tuning.collect_delay;
                 sleep(delay * GATHER_DELAYS).await;
+                let is_on_log_buckets =
+                    |key: &String| !slots.is_main() && key.starts_with("lanes/");
                 let keys = mem::take(&mut *garbage.lock());
+                let (in_log, in_main): (Vec<_>, Vec<_>) =
+                    keys.into_iter().partition(is_on_log_buckets);
                 sleep(delay).await;
-                drop(env.store.delete(&keys).await);
+                drop(join(slots.delete(&in_log), env.store.delete(&in_main)).await);
             });
         }
     }

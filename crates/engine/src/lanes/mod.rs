@@ -14,6 +14,7 @@ mod flush;
 mod hand_over;
 mod jobs;
 mod leftovers;
+mod log_buckets;
 mod memory;
 mod moves;
 mod pacers;

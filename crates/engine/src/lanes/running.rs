@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fencepost_core::Lane;
-use fencepost_log::{Epoch, Manifest, Revision};
+use fencepost_log::{Epoch, Manifest, Revision, SlotStore};
 use fencepost_sequencer::{Hub, LinkId, Load, Request, Sequencer, Serial};
 use fencepost_wire::encoding::Added;
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub struct Running {
     pub env: Arc<Env>,
     pub lane: Lane,
     pub epoch: Epoch,
+    /// Where the epoch's slots go.
+    pub(super) slots: SlotStore,
     /// Until this uptime an earlier sequencer may hold a lease, and nothing is answered.
     pub speaks_at: Duration,
     pub(super) core: Mutex<Core>,
@@ -61,6 +63,7 @@ impl Running {
         env.twins.begins(manifest.lane, manifest.epoch.number);
         let (orders, order_queue) = unbounded_channel();
         let this = Arc::new(Self {
+            slots: manifest.slots(&env.store, manifest.epoch),
             env,
             lane: manifest.lane,
             epoch: manifest.epoch,
@@ -80,6 +83,10 @@ impl Running {
         this.spawn_on_loop(this.clone().watch());
         this.spawn(this.clone().watch_roots());
         this.spawn(this.clone().poll_inbox());
+        if this.env.store.reaches_elsewhere() {
+            this.spawn(this.clone().follow_log_setting());
+            this.spawn(this.clone().watch_log_buckets());
+        }
         (this, order_queue)
     }
 

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use fencepost_core::{Error, Head, Result, Shard, Tenure, VolumeCommit, VolumeName};
 use fencepost_history::{History, Reach, ShardHistory};
 use fencepost_log::Taken;
-use fencepost_sequencer::{CLOCK_RATIO_MAX, LEASE, Sequencer};
+use fencepost_sequencer::Sequencer;
+use fencepost_wire::lease::LEASE_WAIT;
 use futures::future::{join_all, try_join};
 
 use super::{Retention, Running, compactor::Compactor, doubts::close_if_in_doubt};
@@ -136,8 +137,7 @@ pub async fn start(
     }
     let inherited = Vec::from_iter(inherited);
     close_if_in_doubt(&mut sequencer, &inherited, &manifest);
-    let speaks_at =
-        leases_began_before.map_or(Duration::ZERO, |at| at + LEASE.mul_f64(CLOCK_RATIO_MAX));
+    let speaks_at = leases_began_before.map_or(Duration::ZERO, |at| at + LEASE_WAIT);
     let handed_over = leases_began_before.is_none();
     tracing::info!(%lane, epoch = epoch.number, recovered, handed_over, "took the lane");
     let (running, orders) = Running::start(env, &manifest, sequencer, speaks_at);

@@ -4,6 +4,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_bucket::{RequestCounts, RequestKind, Store};
 use fencepost_core::Error;
+use fencepost_log::SlotStore;
 use fencepost_sequencer::{LinkId, flow::TICK};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,23 +34,23 @@ struct Stall {
     /// When the lane last knew itself unfenced, and for how many ticks that has not changed.
     proof: Option<Duration>,
     ticks: u32,
-    /// The store's counts as the stall began.
-    before: RequestCounts,
+    /// The puts that had been sent and answered as the stall began.
+    before: (u64, u64),
 }
 
 impl Stall {
     /// Counts one tick, and says whether the lane should go to another node.
-    fn tick(&mut self, proof: Option<Duration>, slack: Duration, store: &Store) -> bool {
+    fn tick(&mut self, proof: Option<Duration>, slack: Duration, slots: &SlotStore) -> bool {
         self.ticks = if mem::replace(&mut self.proof, proof) == proof { self.ticks + 1 } else { 0 };
-        let counts = store.counts();
+        let add = |sum: (u64, u64), it: RequestCounts| (sum.0 + it.puts, sum.1 + it.puts_answered);
+        let (puts, answered) = slots.stores().map(Store::counts).fold((0, 0), add);
         if self.ticks <= SETTLING_TICKS {
-            self.before = counts;
+            self.before = (puts, answered);
         }
-        let answers_most_puts =
-            (counts.puts_answered - self.before.puts_answered) * 2 > counts.puts - self.before.puts;
-        let is_excused = answers_most_puts || store.is_throttled();
+        let answers_most_puts = (answered - self.before.1) * 2 > puts - self.before.0;
+        let is_excused = answers_most_puts || slots.stores().any(Store::is_throttled);
         // A quiet lane puts too seldom to learn that the store has become slow, but it keeps reading.
-        let usual = store.usual_time(RequestKind::Put).max(store.usual_time(RequestKind::Get));
+        let usual = slots.usual_time(RequestKind::Put).max(slots.usual_time(RequestKind::Get));
         let least = TICK * if is_excused { STALL_TICKS_EXCUSED } else { STALL_TICKS };
         TICK * self.ticks >= least.max(usual * STALL_REQUESTS) + slack
     }
@@ -94,7 +95,7 @@ impl Running {
                 tracing::warn!(lane = %self.lane, "the lane is offered more than it can carry, and rations; look at this node's link and processor, and set `fencepost lanes --hub-bandwidth` if links are thin");
             }
             if self.is_congested() {
-                self.env.store.note_full_link();
+                self.slots.stores().chain([&self.env.store]).for_each(Store::note_full_link);
             }
             // A full link would be as full at a successor, which would also have to read the log.
             // Receipts cannot show one that lets nothing through, but the standby's silence does.
@@ -102,7 +103,7 @@ impl Running {
                 stall.ticks = 0;
             }
             let slack = self.env.detector.slack_of(self.lane);
-            if stall.tick(proof, slack, &self.env.store) && !self.is_congested() {
+            if stall.tick(proof, slack, &self.slots) && !self.is_congested() {
                 return self.end(Departure::Stalled);
             }
             misplaced = if better_home.is_some() { misplaced + 1 } else { 0 };

@@ -6,11 +6,11 @@
 
 use std::{pin::pin, time::Duration};
 
-use fencepost_bucket::{Identity, RequestKind};
+use fencepost_bucket::{Identity, RequestKind, Store};
 use fencepost_core::{Error, Lane, Result, limits::REQUEST_TIME_MAX};
 use fencepost_log::{Epoch, Manifest, Watermark};
 use fencepost_service::OTHER_PROTOCOL;
-use futures::future::{join, join3};
+use futures::future::{join, join3, try_join_all};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -354,13 +354,16 @@ impl Search<'_> {
     async fn lives(&self, manifest: &Manifest, time: Duration) -> Result<bool> {
         let first = if manifest.floor.epoch == manifest.epoch { manifest.floor.slot } else { 0 };
         let key = |slot| manifest.epoch.slot(slot).key(manifest.lane);
-        let (end, ()) = join(end_of_run(&self.env.store, first, key), sleep(time)).await;
+        let end = |store: Store| async move { Ok((end_of_run(&store, first, key).await?, store)) };
+        let slots = manifest.slots(&self.env.store, manifest.epoch);
+        let (ends, ()) = join(slots.ask(manifest.lane, end), sleep(time)).await;
         let is_claimed = {
             let known = self.inquiry.lock();
             let is_coming =
                 known.takers().next().is_some() && known.since.elapsed() < self.lead + CLAIMED_LEAD;
             is_coming || known.hearers().next().is_some()
         };
-        Ok(is_claimed || exists(&self.env.store, &key(end?)).await?)
+        let has_grown = |(end, store)| async move { exists(&store, &key(end)).await };
+        Ok(is_claimed || try_join_all(ends?.into_iter().map(has_grown)).await?.contains(&true))
     }
 }

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod audit;
+mod majority;
 
 use std::{fmt::Debug, ops::RangeInclusive, sync::Arc};
 

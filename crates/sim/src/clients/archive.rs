@@ -2,7 +2,7 @@
 
 use fencepost_check::Verdict;
 use fencepost_consumers::Consumers;
-use fencepost_core::{Error, Lsn, VolumeName};
+use fencepost_core::{Error, Head, Lsn, VolumeName};
 use fencepost_service::Service;
 use futures::future::join_all;
 
@@ -13,6 +13,12 @@ use crate::world::{dice, trace};
 impl Clients {
     fn archived(&self, volume: &VolumeName) -> Lsn {
         Lsn(self.with(volume, |volume| volume.archive.len() as u64))
+    }
+
+    /// A volume's state at an LSN, if the history has been read that far.
+    pub(crate) fn archived_head(&self, volume: &VolumeName, lsn: Lsn) -> Option<Head> {
+        let index = lsn.0.checked_sub(1)? as usize;
+        self.with(volume, |volume| Some(volume.archive.get(index)?.commit.head))
     }
 
     /// Reads a volume's history on from where it was left. `Some` once it has reached a fresh head.

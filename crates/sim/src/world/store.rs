@@ -35,6 +35,8 @@ pub enum Kind {
 pub struct Request<'a> {
     /// Who sent it.
     pub node: usize,
+    /// The number of the log bucket that it goes to, unless it goes to the main bucket.
+    pub log: Option<usize>,
     /// What it does.
     pub kind: Kind,
     /// Its key, its folder, or its keys with spaces between them.
@@ -115,7 +117,6 @@ type Rule = Box<dyn FnMut(Request<'_>) -> Option<Fate> + Send>;
 #[derive(Default)]
 struct State {
     weather: Weather,
-    rules: Vec<(CancellationToken, Rule)>,
     ignores_conditions: bool,
     servers: Option<Servers>,
 }
@@ -125,13 +126,30 @@ struct State {
 pub struct SimStore {
     objects: Arc<MemoryBucket>,
     state: Arc<Mutex<State>>,
+    /// The main bucket shares them with its log buckets.
+    rules: Arc<Mutex<Vec<(CancellationToken, Rule)>>>,
     interfaces: Interfaces,
+    log: Option<usize>,
 }
 
 impl SimStore {
     /// An empty store, to which requests go out through their nodes' interfaces.
     pub fn behind(interfaces: Interfaces) -> Self {
         Self { interfaces, ..Self::default() }
+    }
+
+    /// An empty log bucket with this number. It has its own weather, and the rules of this store.
+    pub fn log_bucket(&self, number: usize) -> Self {
+        Self {
+            rules: self.rules.clone(),
+            log: Some(number),
+            ..Self::behind(self.interfaces.clone())
+        }
+    }
+
+    /// Removes every object at once.
+    pub fn wipe(&self) {
+        at_once(self.objects.delete(&self.keys("")));
     }
 
     /// The store as one process reaches it.
@@ -155,7 +173,7 @@ impl SimStore {
         rule: impl FnMut(Request<'_>) -> Option<Fate> + Send + 'static,
     ) -> CancellationToken {
         let lifted = CancellationToken::new();
-        self.state.lock().rules.push((lifted.clone(), Box::new(rule)));
+        self.rules.lock().push((lifted.clone(), Box::new(rule)));
         lifted
     }
 
@@ -186,7 +204,7 @@ impl SimStore {
     }
 
     fn fate(&self, request: Request<'_>) -> (Duration, Option<Fate>) {
-        let State { weather, rules, .. } = &mut *self.state.lock();
+        let (State { weather, .. }, mut rules) = (&*self.state.lock(), self.rules.lock());
         rules.retain(|(lifted, _)| !lifted.is_cancelled());
         let ruled = rules.iter_mut().find_map(|(_, rule)| rule(request));
         let drawn = || dice::chance(weather.mishap_rate).then(|| dice::pick(&weather.mishaps)());
@@ -215,13 +233,14 @@ impl Reach {
         if !self.process.is_alive() {
             return pending().await;
         }
-        let node = self.process.node;
-        let (round_trip, fate) = self.store.fate(Request { node, kind, key, body });
+        let (node, log) = (self.process.node, self.store.log);
+        let (round_trip, fate) = self.store.fate(Request { node, log, kind, key, body });
         trace::count(if kind == Kind::Get { "store: read" } else { "store: write" });
         let folder =
             if key.starts_with("shards/") { "store: segment byte" } else { "store: log byte" };
         trace::add(folder, body.len() as u64);
-        trace::tell(format_args!("sends {kind:?} {key} {}B {fate:?}", body.len()));
+        let place = log.map_or(String::new(), |log| format!("log-{log}:"));
+        trace::tell(format_args!("sends {kind:?} {place}{key} {}B {fate:?}", body.len()));
         self.process.processor.spend(Cost::request(body.len()));
         let arrives = !matches!(fate, Some(Fate::Lost));
         let servers = self.store.state.lock().servers.clone().filter(|_| arrives);
@@ -229,7 +248,7 @@ impl Reach {
         let (store, key) = (self.store.clone(), key.to_owned());
         let land = move || {
             let (result, word) = effect(&store);
-            trace::tell(format_args!("store: n{node}'s {kind:?} {key}: {word}"));
+            trace::tell(format_args!("store: n{node}'s {kind:?} {place}{key}: {word}"));
             result
         };
         let (reply, answer) = oneshot::channel();

@@ -142,6 +142,18 @@ fn a_stopping_node_hands_over_to_its_standby_although_another_offer_is_open() {
     });
 }
 
+#[test]
+fn a_probe_that_finds_the_lanes_own_fence_is_no_sign_of_a_successor() {
+    script(three_nodes, async |clients| {
+        let (cluster, (old, _)) = (&clients.cluster, open_shop(&clients).await);
+        let own_fence = move |request: Request<'_>| request.node == old && puts_a_fence(request);
+        let late = Trap::new(cluster, own_fence, |_, _| Some(Fate::ReplyLate(ms(400))));
+        cluster.stop(old).await;
+        assert!(!late.keys().is_empty());
+        assert_eq!(trace::counted("left the lane: handed over"), 1);
+    });
+}
+
 /// The hubs of two lanes die, and their heirs' fences hang. Gives the time until the first lane's
 /// heir goes for the second too, if it loses the race for the first after `loses_after`.
 fn time_until_the_other_heir_steps_in(loses_after: Option<Duration>) -> Duration {

@@ -17,6 +17,7 @@ mod frozen;
 mod inbox;
 mod lanes;
 mod listings;
+mod log_buckets;
 mod outages;
 mod outcomes;
 mod overlap;

@@ -1,6 +1,6 @@
 //! Runs drawn from seeds.
 
-use fencepost_sim::{FIRST_SEED_WITH_FORKS, run_seed, sweep};
+use fencepost_sim::{FIRST_SEED_WITH_FORKS, FIRST_SEED_WITH_LOG_BUCKETS, run_seed, sweep};
 
 const SEEDS: u64 = 1500;
 
@@ -47,6 +47,19 @@ fn two_hundred_seeds_with_forks_break_no_promise() {
     assert_sound(FIRST_SEED_WITH_FORKS, 200, &depths);
 }
 
+#[test]
+fn three_hundred_seeds_with_log_buckets_break_no_promise() {
+    let depths = [
+        "survey: ok",
+        "left the lane: handed over",
+        "left the lane: another node fenced it",
+        "a log bucket has lost its objects, and joins again in the next epoch",
+        "fault: Log(Split)",
+        "fault: Log(Switch)",
+    ];
+    assert_sound(FIRST_SEED_WITH_LOG_BUCKETS, 300, &depths);
+}
+
 fn assert_sound(first: u64, count: u64, depths: &[&str]) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
     let sweep = sweep(first..first + count, threads, 10);
@@ -60,7 +73,7 @@ fn assert_sound(first: u64, count: u64, depths: &[&str]) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..40 {
+    for seed in (0..40).chain((FIRST_SEED_WITH_LOG_BUCKETS..).take(10)) {
         let (first, second) = (run_seed(seed, true), run_seed(seed, true));
         let mut lines = first.story.lines().zip(second.story.lines());
         assert_eq!(lines.find(|(first, second)| first != second), None, "seed {seed}");

@@ -1,0 +1,107 @@
+//! The objects by which a log bucket shows whose it is, and that it has not been wiped.
+//!
+//! A bucket dates each object itself, and a tool that copies one gets a new date. So a random number
+//! and its object's date together tell a bucket from a later life of it, and from any copy. The main
+//! bucket has such an object too, since a copy of a cluster must keep away from the original's log.
+
+use fencepost_bucket::{Identity, Store, envelope::Stored};
+use fencepost_core::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{LogBucket, LogIdentity};
+
+/// A log bucket's object has the key of a cluster's identity, so that no node takes it for a free
+/// prefix. That also sorts before all slots, so a tool that deletes in order deletes it first.
+const LOG_KEY: &str = Identity::KEY;
+const OWNER_KEY: &str = "log-owner";
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    nonce: u64,
+    /// In a log bucket, the main bucket's identity.
+    owner: Option<LogIdentity>,
+}
+
+impl Stored for Label {
+    const KIND: [u8; 4] = *b"FPLB";
+}
+
+/// What a bucket has under a key.
+enum Found {
+    Nothing,
+    Label { identity: LogIdentity, owner: Option<LogIdentity> },
+    SomethingElse,
+}
+
+impl Found {
+    async fn read(store: &Store, key: &str) -> Result<Self> {
+        let Some(object) = store.get(key).await? else { return Ok(Self::Nothing) };
+        Ok(match Label::open(key, &object.bytes) {
+            Ok(Label { nonce, owner }) => {
+                Self::Label { identity: LogIdentity { nonce, stored_at: object.modified.0 }, owner }
+            }
+            Err(Error::Damaged { .. }) => Self::SomethingElse,
+            Err(error) => return Err(error),
+        })
+    }
+
+    /// The same, after a new label has been put in the place of nothing.
+    async fn establish(store: &Store, key: &str, owner: Option<LogIdentity>) -> Result<Self> {
+        match Self::read(store, key).await? {
+            Self::Nothing => {
+                store.create(key, Label { nonce: store.host().random(), owner }.seal()).await?;
+                Self::read(store, key).await
+            }
+            found => Ok(found),
+        }
+    }
+
+    fn identity(self) -> Option<LogIdentity> {
+        match self {
+            Self::Label { identity, .. } => Some(identity),
+            Self::Nothing | Self::SomethingElse => None,
+        }
+    }
+}
+
+/// The identity that a log bucket shows now.
+pub(crate) async fn read_identity(log: &Store) -> Result<Option<LogIdentity>> {
+    Found::read(log, LOG_KEY).await.map(Found::identity)
+}
+
+/// That of the main bucket, if it has ever had log buckets.
+pub(crate) async fn read_owner(main: &Store) -> Result<Option<LogIdentity>> {
+    Found::read(main, OWNER_KEY).await.map(Found::identity)
+}
+
+/// The same, but it gives the main bucket one if it has none.
+pub(crate) async fn establish_owner(main: &Store) -> Result<LogIdentity> {
+    let owner = Found::establish(main, OWNER_KEY, None).await?.identity();
+    owner.ok_or_else(|| Error::damaged(OWNER_KEY, "it cannot be read"))
+}
+
+impl LogBucket {
+    /// The log bucket that is at a location now. One without an identity is given a new one.
+    pub async fn establish(main: &Store, location: &str) -> Result<Self> {
+        let (log, own) = (main.elsewhere(location)?, Some(establish_owner(main).await?));
+        match Found::establish(&log, LOG_KEY, own).await? {
+            Found::Label { identity, owner } if owner == own => {
+                Ok(Self { location: location.into(), identity })
+            }
+            Found::Label { .. } => Err(Error::Invalid(format!(
+                "{location} is a log bucket of another cluster; choose a new prefix"
+            ))),
+            Found::SomethingElse => Err(Error::Invalid(format!(
+                "{location} is a cluster's main bucket; choose a new prefix"
+            ))),
+            Found::Nothing => {
+                Err(Error::Unavailable(format!("{location} lost an object just written")))
+            }
+        }
+    }
+
+    /// Whether the bucket still has this identity.
+    pub async fn is_whole(&self, main: &Store) -> Result<bool> {
+        Ok(read_identity(&main.elsewhere(&self.location)?).await? == Some(self.identity))
+    }
+}

@@ -1,0 +1,345 @@
+//! Sends requests to the buckets that hold an epoch's slots, and waits for a majority.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+
+use fencepost_bucket::{Listed, Race, RequestKind, Store, envelope::Stored};
+use fencepost_core::{Error, Lane, Result};
+use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::{LogBucket, Position, Slot, identity::read_identity, majority::majority};
+
+/// A request to the last bucket goes on for so long after a majority has answered.
+const STRAGGLER_TIME: Duration = Duration::from_secs(2);
+
+/// The buckets that hold one epoch's slots: the main bucket alone, or its log buckets.
+#[derive(Clone)]
+pub struct SlotStore {
+    main: Store,
+    members: Arc<[Member]>,
+}
+
+/// One of those buckets.
+#[derive(Clone)]
+pub(crate) struct Member {
+    /// It is an error if this process has no access.
+    store: Result<Store>,
+    /// The main bucket has none. Its loss is outside the assumptions, and is noticed elsewhere.
+    check: Option<Arc<IdentityCheck>>,
+}
+
+struct IdentityCheck {
+    bucket: LogBucket,
+    /// Numbers those who ask.
+    asked: AtomicU64,
+    /// How many had asked when the last read began that found the identity.
+    confirmed: Mutex<u64>,
+    is_wiped: AtomicBool,
+}
+
+/// What a sequencer knows of a request while it is under way.
+pub trait Sender: Clone + Send + Sync + 'static {
+    /// Whether a request that is late, or has failed, should be sent again.
+    fn is_wanted(&self) -> bool;
+    /// Whether the sequencer holds its lease now. If so, an answer needs no look at the identity.
+    fn is_leased(&self) -> bool;
+}
+
+/// For a sender that has no lease, and wants each request to its end.
+#[derive(Clone, Copy)]
+pub struct Unleased;
+
+impl Sender for Unleased {
+    fn is_wanted(&self) -> bool {
+        true
+    }
+
+    fn is_leased(&self) -> bool {
+        false
+    }
+}
+
+impl Member {
+    /// Its store, unless that is known to be of no use.
+    pub fn store(&self) -> Result<&Store> {
+        match &self.check {
+            Some(check) if check.is_wiped.load(Relaxed) => {
+                Err(Error::Unavailable("it has lost its objects".into()))
+            }
+            _ => self.store.as_ref().map_err(Error::clone),
+        }
+    }
+
+    /// Makes a request, and gives its answer only if the bucket has its identity afterwards.
+    pub async fn ask<T, F>(&self, request: impl FnOnce(Store) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let answer = request(self.store()?.clone()).await?;
+        self.confirm().await.map(|()| answer)
+    }
+
+    /// Succeeds if a read that began after this call has found the identity. Callers share reads.
+    pub async fn confirm(&self) -> Result<()> {
+        let Some(check) = &self.check else { return Ok(()) };
+        let number = check.asked.fetch_add(1, Relaxed);
+        let mut confirmed = check.confirmed.lock().await;
+        if *confirmed <= number {
+            let asked = check.asked.load(Relaxed);
+            if read_identity(self.store()?).await? != Some(check.bucket.identity) {
+                check.is_wiped.store(true, Relaxed);
+                return self.store().map(drop);
+            }
+            *confirmed = asked;
+        }
+        Ok(())
+    }
+
+    fn is_wiped(&self) -> bool {
+        self.check.as_ref().is_some_and(|check| check.is_wiped.load(Relaxed))
+    }
+}
+
+impl SlotStore {
+    /// These log buckets, or with none the main bucket. It sends no request.
+    pub fn new(main: &Store, buckets: &[LogBucket]) -> Self {
+        let member = |bucket: &LogBucket| {
+            let (asked, confirmed, is_wiped) = Default::default();
+            let check = IdentityCheck { bucket: bucket.clone(), asked, confirmed, is_wiped };
+            Member { store: main.elsewhere(&bucket.location), check: Some(Arc::new(check)) }
+        };
+        let members = match buckets {
+            [] => [Member { store: Ok(main.clone()), check: None }].into(),
+            _ => buckets.iter().map(member).collect(),
+        };
+        Self { main: main.clone(), members }
+    }
+
+    /// Whether the slots lie in the main bucket.
+    pub fn is_main(&self) -> bool {
+        self.members[0].check.is_none()
+    }
+
+    /// The log buckets, of which there are none for the main bucket.
+    pub fn buckets(&self) -> impl Iterator<Item = &LogBucket> {
+        self.members.iter().filter_map(|member| Some(&member.check.as_ref()?.bucket))
+    }
+
+    /// The stores that this process can reach, whatever their identities.
+    pub fn stores(&self) -> impl Iterator<Item = &Store> {
+        self.members.iter().filter_map(|member| member.store.as_ref().ok())
+    }
+
+    /// The time within which a majority finishes nearly all small requests of a kind.
+    pub fn usual_time(&self, kind: RequestKind) -> Duration {
+        let times = || self.stores().map(|store| store.usual_time(kind));
+        let is_enough =
+            |time: &Duration| times().filter(|it| it <= time).count() >= self.majority();
+        times().filter(is_enough).min().unwrap_or_else(|| self.main.usual_time(kind))
+    }
+
+    /// Creates a slot in each bucket. It is true once a majority holds it, and false once any
+    /// bucket has something else there.
+    pub async fn create(&self, slot: &Slot, lane: Lane, sender: impl Sender) -> Result<bool> {
+        let (key, bytes) = (slot.position.key(lane), slot.seal());
+        let create = move |store: Store| {
+            let (key, bytes) = (key.clone(), bytes.clone());
+            async move { Ok(matches!(store.create(&key, bytes).await?, Race::Won(_))) }
+        };
+        let mut puts = self.send(&sender, create);
+        let is_stored = self.agree(lane, &mut puts).await;
+        // The third copy is what lets readers and successors do without any one bucket.
+        if is_stored == Ok(true) && !puts.is_empty() {
+            self.main.host().detach(timeout(STRAGGLER_TIME, puts.count()).map(drop));
+        }
+        is_stored
+    }
+
+    /// It is true once a majority lacks a slot, and false once any bucket has it.
+    pub async fn lacks(&self, at: Position, lane: Lane, sender: impl Sender) -> Result<bool> {
+        let lacks = |store: Store| async move { Ok(store.get(&at.key(lane)).await?.is_none()) };
+        self.agree(lane, &mut self.send(&sender, lacks)).await
+    }
+
+    /// Makes a request of each bucket, and gives the answers of a majority.
+    pub async fn ask<T, F>(&self, lane: Lane, request: impl Fn(Store) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let answers = self.ask_each(lane, Duration::ZERO, |_, store| request(store)).await?;
+        Ok(answers.into_iter().map(|(_, answer)| answer).collect())
+    }
+
+    /// The same with each bucket's number. The others get the time of `linger` to answer too.
+    pub(crate) async fn ask_each<T, F>(
+        &self,
+        lane: Lane,
+        linger: Duration,
+        request: impl Fn(usize, Store) -> F,
+    ) -> Result<Vec<(usize, T)>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (mut asked, request) = (FuturesUnordered::new(), &request);
+        for (number, member) in self.members.iter().enumerate() {
+            asked.push(member.ask(move |store| request(number, store)).map(move |it| (number, it)));
+        }
+        let (mut answers, mut failures) = (Vec::new(), Failures::new(self, lane));
+        while answers.len() < self.majority() {
+            match asked.next().await.expect("too many failures end the wait") {
+                (number, Ok(answer)) => answers.push((number, answer)),
+                (number, Err(error)) => failures.note(number, error)?,
+            }
+        }
+        if !linger.is_zero() && !asked.is_empty() {
+            let rest = async {
+                while let Some((number, answer)) = asked.next().await {
+                    answers.extend(answer.ok().map(|answer| (number, answer)));
+                }
+            };
+            drop(timeout(linger, rest).await);
+        }
+        Ok(answers)
+    }
+
+    /// What a majority has in a lane's folder, each listing with its store.
+    pub(crate) async fn list(&self, lane: Lane) -> Result<Vec<(Store, Vec<Listed>)>> {
+        let list = |store: Store| async move {
+            let listed = store.list_soon(&format!("lanes/{lane}/")).await?;
+            Ok((store, listed))
+        };
+        self.ask(lane, list).await
+    }
+
+    /// Sees that these buckets have their identities now.
+    pub(crate) async fn confirm(&self, lane: Lane, numbers: &[usize]) -> Result<()> {
+        assert!(numbers.len() >= self.majority(), "only a majority is worth confirming");
+        let confirm = async |&number: &usize| {
+            let confirmed = self.members[number].confirm().await;
+            confirmed.map_err(|error| self.blame(lane, &[(number, error)]))
+        };
+        try_join_all(numbers.iter().map(confirm)).await.map(drop)
+    }
+
+    /// Reads the identities for ever, each at its own pace, and calls `is_wiped` for a bucket after
+    /// each look at which it lacks its own.
+    pub async fn watch<F: Future<Output = ()>>(
+        &self,
+        gap: Duration,
+        is_wiped: impl Fn(LogBucket) -> F,
+    ) {
+        let is_wiped = &is_wiped;
+        let watch = |member: Member| async move {
+            let Some(check) = &member.check else { return };
+            loop {
+                tokio::time::sleep(gap).await;
+                if member.confirm().await.is_err() && member.is_wiped() {
+                    is_wiped(check.bucket.clone()).await;
+                }
+            }
+        };
+        join_all(self.members.iter().cloned().map(watch)).await;
+    }
+
+    /// Deletes objects from every bucket. What fails is tried again in the background.
+    pub async fn delete(&self, keys: &[String]) {
+        join_all(self.stores().map(|store| store.delete(keys))).await;
+    }
+
+    pub(crate) fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        majority(self.members.len())
+    }
+
+    /// Sends a sequencer's request, whose answer `true` is a sign that it is still in charge.
+    fn send<F, S, R>(
+        &self,
+        sender: &S,
+        request: R,
+    ) -> FuturesUnordered<impl Future<Output = (usize, Result<bool>)> + Send + use<F, S, R>>
+    where
+        F: Future<Output = Result<bool>> + Send + 'static,
+        S: Sender,
+        R: Fn(Store) -> F,
+    {
+        let send = |(number, member): (usize, &Member)| {
+            let (member, sender, asker) = (member.clone(), sender.clone(), sender.clone());
+            let store =
+                member.store().map(|store| store.repeating_while(move || asker.is_wanted()));
+            let request = store.map(&request);
+            let answer = async move {
+                let is_in_charge = request?.await?;
+                if is_in_charge && member.check.is_some() && !sender.is_leased() {
+                    member.confirm().await?;
+                }
+                Ok(is_in_charge)
+            };
+            answer.map(move |answer| (number, answer))
+        };
+        self.members.iter().enumerate().map(send).collect()
+    }
+
+    /// It is true once a majority has said so, and false once any bucket has not.
+    async fn agree(
+        &self,
+        lane: Lane,
+        answers: &mut FuturesUnordered<impl Future<Output = (usize, Result<bool>)>>,
+    ) -> Result<bool> {
+        let (mut agreed, mut failures) = (0, Failures::new(self, lane));
+        while agreed < self.majority() {
+            match answers.next().await.expect("too many failures end the wait") {
+                (_, Ok(true)) => agreed += 1,
+                (_, Ok(false)) => return Ok(false),
+                (number, Err(error)) => failures.note(number, error)?,
+            }
+        }
+        Ok(true)
+    }
+
+    /// The error of a request that these buckets have failed.
+    fn blame(&self, lane: Lane, failures: &[(usize, Error)]) -> Error {
+        let is_damage = |(_, error): &&(usize, Error)| matches!(error, Error::Damaged { .. });
+        if let Some((_, error)) = failures.iter().find(|it| self.is_main() || is_damage(it)) {
+            return error.clone();
+        }
+        let buckets = Vec::from_iter(self.buckets());
+        let cause =
+            |(number, error): &(usize, Error)| format!("{}: {error}", buckets[*number].location);
+        let causes = Vec::from_iter(failures.iter().map(cause)).join("; ");
+        if self.members.iter().filter(|member| !member.is_wiped()).count() < self.majority() {
+            let reason = format!("two of its log buckets may have lost commits ({causes})");
+            return Error::damaged(format!("lanes/{lane}/"), reason);
+        }
+        Error::Unavailable(format!("too few log buckets can be used ({causes})"))
+    }
+}
+
+/// The buckets that have failed one request.
+pub(crate) struct Failures<'a> {
+    slots: &'a SlotStore,
+    lane: Lane,
+    errors: Vec<(usize, Error)>,
+}
+
+impl<'a> Failures<'a> {
+    pub fn new(slots: &'a SlotStore, lane: Lane) -> Self {
+        Self { slots, lane, errors: Vec::new() }
+    }
+
+    /// Fails once the other buckets are no majority.
+    pub fn note(&mut self, number: usize, error: Error) -> Result<()> {
+        if self.errors.iter().all(|(failed, _)| *failed != number) {
+            self.errors.push((number, error));
+        }
+        match self.slots.members.len() - self.errors.len() >= self.slots.majority() {
+            true => Ok(()),
+            false => Err(self.slots.blame(self.lane, &self.errors)),
+        }
+    }
+}
