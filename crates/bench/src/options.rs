@@ -96,6 +96,9 @@ pub enum Scenario {
     Cut,
     /// It is told to stop.
     Stop,
+    /// Each of the --log-buckets fails in turn: it is frozen, slow, killed, and back but empty.
+    #[value(hide = true)]
+    LoseLog,
     /// A node that carries no lane restarts with its disk, --trials times.
     Restart,
     /// Subscribers that are --behind return at once to restarted, empty nodes.
@@ -125,6 +128,12 @@ pub(crate) struct OwnCluster {
     /// Makes all store requests 200 ms late, for 250 ms in every 5 s.
     #[arg(long, env = "FENCEPOST_BENCH_SPELLS", conflicts_with = "node", value_parser = BoolishValueParser::new())]
     pub spells: bool,
+    /// Starts three more stores, and puts the log on two of those three. --spells is then for one.
+    #[arg(long, env = "FENCEPOST_BENCH_LOG_BUCKETS", value_name = "3", value_parser = ["3"], conflicts_with = "node", hide = true)]
+    pub log_buckets: Option<String>,
+    /// The milliseconds that a request to one of those takes. [default: --latency]
+    #[arg(long, env = "FENCEPOST_BENCH_LOG_LATENCY", requires = "log_buckets", hide = true)]
+    pub log_latency: Option<Latency>,
     /// The store answers this share of requests with 503, such as 0.1.
     #[arg(long, env = "FENCEPOST_BENCH_THROTTLE", conflicts_with = "node", value_parser = between(0.0, 1.0))]
     pub throttle: Option<f64>,
@@ -155,7 +164,16 @@ pub(crate) struct OwnCluster {
 
 impl OwnCluster {
     pub fn delay(&self) -> Delay {
-        Delay { latency: self.latency, tail: self.tail, spells: self.spells }
+        Delay {
+            latency: self.latency,
+            tail: self.tail,
+            spells: self.spells && self.log_buckets.is_none(),
+        }
+    }
+
+    /// The time of a request to a log bucket, if there are any.
+    pub fn log_latency(&self) -> Option<Latency> {
+        self.log_buckets.as_ref().map(|_| self.log_latency.unwrap_or(self.latency))
     }
 }
 

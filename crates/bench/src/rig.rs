@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fencepost_client::Client;
-use fencepost_cluster::{Cluster, Control, Fault, FaultKind, Stats, StoreKind};
+use fencepost_cluster::{Cluster, Control, Delay, Fault, FaultKind, Stats, StoreKind};
 use fencepost_core::Shard;
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::Deserialize;
 
 use crate::http::Http;
-use crate::{Options, access::Access, options::cores};
+use crate::{Options, Scenario, access::Access, options::cores};
 
 /// How many other nodes a client falls back on.
 const SPARE_NODES: usize = 7;
@@ -90,6 +90,7 @@ impl Rig {
             store_processes: own.store_processes.into(),
             latency: own.latency,
             tail: own.tail,
+            log_latency: own.log_latency(),
             dir: own.dir.clone(),
             proxies: needs.proxies,
             node_args: own
@@ -106,6 +107,10 @@ impl Rig {
             cluster.spawn_node(if node < sequencers { &[] } else { &["--no-lanes"] })?;
         }
         cluster.wait_for_all().await?;
+        cluster.use_log_buckets().await?;
+        if let Some((log, latency)) = cluster.store().logs().first().zip(own.log_latency()) {
+            log.control().set_delay(Delay { spells: own.spells, ..latency.into() }).await?;
+        }
         cluster.control().set_delay(own.delay()).await?;
         let throttle = own.throttle.map(|share| Fault::new(FaultKind::SlowDown).share(share));
         cluster.control().set_faults(throttle.as_slice()).await?;
@@ -179,7 +184,13 @@ impl Rig {
     /// The store's counts, if it is a stand-in that the benchmark knows.
     pub async fn store_stats(&self) -> Result<Option<Stats>> {
         let Some(store) = &self.store else { return Ok(None) };
-        store.stats().await.map(Some).context("cannot read the store's counts")
+        let mut stats = store.stats().await.context("cannot read the store's counts")?;
+        // The log buckets are part of the bill. One that fails gives no counts, or starts them again.
+        let steady = self.cluster.iter().filter(|_| self.options.scenario != Scenario::LoseLog);
+        for log in steady.flat_map(|cluster| cluster.store().logs()) {
+            stats = stats.plus(&log.control().stats().await?);
+        }
+        Ok(Some(stats))
     }
 
     /// The store's counts, for a scenario that is about them.

@@ -92,7 +92,9 @@ impl Meter {
         if let Some(cluster) = cluster {
             groups
                 .push(("nodes", cluster.nodes().iter().map(|node| node.process().pid()).collect()));
-            groups.push(("store", cluster.store().processes().iter().map(Process::pid).collect()));
+            let stores = cluster.store().logs().iter().chain([cluster.store()]);
+            groups
+                .push(("store", stores.flat_map(|it| it.processes()).map(Process::pid).collect()));
         }
         if !self.tills.is_empty() {
             groups.push(("tills", self.tills.clone()));

@@ -37,6 +37,9 @@ pub struct Mark {
     /// The nonce of the last request that it has carried out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     confirmed: Option<u64>,
+    /// Why it cannot use the buckets of that request, if so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
 }
 
 /// Asks a node to forget all that the bucket no longer has of these volumes' shards.
@@ -44,6 +47,9 @@ pub struct Mark {
 struct Request {
     nonce: u64,
     volumes: Vec<VolumeName>,
+    /// It is also to try whether it can use the buckets at these locations.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    locations: Vec<String>,
 }
 
 impl Mark {
@@ -59,6 +65,7 @@ impl Mark {
             confirms_erasures: true,
             request: None,
             confirmed: None,
+            refusal: None,
         }
     }
 
@@ -96,10 +103,14 @@ impl Mark {
     ) -> Result<()> {
         let key = Self::key(id);
         let Some(found) = store.get(&key).await? else { return self.enter(store, id).await };
+        let mut refusal = None;
         let confirmed = match Self::parse(&found.bytes).map(|stored| stored.request) {
             Some(None) => return Ok(()),
-            Some(Some(Request { nonce, volumes })) => match forget(volumes).await {
-                Ok(()) => Some(nonce),
+            Some(Some(Request { nonce, volumes, locations })) => match forget(volumes).await {
+                Ok(()) => {
+                    refusal = try_access(store, &locations).await.err();
+                    Some(nonce)
+                }
                 // The request goes, so that it holds up no other erasure. Its command asks again.
                 Err(error) => {
                     tracing::warn!("cannot confirm an erasure yet: {error}");
@@ -108,7 +119,7 @@ impl Mark {
             },
             None => None,
         };
-        let answer = Self { confirmed, ..self.clone() }.to_bytes();
+        let answer = Self { confirmed, refusal, ..self.clone() }.to_bytes();
         store.put(&key, answer, Condition::Is(found.version)).await.map(drop)
     }
 
@@ -119,6 +130,18 @@ impl Mark {
     fn to_bytes(&self) -> Bytes {
         serde_json::to_vec(self).expect("a mark is plain JSON").into()
     }
+}
+
+/// Writes, reads and lists in each bucket, as a sequencer would.
+async fn try_access(store: &Store, locations: &[String]) -> Result<(), String> {
+    for location in locations {
+        let tried = async {
+            let other = store.elsewhere(location)?;
+            futures::try_join!(other.time(), other.list("probes/"))
+        };
+        tried.await.map_err(|error| format!("{location}: {error}"))?;
+    }
+    Ok(())
 }
 
 /// A mark as it was read from the bucket.
@@ -168,6 +191,8 @@ pub struct RollCall {
     request: Request,
     /// The keys of the marks that have no answer yet.
     open: Vec<String>,
+    /// The nodes that have answered that they lack access.
+    pub refusals: Vec<Mark>,
 }
 
 impl RollCall {
@@ -179,16 +204,27 @@ impl RollCall {
         // A node looks at a whole shard, so one name for each keeps the marks small.
         let by_shard = BTreeMap::from_iter(erased.into_iter().map(|it| (it.shard(), it.clone())));
         let volumes = by_shard.into_values().collect();
-        let request = Request { nonce: store.host().random(), volumes };
+        Self::of(store, volumes, Vec::new()).await
+    }
+
+    /// One that asks instead whether they can use the buckets at these locations.
+    pub async fn for_access(store: &Store, locations: Vec<String>) -> Result<Self> {
+        Self::of(store, Vec::new(), locations).await
+    }
+
+    async fn of(store: &Store, volumes: Vec<VolumeName>, locations: Vec<String>) -> Result<Self> {
+        let request = Request { nonce: store.host().random(), volumes, locations };
         let open = StoredMark::list(store).await?.into_iter().map(|mark| mark.key).collect();
-        Ok(Self { store: store.clone(), request, open })
+        Ok(Self { store: store.clone(), request, open, refusals: Vec::new() })
     }
 
     /// The nodes that have neither confirmed nor stopped. It asks those that are not busy with
     /// another request, so call it until none is left.
     pub async fn silent(&mut self) -> Result<Vec<StoredMark>> {
         let mut silent = StoredMark::read(&self.store, self.open.clone()).await?;
-        silent.retain(|mark| mark.node.confirmed != Some(self.request.nonce));
+        let answered =
+            silent.extract_if(.., |mark| mark.node.confirmed == Some(self.request.nonce));
+        self.refusals.extend(answered.map(|mark| mark.node).filter(|it| it.refusal.is_some()));
         self.open = silent.iter().map(|mark| mark.key.clone()).collect();
         let idle = silent.iter().filter(|mark| mark.node.request.is_none());
         let ask = async |mark: &StoredMark| {

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::process::isolated;
+use crate::process::{Process, isolated};
 use crate::{Control, Links, Node, Options, Store, port::Port};
 
 const PROBE_TIME_MAX: Duration = Duration::from_secs(5);
@@ -49,7 +49,21 @@ impl Cluster {
             cluster.spawn_node(&[])?;
         }
         cluster.wait_for_all().await?;
+        cluster.use_log_buckets().await?;
         Ok(cluster)
+    }
+
+    /// Puts the log on the store's log buckets, if it has any. A node must have started.
+    pub async fn use_log_buckets(&self) -> Result<()> {
+        if self.store.logs().is_empty() {
+            return Ok(());
+        }
+        let mut command = self.command();
+        command.args(["log-buckets", "--store", &self.store.url()]);
+        command.args(self.store.logs().iter().map(Store::url));
+        let process = Process::spawn(command, &self.dir.join("log-buckets.log"))?;
+        ensure!(process.wait(Duration::MAX).await?.success(), "{}", process.log());
+        Ok(())
     }
 
     /// Starts the store alone. [`Cluster::spawn_node`] adds the nodes.
@@ -142,7 +156,7 @@ impl Cluster {
     /// The `fencepost` binary with the store's `AWS_` variables, for `verify` and the like.
     pub fn command(&self) -> Command {
         let mut command = isolated(&self.options.binary);
-        command.envs(self.store.env("tool"));
+        command.envs(self.store.env("tool")).envs(self.store.log_env());
         command
     }
 
@@ -192,6 +206,11 @@ impl Cluster {
     /// Kills the stand-in if it runs, and starts it on the same address, with no faults.
     pub async fn restart_store(&mut self) -> Result<()> {
         self.store.restart(&self.http).await
+    }
+
+    /// The same for a log bucket's. One that is kept in memory comes back empty.
+    pub async fn restart_log(&mut self, index: usize) -> Result<()> {
+        self.store.log_mut(index).restart(&self.http).await
     }
 
     /// Tells every node to stop, and kills those that take too long. The store goes on.

@@ -33,7 +33,10 @@ impl Seat {
             command.args(["--advertise", &proxy.address.to_string()]);
         }
         command.args(&options.node_args).args(&self.args);
-        command.envs(store.env(&self.name)).envs(options.node_env.iter().cloned());
+        command
+            .envs(store.env(&self.name))
+            .envs(store.log_env())
+            .envs(options.node_env.iter().cloned());
         Process::spawn(command, &self.cache_dir.with_extension("log"))
     }
 }

@@ -31,6 +31,8 @@ pub struct Options {
     pub latency: Latency,
     /// Whether 1% of store requests take 200-800 ms more.
     pub tail: bool,
+    /// With this, three more stores are started as log buckets, whose requests take this time.
+    pub log_latency: Option<Latency>,
     /// Where objects, caches and logs go. Without it, a temporary directory, which is removed at
     /// the end unless the thread is panicking.
     pub dir: Option<PathBuf>,
@@ -54,6 +56,7 @@ impl Options {
             store_processes: 1,
             latency: Latency::default(),
             tail: false,
+            log_latency: None,
             dir: None,
             first_port: None,
             proxies: false,

@@ -1,7 +1,7 @@
 //! The cluster's object store.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result, ensure};
 use fencepost_bucket::S3Options;
@@ -11,6 +11,10 @@ use crate::process::{Process, isolated};
 use crate::{Options, StoreKind, port::Port};
 
 const BUCKET: &str = "fencepost";
+const LOG_BUCKETS: [&str; 3] = ["log-a", "log-b", "log-c"];
+/// Every process has this name at the log buckets.
+const LOG_CLIENT: &str = "log-client";
+const LOG_ACCESS_FILE: &str = "log-access.json";
 const REGION: &str = "us-east-1";
 const PREFIX: &str = "dev";
 const MINIO_KEY_ID: &str = "fencepost";
@@ -25,6 +29,9 @@ pub struct Store {
     processes: Vec<Process>,
     minio: Option<(Port, Process)>,
     control: Control,
+    bucket: String,
+    /// The main store's log buckets.
+    logs: Vec<Self>,
 }
 
 impl Store {
@@ -33,16 +40,39 @@ impl Store {
         dir: &Path,
         http: &reqwest::Client,
     ) -> Result<Self> {
+        let mut store = Self::start_one(options, BUCKET, dir, http).await?;
+        if let Some(latency) = options.log_latency {
+            let options = Options { latency, tail: false, ..options.clone() };
+            let mut access = BTreeMap::new();
+            for name in LOG_BUCKETS {
+                fs::create_dir_all(dir.join(name))?;
+                let log = Self::start_one(&options, name, &dir.join(name), http).await?;
+                access.insert(log.url(), BTreeMap::from(log.env(LOG_CLIENT)));
+                store.logs.push(log);
+            }
+            fs::write(dir.join(LOG_ACCESS_FILE), serde_json::to_vec_pretty(&access)?)?;
+        }
+        Ok(store)
+    }
+
+    async fn start_one(
+        options: &Options,
+        bucket: &str,
+        dir: &Path,
+        http: &reqwest::Client,
+    ) -> Result<Self> {
         ensure!(options.store_processes > 0, "a store needs at least one process");
         let ports = (0..options.store_processes).map(|_| Port::reserve(0));
         let ports = ports.collect::<Result<Vec<_>>>()?;
         let minio = match options.store {
-            StoreKind::Minio => Some(start_minio(dir, http).await?),
+            StoreKind::Minio => Some(start_minio(bucket, dir, http).await?),
             StoreKind::Memory | StoreKind::Disk => None,
         };
         let control = Control::new(&endpoints(&ports))?;
         let (options, processes) = (options.clone(), Vec::new());
-        let mut store = Self { options, dir: dir.into(), ports, processes, minio, control };
+        let (bucket, logs) = (bucket.into(), Vec::new());
+        let mut store =
+            Self { options, dir: dir.into(), ports, processes, minio, control, bucket, logs };
         store.restart(http).await?;
         Ok(store)
     }
@@ -69,7 +99,7 @@ impl Store {
 
     /// The value for `--store`.
     pub fn url(&self) -> String {
-        format!("s3://{BUCKET}/{PREFIX}")
+        format!("s3://{}/{PREFIX}", self.bucket)
     }
 
     /// The value for `AWS_ENDPOINT_URL`.
@@ -91,6 +121,21 @@ impl Store {
             ("AWS_ACCESS_KEY_ID", id),
             ("AWS_SECRET_ACCESS_KEY", secret),
         ]
+    }
+
+    /// The stores that can be its log buckets, if [`Options::log_latency`] is given.
+    pub fn logs(&self) -> &[Self] {
+        &self.logs
+    }
+
+    pub(crate) fn log_mut(&mut self, index: usize) -> &mut Self {
+        &mut self.logs[index]
+    }
+
+    /// The variable that gives a process access to those.
+    pub fn log_env(&self) -> Option<(&'static str, String)> {
+        let file = self.dir.join(LOG_ACCESS_FILE).display().to_string();
+        (!self.logs.is_empty()).then_some(("FENCEPOST_LOG_ACCESS", file))
     }
 
     /// How a client called `name` in this process reaches the bucket.
@@ -119,10 +164,10 @@ fn endpoints(ports: &[Port]) -> String {
     ports.iter().map(Port::url).collect::<Vec<_>>().join(",")
 }
 
-async fn start_minio(dir: &Path, http: &reqwest::Client) -> Result<(Port, Process)> {
+async fn start_minio(bucket: &str, dir: &Path, http: &reqwest::Client) -> Result<(Port, Process)> {
     let (port, data) = (Port::reserve(0)?, dir.join("minio"));
     // MinIO takes a folder in its data directory for a bucket.
-    fs::create_dir_all(data.join(BUCKET))?;
+    fs::create_dir_all(data.join(bucket))?;
     let mut command = isolated(std::env::var_os("FENCEPOST_MINIO").unwrap_or("minio".into()));
     command.args(["server", "--quiet", "--address", &port.address.to_string()]);
     command.arg("--certs-dir").arg(dir.join("minio-certs")).arg(data);

@@ -5,6 +5,7 @@ mod failover;
 mod history;
 mod idle;
 mod late;
+mod lose_log;
 mod overload;
 mod restart;
 mod stampede;
@@ -30,7 +31,7 @@ use failover::Failure;
 /// Runs the benchmark. Progress goes to standard error.
 pub async fn run(options: &Options) -> Result<Report> {
     let mut report = Report::default();
-    let name = options.scenario.to_possible_value().expect("no scenario is hidden");
+    let name = options.scenario.to_possible_value().expect("every scenario has a name");
     report.put("scenario", name.get_name());
     if options.has_stores() {
         crate::stores::extension(options)?;
@@ -60,6 +61,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::Freeze => failover::run(options, Failure::Freeze, &mut report).await?,
         Scenario::Cut => failover::run(options, Failure::Cut, &mut report).await?,
         Scenario::Stop => failover::run(options, Failure::Stop, &mut report).await?,
+        Scenario::LoseLog => lose_log::run(options, &mut report).await?,
         Scenario::Stampede => stampede::run(options, &mut report).await?,
         Scenario::Idle => idle::run(options, &mut report).await?,
         Scenario::History => return history::run(options, &mut report).await.map(|()| report),

@@ -23,6 +23,9 @@ pub struct Args {
     /// Makes each request to the store take this many milliseconds, such as 20-80.
     #[arg(long, env = "FENCEPOST_LATENCY", default_value = "0")]
     latency: Latency,
+    /// Starts three more stores, and puts the log on two of those three.
+    #[arg(long, env = "FENCEPOST_DEV_LOG_BUCKETS", value_name = "3", value_parser = ["3"], hide = true)]
+    log_buckets: Option<String>,
 }
 
 #[tokio::main]
@@ -32,6 +35,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
         store: StoreKind::Disk,
         latency: args.latency,
+        log_latency: args.log_buckets.map(|_| Latency::default()),
         dir: args.dir,
         first_port: Some(args.port).filter(|port| *port != 0),
         ..Options::new(std::env::current_exe()?, args.nodes.into())
@@ -53,13 +57,17 @@ fn print_guide(cluster: &Cluster, kept: bool) {
     for process in store.processes() {
         _ = writeln!(stdout(), "store   {}  pid {}", store.endpoint(), process.pid());
     }
+    for log in store.logs() {
+        _ = writeln!(stdout(), "log     {}  pid {}", log.endpoint(), log.processes()[0].pid());
+    }
     for node in cluster.nodes() {
         _ = writeln!(stdout(), "{:7} {}  pid {}", node.name(), node.url(), node.process().pid());
     }
     let fate = if kept { "" } else { ", and are removed at exit (--dir keeps them)" };
     let urls = cluster.urls();
     let [first, second, third] = [0, 1, 2].map(|index| &urls[index % urls.len()]);
-    let env = store.env("guest").map(|(name, value)| format!("{name}={value}")).join(" ");
+    let env = store.env("guest").into_iter().chain(store.log_env());
+    let env = Vec::from_iter(env.map(|(name, value)| format!("{name}={value}"))).join(" ");
     _ = writeln!(
         stdout(),
         r#"

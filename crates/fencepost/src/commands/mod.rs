@@ -9,6 +9,8 @@ mod demo;
 mod dev;
 mod erase;
 mod lanes;
+mod log_access;
+mod log_buckets;
 mod migrate;
 mod node;
 mod output;
@@ -60,6 +62,11 @@ pub enum Command {
     Lanes(lanes::Args),
     /// Shows or sets the time zone of SQL's 'localtime' and 'utc', for all nodes.
     TimeZone(time_zone::Args),
+    /// Shows or sets the three buckets that hold the log, two of which acknowledge a commit.
+    // On fast buckets this cuts a commit's time to a fifth, and no single one of them can slow it. It
+    // stays hidden until it has had an independent check. See journal/log-buckets.md.
+    #[command(hide = true)]
+    LogBuckets(log_buckets::Args),
     /// Shows the cluster's lanes, load and lag.
     Status(status::Args),
     /// Runs SQL on a volume: a statement, a script, or a shell.
@@ -102,6 +109,7 @@ impl Command {
             Self::Erase(args) => erase::run(args),
             Self::Lanes(args) => lanes::run(args),
             Self::TimeZone(args) => time_zone::run(args),
+            Self::LogBuckets(args) => log_buckets::run(args),
             Self::Sql(args) => sql::run(args),
             Self::Migrate(args) => migrate::run(args),
             Self::Status(args) => status::run(args),

@@ -1,9 +1,12 @@
 //! The options of every command that opens the bucket itself.
 
+use std::path::PathBuf;
+
 use anyhow::Context;
 use fencepost_bucket::{Identity, S3Options, Store, SystemHost, open_bucket};
 
 use super::connect::{Refusal, fail};
+use super::log_access::{LogAccess, refuse_a_copy};
 
 #[derive(clap::Args)]
 pub struct StoreOptions {
@@ -15,6 +18,10 @@ pub struct StoreOptions {
     /// Without keys, ask the cloud's metadata service for this machine's role.
     #[arg(long, env = "FENCEPOST_ROLE_CREDENTIALS", value_parser = clap::builder::BoolishValueParser::new())]
     role_credentials: bool,
+
+    /// A file with the endpoints and keys of log buckets.
+    #[arg(long, env = "FENCEPOST_LOG_ACCESS", value_name = "FILE", hide = true)]
+    log_access: Option<PathBuf>,
 }
 
 impl StoreOptions {
@@ -31,7 +38,15 @@ impl StoreOptions {
         &self,
         host: std::sync::Arc<dyn fencepost_bucket::Host>,
     ) -> anyhow::Result<Store> {
-        Ok(Store::new(open_bucket(&self.s3())?, host))
+        let store = Store::new(open_bucket(&self.s3())?, host);
+        Ok(match self.log_access() {
+            Some(access) => store.reaching(move |location| open_bucket(&access.options(location)?)),
+            None => store,
+        })
+    }
+
+    pub fn log_access(&self) -> Option<LogAccess> {
+        Some(LogAccess { file: self.log_access.clone()?, role_credentials: self.role_credentials })
     }
 
     /// Opens the bucket of a backup.
@@ -63,6 +78,13 @@ impl StoreOptions {
 
     /// Refuses a prefix that no node has set up, as its name is probably mistyped.
     pub async fn open_existing(&self) -> anyhow::Result<(Store, Identity)> {
+        let (store, identity) = self.open_even_a_copy().await?;
+        refuse_a_copy(&store).await?;
+        Ok((store, identity))
+    }
+
+    /// The same, but it may be a copy that still names the original's log buckets.
+    pub async fn open_even_a_copy(&self) -> anyhow::Result<(Store, Identity)> {
         let store = self.open()?;
         let identity = Identity::find(&store).await?.with_context(|| {
             format!("no node has used {} yet; check the name, or start a node first", self.store)

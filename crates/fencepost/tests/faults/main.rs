@@ -7,6 +7,7 @@ mod attached_rows;
 mod cache_disk;
 mod clients;
 mod dev;
+mod log_buckets;
 mod mixed;
 mod network;
 mod nodes;

@@ -182,14 +182,15 @@ async fn join(
             probe_listing(store).await?;
             try_join(Identity::establish(store), Tokens::read(store)).await
         };
-        let (format, trial, size, settled, ()) = tokio::join!(
+        let (format, trial, size, log, settled, ()) = tokio::join!(
             check_format(store, &manifest),
             prove_conditions(store),
             probe_size(store),
+            super::log_access::check_node(store),
             settle,
             time_zone::refresh(store)
         );
-        let trial = size.and(trial);
+        let trial = size.and(trial).and(log);
         let errors = [format.as_ref().err(), trial.as_ref().err(), settled.as_ref().err()];
         // An error that waiting cannot cure counts before one that it can.
         let error = errors.into_iter().flatten().min_by_key(|error| error.is_transient()).cloned();

@@ -1,0 +1,160 @@
+//! The log lies on three buckets, which fail and change.
+
+use std::process::Output;
+
+use fencepost_cluster::{Cluster, Disk, Latency, Options, Store};
+
+use crate::rig::{Rig, options};
+use crate::waiting::eventually;
+
+fn with_log_buckets() -> Options {
+    Options { log_latency: Some(Latency::even(3, 8)), ..options() }
+}
+
+async fn start() -> Rig {
+    Rig::on(Cluster::start(with_log_buckets()).await.unwrap(), 3).await
+}
+
+/// Runs a command on the cluster's store, and gives its output as a result.
+async fn run(cluster: &Cluster, name: &str, args: &[&str]) -> Result<String, String> {
+    let mut command = cluster.command();
+    command
+        .env("FENCEPOST_STORE", cluster.store().url())
+        .env("FENCEPOST_NODE", cluster.node(0).url());
+    command.arg(name).args(args);
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap();
+    let Output { status, stdout, stderr } = output.unwrap();
+    let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+    if status.success() { Ok(text) } else { Err(text) }
+}
+
+fn urls(cluster: &Cluster) -> [String; 3] {
+    std::array::from_fn(|index| cluster.store().logs()[index].url())
+}
+
+async fn puts(store: &Store) -> u64 {
+    store.control().stats().await.unwrap().put_bytes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_call_fails_while_each_log_bucket_is_lost_in_turn() {
+    let mut rig = start().await;
+    let frozen = &rig.cluster.store().logs()[0].processes()[0];
+    frozen.pause();
+    rig.all_serve().await;
+    frozen.resume();
+    for index in [1, 2] {
+        rig.cluster.store().logs()[index].processes()[0].kill();
+        rig.all_serve().await;
+        let shown = run(&rig.cluster, "log-buckets", &[]).await.unwrap_err();
+        assert!(
+            shown.contains(&format!("{}  cannot be reached", urls(&rig.cluster)[index])),
+            "{shown}"
+        );
+        // It comes back empty. The next can be lost only once it has joined again.
+        rig.cluster.restart_log(index).await.unwrap();
+        let has_joined = async || {
+            run(&rig.cluster, "log-buckets", &[]).await.is_ok_and(|shown| !shown.contains("Lane"))
+        };
+        eventually("the bucket joins again", has_joined).await;
+    }
+    let (calls, _cluster) = rig.finish().await;
+    calls.assert_none_failed();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_is_taken_and_backed_up_without_one_of_its_log_buckets() {
+    let mut rig = start().await;
+    let victim = rig.sequencer().await;
+    rig.cluster.store().logs()[0].processes()[0].pause();
+    rig.cluster.kill(victim);
+    rig.serve(&rig.others(victim)).await;
+    run(&rig.cluster, "verify", &[]).await.unwrap();
+    let (backup, recovered) = ("s3://fencepost/backup", "s3://fencepost/recovered");
+    run(&rig.cluster, "backup", &["--to", backup]).await.unwrap();
+    run(&rig.cluster, "recover", &["--from", backup, "--store", recovered]).await.unwrap();
+    let shown = run(&rig.cluster, "log-buckets", &["--store", recovered]).await.unwrap();
+    assert_eq!(shown, "The log is in the main bucket.\n");
+
+    rig.cluster.store().logs()[0].processes()[0].resume();
+    let args = ["--store", recovered, &urls(&rig.cluster).join(",")];
+    let refusal = run(&rig.cluster, "log-buckets", &args).await.unwrap_err();
+    assert!(refusal.contains("a log bucket of another cluster"), "{refusal}");
+    rig.cluster.restart(victim, Disk::Old).await.unwrap();
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_call_fails_while_the_log_goes_back_to_the_main_bucket_and_out_again() {
+    let rig = start().await;
+    let (cluster, [a, b, c]) = (&rig.cluster, urls(&rig.cluster));
+    for (args, why) in [
+        (&[&*a, &b][..], "three log buckets, not 2"),
+        (&[&a, &b, &format!("{b}/")], "are one bucket"),
+        (&[&a, &b, "s3://other/dev"], "no entry for s3://other/dev"),
+        (&["--lost", &a], "is in use"),
+        (&["--salvage"], "may be running"),
+    ] {
+        let refusal = run(cluster, "log-buckets", args).await.unwrap_err();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    let shown = run(cluster, "log-buckets", &["--main"]).await.unwrap();
+    assert!(shown.starts_with("The log is in the main bucket.\n"), "{shown}");
+    let log = &cluster.store().logs()[0];
+    log.processes()[0].pause();
+    cluster.store().logs()[1].processes()[0].pause();
+    rig.all_serve().await;
+    cluster.store().logs().iter().for_each(|log| log.processes()[0].resume());
+
+    run(cluster, "log-buckets", &[&a, &b, &c]).await.unwrap();
+    let before = puts(log).await;
+    rig.all_serve().await;
+    assert!(puts(log).await > before);
+    let (calls, _cluster) = rig.finish().await;
+    calls.assert_none_failed();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_wiped_log_buckets_are_damage_until_the_third_is_salvaged() {
+    let mut cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    run(&cluster, "sql", &["shop", "CREATE TABLE sales(n); INSERT INTO sales VALUES (42)"])
+        .await
+        .unwrap();
+    // The third copy of a slot may still be on its way.
+    let is_everywhere = async || {
+        let [a, b, c] = cluster.store().logs() else { unreachable!() };
+        let objects = async |it: &Store| it.control().stats().await.unwrap().objects;
+        objects(c).await >= objects(a).await.max(objects(b).await)
+    };
+    eventually("the last bucket has every slot", is_everywhere).await;
+    cluster.kill_all();
+    for index in [0, 1] {
+        cluster.restart_log(index).await.unwrap();
+    }
+    let damage = run(&cluster, "verify", &[]).await.unwrap_err();
+    assert!(damage.contains("two of its log buckets may have lost commits"), "{damage}");
+
+    let gone = cluster.node(0).advertised().to_string();
+    run(&cluster, "log-buckets", &["--salvage", "--gone", &gone]).await.unwrap();
+    run(&cluster, "verify", &[]).await.unwrap();
+    cluster.restart(0, Disk::Empty).await.unwrap();
+    assert!(run(&cluster, "sql", &["shop", "SELECT n FROM sales"]).await.unwrap().contains("42"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_without_keys_keeps_the_log_where_it_is_and_cannot_start_once_it_has_moved() {
+    let mut cluster = Cluster::start_store(with_log_buckets()).await.unwrap();
+    cluster.spawn_node(&["--log-access", "/nowhere.json"]).unwrap();
+    cluster.wait_for_all().await.unwrap();
+    let refusal = cluster.use_log_buckets().await.unwrap_err().to_string();
+    assert!(refusal.contains("has no access") && refusal.contains("/nowhere.json"), "{refusal}");
+    assert_eq!(
+        run(&cluster, "log-buckets", &[]).await.unwrap(),
+        "The log is in the main bucket.\n"
+    );
+
+    cluster.stop_nodes().await;
+    cluster.use_log_buckets().await.unwrap();
+    let refusal = cluster.restart(0, Disk::Old).await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("/nowhere.json"), "{refusal:#}");
+}
