@@ -67,6 +67,12 @@ impl Pages {
             }));
             let (_, (_, first)) = &same[0];
             let loaded = self.env.history.load(&first.history, &wanted, priority).await;
+            // Another pass would walk a whole line of forks again, and so will whoever needs the page.
+            if let ([_], Err(damage)) = (reads, &loaded)
+                && is_damage_of_a_parent(damage)
+            {
+                return vec![Err(damage.clone())];
+            }
             for ((_, (older, _)), pages) in same.iter_mut().zip(loaded.unwrap_or_default()) {
                 *older = Some(pages);
             }
