@@ -1,12 +1,12 @@
 //! Sends requests to the buckets that hold an epoch's slots, and waits for a majority.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{sync::Arc, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Listed, Race, RequestKind, Store, envelope::Stored};
 use fencepost_core::{Error, Lane, Result};
-use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::FutureExt;
+use futures::future::{join_all, select_all, try_join_all};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -152,8 +152,8 @@ impl SlotStore {
         let mut puts = self.send(&sender, create);
         let is_stored = self.agree(lane, &mut puts).await;
         // The third copy is what lets readers and successors do without any one bucket.
-        if is_stored == Ok(true) && !puts.is_empty() {
-            self.main.host().detach(timeout(STRAGGLER_TIME, puts.count()).map(drop));
+        if is_stored == Ok(true) && !puts.0.is_empty() {
+            self.main.host().detach(timeout(STRAGGLER_TIME, join_all(puts.0)).map(drop));
         }
         is_stored
     }
@@ -183,9 +183,10 @@ impl SlotStore {
     where
         F: Future<Output = Result<T>>,
     {
-        let (mut asked, request) = (FuturesUnordered::new(), &request);
+        let (mut asked, request) = (Unanswered(Vec::new()), &request);
         for (number, member) in self.members.iter().enumerate() {
-            asked.push(member.ask(move |store| request(number, store)).map(move |it| (number, it)));
+            let answer = member.ask(move |store| request(number, store));
+            asked.0.push(Box::pin(answer.map(move |it| (number, it))));
         }
         let (mut answers, mut failures) = (Vec::new(), Failures::new(self, lane));
         while answers.len() < self.majority() {
@@ -194,7 +195,7 @@ impl SlotStore {
                 (number, Err(error)) => failures.note(number, error)?,
             }
         }
-        if !linger.is_zero() && !asked.is_empty() {
+        if !linger.is_zero() && !asked.0.is_empty() {
             let rest = async {
                 while let Some((number, answer)) = asked.next().await {
                     answers.extend(answer.ok().map(|answer| (number, answer)));
@@ -262,7 +263,7 @@ impl SlotStore {
         &self,
         sender: &S,
         request: R,
-    ) -> FuturesUnordered<impl Future<Output = (usize, Result<bool>)> + Send + use<F, S, R>>
+    ) -> Unanswered<impl Future<Output = (usize, Result<bool>)> + Send + use<F, S, R>>
     where
         F: Future<Output = Result<bool>> + Send + 'static,
         S: Sender,
@@ -280,16 +281,16 @@ impl SlotStore {
                 }
                 Ok(is_in_charge)
             };
-            answer.map(move |answer| (number, answer))
+            Box::pin(answer.map(move |answer| (number, answer)))
         };
-        self.members.iter().enumerate().map(send).collect()
+        Unanswered(self.members.iter().enumerate().map(send).collect())
     }
 
     /// It is true once a majority has said so, and false once any bucket has not.
     async fn agree(
         &self,
         lane: Lane,
-        answers: &mut FuturesUnordered<impl Future<Output = (usize, Result<bool>)>>,
+        answers: &mut Unanswered<impl Future<Output = (usize, Result<bool>)>>,
     ) -> Result<bool> {
         let (mut agreed, mut failures) = (0, Failures::new(self, lane));
         while agreed < self.majority() {
@@ -317,6 +318,19 @@ impl SlotStore {
             return Error::damaged(format!("lanes/{lane}/"), reason);
         }
         Error::Unavailable(format!("too few log buckets can be used ({causes})"))
+    }
+}
+
+/// One request to each of a few buckets. A `FuturesUnordered` would wake its task once more for each put.
+struct Unanswered<F>(Vec<Pin<Box<F>>>);
+
+impl<F: Future> Unanswered<F> {
+    /// The next answer. If this is cancelled, so are the requests.
+    async fn next(&mut self) -> Option<F::Output> {
+        let requests = Some(std::mem::take(&mut self.0)).filter(|it| !it.is_empty())?;
+        let (answer, _, rest) = select_all(requests).await;
+        self.0 = rest;
+        Some(answer)
     }
 }
 
