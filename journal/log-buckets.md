@@ -91,3 +91,7 @@ A bucket that loses some objects and keeps its identity is outside the assumptio
 A quiet lane doubled its gap between puts, even where that gap was the operator's least. So on a fast bucket it used half of its budget. Quietness now lengthens only the gap that follows from the put's time.
 Nothing changes on a bucket that takes 14 ms or more. On a faster one, a lane under steady load makes up to twice the puts.
 
+## The cost to one bucket
+
+The first draft waited for its majority with a `FuturesUnordered`, which wakes its task once more after each poll. That showed as a changed schedule in the simulator.
+Without it, five of eight seeds send the same requests at the same times as before, and the first differences in the other three are the times of slots' puts. A manifest of format 6 is one byte longer.
