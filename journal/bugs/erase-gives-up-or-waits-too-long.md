@@ -21,3 +21,10 @@ An independent test of erasing under faults, by a model, saw all three. None had
 - **Cause:** The first reads were tried four times. If merges overtook all four, each at another object, the last miss was reported as damage. That was seen once, in a build whose objects go ten times sooner.
 - **Fix:** As in `verify`, an object counts as missing only if a second read, from newer manifests, misses the same one. After 32 different misses the command waits and starts again.
 - **Test:** `a_read_that_merges_keep_overtaking_calls_nothing_damaged`.
+
+## Its advice could start the wait anew
+
+- **Found by:** an independent test of these fixes, by a model.
+- **How it showed:** After a time-out it said to run it again. On a shop that was selling, each run took the new head, dropped more history, and waited again. An address in `--gone` that no node had was taken in silence.
+- **Fix:** When it ends early it prints the command with the LSN that it chose. It tells of such an address, but goes on, since a command that is repeated names nodes that are already off the list.
+- **Test:** `it_says_how_to_resume_and_tells_of_an_address_that_is_not_listed`.

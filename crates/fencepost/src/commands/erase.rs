@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
-use anyhow::{Result, bail, ensure};
-use fencepost_bucket::{Mark, RollCall, Store, StoredMark};
+use anyhow::{Result, anyhow, bail, ensure};
+use fencepost_bucket::{Mark, RollCall, Store};
 use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_history::Pin;
@@ -72,13 +72,14 @@ pub async fn run(args: Args) -> Result<()> {
         erase_in_bucket(&store, &states, &mut remains, is_late).await?;
         erase_in_nodes(&store, &states, &args.roll, is_late).await
     };
-    tokio::select! {
-        ended = everywhere => ended?,
-        () = interruption()? => bail!(
+    let ended = tokio::select! {
+        ended = everywhere => ended,
+        () = interruption()? => Err(anyhow!(
             "interrupted, but the nodes may go on erasing, and nothing takes that back; run this \
              again to see it through"
-        ),
-    }
+        )),
+    };
+    ended.inspect_err(|_| tell_how_to_resume(&args.volumes, &states))?;
     let mut lines = Vec::new();
     for volume in &args.volumes {
         lines.push(format!(
@@ -92,6 +93,15 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     show_setting(&lines.join("\n"), true)
+}
+
+fn tell_how_to_resume(volumes: &[VolumeName], states: &Erased) {
+    let each = |volume| format!("\n  fencepost erase {volume} --lsn {}", states[volume].lsn);
+    remark(format_args!(
+        "Without --lsn, another run also erases all that is committed until then. To wait for only \
+         this erasure, use:{}",
+        String::from_iter(volumes.iter().map(each))
+    ));
 }
 
 async fn refuse_stale_indexes(store: &Store, states: &Erased, trusted: &[String]) -> Result<()> {
@@ -191,7 +201,7 @@ async fn patiently<T>(
 
 /// They would never confirm the erasure.
 async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
-    let mut old = StoredMark::list(store).await?;
+    let mut old = roll.marks(store).await?;
     old.retain(|mark| !mark.node.confirms_erasures);
     let running = addresses(old.iter().map(|mark| &mark.node).filter(|node| !roll.is_gone(node)));
     ensure!(

@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_bucket::envelope::{FORMAT_VERSION, written_format};
 use fencepost_bucket::{Identity, Mark, Store, StoredMark};
 
-use super::output::{printable, show_setting};
+use super::output::{printable, remark, show_setting};
 use super::store_options::{self, StoreOptions};
 
 #[derive(clap::Args)]
@@ -33,9 +33,23 @@ pub struct Roll {
 }
 
 impl Roll {
+    /// All that are listed. It tells of each address in `--gone` that none has, as that may be mistyped.
+    pub async fn marks(&self, store: &Store) -> Result<Vec<StoredMark>> {
+        let marks = StoredMark::list(store).await?;
+        for gone in &self.gone {
+            if marks.iter().all(|mark| bare(&mark.node.address) != bare(gone)) {
+                remark(format_args!(
+                    "No node is listed as {}, so --gone leaves none out for it.",
+                    printable(gone)
+                ));
+            }
+        }
+        Ok(marks)
+    }
+
     /// Those that are not named as gone.
     pub async fn nodes(&self, store: &Store) -> Result<Vec<Mark>> {
-        let nodes = StoredMark::list(store).await?.into_iter().map(|mark| mark.node);
+        let nodes = self.marks(store).await?.into_iter().map(|mark| mark.node);
         Ok(nodes.filter(|node| !self.is_gone(node)).collect())
     }
 

@@ -18,3 +18,13 @@ async fn it_waits_for_a_shard_that_is_in_doubt() {
     let waiting = said.lines().next().unwrap();
     assert!(waiting.starts_with("Waiting: ") && waiting.contains("is in doubt"), "{said}");
 }
+
+#[tokio::test]
+async fn it_says_how_to_resume_and_tells_of_an_address_that_is_not_listed() {
+    let shell = Shell::new().await;
+    shell.ok("fencepost sql shop 'CREATE TABLE sales(id)'");
+    shell.cluster.stop_nodes().await;
+    let said = shell.ok("! fencepost erase shop --store $STORE --wait 1ms --gone typo:1 2>&1");
+    assert!(said.contains("\n  fencepost erase shop --lsn 1\n"), "{said}");
+    assert!(said.contains("No node is listed as typo:1"), "{said}");
+}
