@@ -1,24 +1,27 @@
 //! Sales that run on another node than the one that answers for them, as in SQL, under every fault.
 //!
-//! The machines of [`fencepost_outcome`], the choice of homes, inquiries, bans and sequencers are the
-//! real ones. This module stands in for HTTP and SQLite: a run takes a turn or does without one, and
-//! commits a note with its sale's number. A run may stall at any point, for longer than anyone waits.
+//! The [`Trip`] of a request, the machines of [`fencepost_outcome`], the choice of homes, inquiries,
+//! bans and sequencers are the real ones. This module stands in for HTTP and SQLite: a run takes a turn
+//! or does without one, and commits a note with its sale's number. A run may stall at any point, for
+//! longer than anyone waits.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeMap, rc::Rc};
 
 use fencepost_core::{Attributes, CommitId, Error, Have, Lsn, Proposal, Tenure, VolumeName};
-use fencepost_outcome::forwarding::{End, Event, Step};
+use fencepost_forward::{Arrival, Errand, Forwarded, Passable, Trip};
+use fencepost_outcome::forwarding::Held;
 use fencepost_outcome::{BanWatch, Forwarding, Inquiry, Permit, Verdict};
-use fencepost_service::{Homes, Outcome, Service, Transaction};
+use fencepost_service::{DEADLINE, Homes, Outcome, Service, Transaction};
 use futures::future::{RemoteHandle, join_all};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::faults::{Fault, Saboteur};
 use crate::world::trace::{self, Trace};
 use crate::world::{dice, ms, spawn};
-use crate::{Clients, Cluster, Node, Setup, run::simulate, sale};
+use crate::{Clients, Cluster, Node, Setup, address, run::simulate, sale};
 
 const NODES: usize = 4;
 const TILLS: usize = 6;
@@ -70,6 +73,71 @@ enum Terms {
     Held(BanWatch),
 }
 
+/// A sale at the node that its till has reached.
+struct Outgoing {
+    shop: Rc<Shop>,
+    run: Run,
+    /// The node that holds its open transaction.
+    holder: Option<Node>,
+    /// Whether its last run has given no answer.
+    is_unanswered: Cell<bool>,
+}
+
+impl Passable for Outgoing {
+    type Answer = Lsn;
+
+    fn id(&self) -> &CommitId {
+        &self.run.id
+    }
+
+    fn rename(&mut self) {
+        if self.is_unanswered.take() {
+            trace::count("recall: not saved");
+        }
+        self.run = Run::of(self.run.number);
+    }
+
+    async fn send(&self, to: &str, errand: Errand) -> Forwarded<Lsn> {
+        let cluster = &self.shop.cluster;
+        let (to, terms) = match errand {
+            Errand::Run { permit, .. } => {
+                (cluster.number_of(to).and_then(|to| cluster.serving(to)), Terms::Within(permit))
+            }
+            Errand::Resume(_) => (self.holder.clone(), self.run.terms),
+            Errand::Replay(lsn) => return Forwarded::Answered(lsn),
+            Errand::End => unreachable!("no sale is refused on its way"),
+        };
+        self.is_unanswered.set(true);
+        let answer = self.shop.send(to, Run { terms, ..self.run.clone() }).await;
+        self.is_unanswered.set(answer.is_none());
+        match answer {
+            Some(Verdict::Saved(lsn)) => Forwarded::Answered(lsn),
+            Some(Verdict::NotSaved) => Forwarded::Declined,
+            None => Forwarded::Silent,
+        }
+    }
+
+    async fn cancel(&self) -> bool {
+        unreachable!("a live baton's COMMIT leaves no gap")
+    }
+}
+
+impl Outgoing {
+    fn new(shop: &Rc<Shop>, run: Run, holder: Option<Node>) -> Self {
+        Self { shop: shop.clone(), run, holder, is_unanswered: false.into() }
+    }
+
+    /// Some have little time left, as after a long wait to be let in.
+    async fn travel(&mut self, node: &Node, mut forwarding: Forwarding) -> Arrival<Lsn> {
+        let (volume, began) = (&self.shop.volume.clone(), Instant::now());
+        let left = if dice::chance(0.3) { dice::time(1..1500) } else { DEADLINE };
+        let (homes, deadline, last_wait) = (homes(node), began + left, began + left);
+        let holder = self.holder.as_ref().map(|holder| address(holder.number()));
+        let mut trip = Trip { homes, volume, request: self, deadline, last_wait };
+        trip.run(&mut forwarding, holder).await
+    }
+}
+
 impl Shop {
     async fn till(self: Rc<Self>, closing: CancellationToken) {
         while !closing.is_cancelled() {
@@ -88,50 +156,19 @@ impl Shop {
 
     /// A sale in one request.
     async fn forward(self: &Rc<Self>, node: &Node, number: usize) -> Option<Verdict> {
-        let (mut forwarding, homes) = (Forwarding::to_home(true, false), homes(node));
-        let (mut run, mut home, mut answer) = (Run::of(number), String::new(), None);
-        loop {
-            let event = match forwarding.step() {
-                Step::FindHome => Event::Permit(homes.find(&self.volume).await.map(|found| {
-                    home = found.address;
-                    found.permit
-                })),
-                Step::Pass { permit, .. } => {
-                    let to = self.cluster.number_of(&home).and_then(|to| self.cluster.serving(to));
-                    answer =
-                        self.send(to, Run { terms: Terms::Within(permit), ..run.clone() }).await;
-                    match answer {
-                        Some(Verdict::Saved(lsn)) => {
-                            homes.note_lsn(&self.volume, lsn);
-                            Event::Answered
-                        }
-                        Some(Verdict::NotSaved) => {
-                            homes.note_declined(&self.volume, permit);
-                            Event::Declined
-                        }
-                        None => {
-                            homes.note_failed(&self.volume, &home);
-                            Event::Silent
-                        }
-                    }
-                }
-                Step::Recall(permit) => Event::Inquired(
-                    self.inquire(node, "recall", &run, Inquiry::recall(permit)).await,
-                ),
-                Step::Retry => {
-                    run = Run::of(number);
-                    Event::Renamed { has_time: dice::chance(0.7) }
-                }
-                Step::End(End::Answered) => return answer,
-                Step::End(End::RunHere) => return self.run(node, &run).await,
-                Step::End(End::Replay(lsn)) => return Some(Verdict::Saved(lsn)),
-                Step::End(End::Refuse) => return Some(Verdict::NotSaved),
-                Step::End(End::Unknown) => return None,
-                Step::AskPermit | Step::Resume(_) | Step::Cancel => {
-                    unreachable!("it has no stream")
-                }
-            };
-            forwarding.handle(event);
+        let mut sale = Outgoing::new(self, Run::of(number), None);
+        match sale.travel(node, Forwarding::to_home(true, false)).await {
+            Arrival::Answered(lsn) => {
+                homes(node).note_lsn(&self.volume, lsn);
+                Some(Verdict::Saved(lsn))
+            }
+            Arrival::RunHere => self.run(node, &sale.run).await,
+            Arrival::Saved(commit, _) => {
+                trace::count("recall: saved");
+                Some(Verdict::Saved(commit.lsn()))
+            }
+            Arrival::Late => Some(Verdict::NotSaved),
+            Arrival::Unknown => None,
         }
     }
 
@@ -140,9 +177,14 @@ impl Shop {
         let holder = self.cluster.any_node().await;
         let permit = holder.wait(homes(&holder).permit(&self.volume)).await?.ok()?;
         let run = Run { terms: Terms::Held(BanWatch::since(permit)), ..Run::of(number) };
-        match self.send(Some(holder), run.clone()).await {
-            None => self.inquire(node, "cancel", &run, Inquiry::cancel(permit.after)).await,
-            answer => answer,
+        let mut sale = Outgoing::new(self, run, Some(holder));
+        let held = Held { is_open: true, ..Held::default() };
+        match sale.travel(node, Forwarding::to_holder(true, held)).await {
+            Arrival::Answered(lsn) => Some(Verdict::Saved(lsn)),
+            // The holder has declined it.
+            Arrival::RunHere | Arrival::Late => Some(Verdict::NotSaved),
+            Arrival::Unknown => self.cancel(node, &sale.run, permit.after).await,
+            Arrival::Saved(..) => unreachable!("an open transaction is never replayed"),
         }
     }
 
@@ -191,15 +233,10 @@ impl Shop {
         }
     }
 
-    async fn inquire(
-        &self,
-        node: &Node,
-        kind: &str,
-        run: &Run,
-        inquiry: Inquiry,
-    ) -> Option<Verdict> {
-        let commit = homes(node).inquire(&self.volume, &run.id, inquiry).await.ok()?;
-        trace::count(&format!("{kind}: {}", if commit.is_some() { "saved" } else { "not saved" }));
+    async fn cancel(&self, node: &Node, run: &Run, after: Lsn) -> Option<Verdict> {
+        let commit =
+            homes(node).inquire(&self.volume, &run.id, Inquiry::cancel(after)).await.ok()?;
+        trace::count(if commit.is_some() { "cancel: saved" } else { "cancel: not saved" });
         Some(commit.map_or(Verdict::NotSaved, |commit| Verdict::Saved(commit.lsn())))
     }
 

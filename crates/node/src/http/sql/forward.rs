@@ -1,19 +1,18 @@
-//! Has another node run a call. Where SQL runs affects only its speed. [`Forwarding`] decides,
-//! and this module carries out its steps.
+//! Carries a call between two nodes, for a [`Trip`], and runs it at the other end. Where SQL runs
+//! affects only its speed.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fencepost_core::{Commit, CommitId, Error, Lsn};
-use fencepost_outcome::forwarding::{End, Event, Held, Step};
-use fencepost_outcome::{Forwarding, Inquiry, Permit, Verdict};
-use fencepost_service::Homes;
+use fencepost_forward::{Arrival, Errand, Passable, Trip};
+use fencepost_outcome::{Forwarding, Permit, forwarding::Held};
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
 use fencepost_sql::{Baton, Failure, Terms, only_reads};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::packing::{pack, unpack};
 use super::{Admitted, Answered, Call, Decoded, Refused, Searched, Sql, baton};
@@ -23,12 +22,8 @@ use crate::peer::{SQL_ROUTE, Unanswered, patience};
 /// A home declines a call that took longer to reach it, as its sender has probably recalled it.
 /// Clocks that disagree cost only speed.
 const TRANSIT_MAX: Duration = Duration::from_secs(2);
-/// No other node can go on with an open transaction, so a suspected holder gets this much longer.
-const HOLDER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a refusal waits for each way of ending its stream.
 const END_TIME_MAX: Duration = Duration::from_secs(1);
-/// A call that has had no answer by its deadline still gets this long for its recall.
-const LAST_RECALL_TIME: Duration = Duration::from_millis(500);
 /// A home whose limits fall short of the sender's by this share runs none of its calls, as a
 /// transaction cannot move once it has begun.
 const SHORTFALL_SHARE: usize = 8;
@@ -65,34 +60,68 @@ struct Run {
     connection_bytes: usize,
 }
 
-#[derive(Serialize, Deserialize)]
-enum Forwarded {
-    Answered(Result<Answered, Failure>),
-    /// It has saved nothing and never will, as its terms did not allow that.
-    Declined,
-    /// The same, as the receiver lacks memory that the sender may have.
-    NoRoom,
-    NotSent,
-    Silent,
-}
+type Forwarded = fencepost_forward::Forwarded<Result<Answered, Failure>>;
 
-impl From<Result<Answered, Failure>> for Forwarded {
-    fn from(answer: Result<Answered, Failure>) -> Self {
-        match answer {
-            Err(failure) if failure.is_declined() => Self::Declined,
-            answer => Self::Answered(answer),
-        }
+fn forwarded(answer: Result<Answered, Failure>) -> Forwarded {
+    match answer {
+        Err(failure) if failure.is_declined() => Forwarded::Declined,
+        answer => Forwarded::Answered(answer),
     }
 }
 
-impl Forwarded {
-    fn event(&self) -> Event {
-        match self {
-            Self::Answered(_) => Event::Answered,
-            Self::Declined => Event::Declined,
-            Self::NoRoom | Self::NotSent => Event::NotRun,
-            Self::Silent => Event::Silent,
+/// A call at the node that its client has reached.
+struct Outgoing<'a> {
+    sql: &'a Sql,
+    call: Call,
+    baton: Baton,
+    began: Instant,
+}
+
+impl Passable for Outgoing<'_> {
+    type Answer = Result<Answered, Failure>;
+
+    fn id(&self) -> &CommitId {
+        &self.call.id
+    }
+
+    fn rename(&mut self) {
+        self.call.id = CommitId::from_random(rand::random());
+    }
+
+    async fn send(&self, to: &str, errand: Errand) -> Forwarded {
+        let purpose = match errand {
+            Errand::Resume(permit) => Purpose::Resume(permit),
+            Errand::End => Purpose::End(self.baton),
+            Errand::Run { permit, may_commit } => {
+                let (from, sent_at) = (self.sql.address.clone(), SystemTime::now());
+                let connection_bytes = connection_bytes_max();
+                Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes })
+            }
+            Errand::Replay(lsn) => Purpose::Replay(lsn),
+        };
+        let question = pack(&Question {
+            call: self.call.clone(),
+            purpose,
+            spent: self.began.elapsed(),
+            may_drop_stream: Added(self.call.may_drop_stream),
+            is_concurrent: Added(self.call.is_concurrent),
+        });
+        let is_beyond_recall = matches!(errand, Errand::Resume(None));
+        let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
+        match self.sql.network.post(SQL_ROUTE, to, question, patience).await {
+            Ok(answer) => unpack(&answer).unwrap_or(Forwarded::Silent),
+            Err(Unanswered::NotSent(_)) => Forwarded::NotSent,
+            Err(Unanswered::Sent(_)) => Forwarded::Silent,
         }
+    }
+
+    /// A holder that this node cannot reach may still have the transaction, and others may reach it.
+    async fn cancel(&self) -> bool {
+        let Baton::Held { number, .. } = self.baton else { return true };
+        let forbid = || timeout(END_TIME_MAX, self.sql.runner.forbid(&self.call.volume, number));
+        !self.baton.state().is_held_open()
+            || only_reads(&self.call.may_write)
+            || forbid().await == Ok(true)
     }
 }
 
@@ -100,7 +129,7 @@ impl Sql {
     /// Runs a call where its stream is held, or else at its volume's home, which may be this node.
     pub(super) async fn route(
         self: &Arc<Self>,
-        mut call: Call,
+        call: Call,
         admitted: Admitted,
         began: Instant,
     ) -> Result<Answered, Refused> {
@@ -112,59 +141,23 @@ impl Sql {
         else {
             return self.run_here(&call, admitted, began).await.map_err(Refused::Ended);
         };
-        let (volume, deadline, last_wait) =
-            (call.volume.clone(), began + ANSWER_TIME_MAX, began + DEADLINE);
-        let (mut place, mut reply, mut commit) =
-            (holder.unwrap_or_default(), Forwarded::NotSent, None);
-        let end = loop {
-            let event = match forwarding.step() {
-                Step::FindHome => match timeout_at(deadline, homes.find(&volume)).await {
-                    Ok(Some(home)) => {
-                        place = home.address;
-                        Event::Permit(Some(home.permit))
-                    }
-                    Ok(None) | Err(_) => Event::Permit(None),
-                },
-                Step::Pass { permit, may_commit } => {
-                    reply = self.pass(homes, &place, &call, permit, may_commit, began).await;
-                    reply.event()
-                }
-                Step::Recall(permit) => {
-                    let inquiry = homes.inquire(&volume, &call.id, Inquiry::recall(permit));
-                    Event::Inquired(match timeout_at(last_wait + LAST_RECALL_TIME, inquiry).await {
-                        Ok(Ok(Some(found))) => Some(Verdict::Saved(commit.insert(found).lsn())),
-                        Ok(Ok(None)) => Some(Verdict::NotSaved),
-                        Ok(Err(_)) | Err(_) => None,
-                    })
-                }
-                Step::Retry => {
-                    call.id = CommitId::from_random(rand::random());
-                    Event::Renamed { has_time: Instant::now() < deadline }
-                }
-                Step::AskPermit => {
-                    let permit = timeout_at(last_wait, homes.permit(&volume)).await;
-                    Event::Permit(permit.ok().and_then(Result::ok))
-                }
-                Step::Resume(permit) => {
-                    let purpose = Purpose::Resume(permit);
-                    reply = self.send(homes, &place, &call, purpose, began, last_wait).await;
-                    reply.event()
-                }
-                Step::Cancel => Event::Cancelled(self.forbid_commit(&call, baton).await),
-                Step::End(end) => break end,
-            };
-            forwarding.handle(event);
-        };
-        let answer = match (end, reply, commit) {
-            (End::Answered, Forwarded::Answered(answer), _) => answer,
-            (End::RunHere, ..) => self.run_here(&call, admitted, began).await,
-            (End::Replay(_), _, Some(commit)) => match self.decode(&call, admitted).await {
-                Ok(decoded) => Box::pin(self.replay(homes, &call, decoded, commit, began)).await,
-                Err(_) => Err(Failure::results_lost(&commit)),
-            },
-            (End::Refuse, ..) => Err(Failure::late()),
-            (End::Unknown, ..) => Err(Failure::unknown(baton.commit_id().unwrap_or(call.id))),
-            (End::Answered | End::Replay(_), ..) => unreachable!("the last step has brought it"),
+        let (deadline, last_wait) = (began + ANSWER_TIME_MAX, began + DEADLINE);
+        let (volume, request) =
+            (&call.volume.clone(), &mut Outgoing { sql: self, call, baton, began });
+        let mut trip = Trip { homes, volume, request, deadline, last_wait };
+        let (arrival, call) = (trip.run(&mut forwarding, holder).await, &request.call);
+        let answer = match arrival {
+            Arrival::Answered(answer) => answer,
+            Arrival::RunHere => self.run_here(call, admitted, began).await,
+            Arrival::Saved(commit, Some(answer)) => answer.map_err(|failure| match failure.error {
+                Error::Identical { .. } => failure,
+                _ => Failure::results_lost(&commit),
+            }),
+            Arrival::Saved(commit, None) => {
+                Box::pin(self.replay_here(call, admitted, commit, began)).await
+            }
+            Arrival::Late => Err(Failure::late()),
+            Arrival::Unknown => Err(Failure::unknown(baton.commit_id().unwrap_or(call.id.clone()))),
         };
         answer.map_err(if forwarding.is_ended() { Refused::Ended } else { Refused::Unended })
     }
@@ -180,27 +173,17 @@ impl Sql {
         self.run(call.endpoint, decoded, began).await
     }
 
-    /// Has a home run a call, and notes what that shows of the home.
-    async fn pass(
-        &self,
-        homes: &dyn Homes,
-        home: &str,
+    async fn replay_here(
+        self: &Arc<Self>,
         call: &Call,
-        permit: Permit,
-        may_commit: bool,
+        admitted: Admitted,
+        commit: Arc<Commit>,
         began: Instant,
-    ) -> Forwarded {
-        let (from, sent_at) = (self.address.clone(), SystemTime::now());
-        let connection_bytes = connection_bytes_max();
-        let purpose = Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes });
-        let reply = self.send(homes, home, call, purpose, began, began + DEADLINE).await;
-        match reply {
-            Forwarded::Answered(_) => {}
-            Forwarded::Declined => homes.note_declined(&call.volume, permit),
-            Forwarded::NoRoom => homes.note_no_room(&call.volume, home),
-            Forwarded::NotSent | Forwarded::Silent => homes.note_failed(&call.volume, home),
-        }
-        reply
+    ) -> Result<Answered, Failure> {
+        let decoded = self.decode(call, admitted).await;
+        let mut decoded = decoded.map_err(|_| Failure::results_lost(&commit))?;
+        decoded.request.replay(commit);
+        self.run(call.endpoint, decoded, began).await
     }
 
     /// Ends the stream of a call that was refused before it came there. With `false`, its transaction
@@ -212,85 +195,11 @@ impl Sql {
             self.runner.end(&call.volume, baton);
             return true;
         };
-        let (call, now) = (Call { body: Bytes::new(), ..call }, Instant::now());
-        let (purpose, deadline) = (Purpose::End(baton), now + END_TIME_MAX);
-        let relayed = self.send(homes, &holder, &call, purpose, now, deadline).await;
-        matches!(relayed, Forwarded::Answered(_)) || self.forbid_commit(&call, baton).await
-    }
-
-    /// A holder that this node cannot reach may still have the transaction, and others may reach it.
-    /// With `false`, it may still be able to commit.
-    async fn forbid_commit(&self, call: &Call, baton: Baton) -> bool {
-        let Baton::Held { number, .. } = baton else { return true };
-        !baton.state().is_held_open()
-            || only_reads(&call.may_write)
-            || timeout(END_TIME_MAX, self.runner.forbid(&call.volume, number)).await == Ok(true)
-    }
-
-    /// Makes a commit's results again, where the volume's pages are now.
-    async fn replay(
-        &self,
-        homes: &dyn Homes,
-        call: &Call,
-        mut decoded: Decoded,
-        commit: Arc<Commit>,
-        began: Instant,
-    ) -> Result<Answered, Failure> {
-        let deadline = began + ANSWER_TIME_MAX;
-        if let Ok(Some(home)) = timeout_at(deadline, homes.find(&call.volume)).await
-            && let purpose = Purpose::Replay(commit.lsn())
-            && let Forwarded::Answered(answer) =
-                self.send(homes, &home.address, call, purpose, began, deadline).await
-        {
-            return answer.map_err(|failure| match failure.error {
-                Error::Identical { .. } => failure,
-                _ => Failure::results_lost(&commit),
-            });
-        }
-        decoded.request.replay(commit);
-        self.run(call.endpoint, decoded, began).await
-    }
-
-    async fn send(
-        &self,
-        homes: &dyn Homes,
-        place: &str,
-        call: &Call,
-        purpose: Purpose,
-        began: Instant,
-        deadline: Instant,
-    ) -> Forwarded {
-        let is_holder = matches!(purpose, Purpose::Resume(_));
-        let suspected = async {
-            if !is_holder {
-                return homes.give_up(place).await;
-            }
-            homes.suspect(place).await;
-            sleep(HOLDER_PATIENCE).await;
-            homes.suspect(place).await;
-        };
-        let is_beyond_recall = matches!(purpose, Purpose::Resume(None));
-        let (spent, may_drop_stream) = (began.elapsed(), Added(call.may_drop_stream));
-        let is_concurrent = Added(call.is_concurrent);
-        let question =
-            Question { call: call.clone(), purpose, spent, may_drop_stream, is_concurrent };
-        let question = pack(&question);
-        let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
-        let post = self.network.post(SQL_ROUTE, place, question, patience);
-        let post = timeout_at(deadline, post);
-        let posted = tokio::select! {
-            biased;
-            posted = post => posted,
-            () = suspected => return Forwarded::Silent,
-        };
-        match posted {
-            Ok(Ok(answer)) => {
-                homes.note_heard(place);
-                unpack(&answer).unwrap_or(Forwarded::Silent)
-            }
-            Ok(Err(Unanswered::NotSent(_))) => Forwarded::NotSent,
-            Ok(Err(Unanswered::Sent(_))) | Err(_) => Forwarded::Silent,
-        }
+        let (volume, began) = (&call.volume.clone(), Instant::now());
+        let call = Call { body: Bytes::new(), ..call };
+        let (request, deadline) =
+            (&mut Outgoing { sql: self, call, baton, began }, began + END_TIME_MAX);
+        Trip { homes, volume, request, deadline, last_wait: deadline }.end_stream(&holder).await
     }
 
     /// Runs a call that another node has passed on. It goes no further.
@@ -304,7 +213,7 @@ impl Sql {
 
     async fn answer_question(self: &Arc<Self>, question: Question) -> Forwarded {
         let Purpose::Run(Run { connection_bytes, .. }) = question.purpose else {
-            return self.run_for_peer(question).await.into();
+            return forwarded(self.run_for_peer(question).await);
         };
         let shortfall = connection_bytes.saturating_sub(connection_bytes_max());
         if !self.hosts() || shortfall > connection_bytes / SHORTFALL_SHARE {
@@ -313,7 +222,7 @@ impl Sql {
         match self.run_for_peer(question).await {
             Err(failure) if failure.is_node_full() => Forwarded::NoRoom,
             Err(failure) if failure.is_too_large() && shortfall > 0 => Forwarded::NoRoom,
-            answer => answer.into(),
+            answer => forwarded(answer),
         }
     }
 
