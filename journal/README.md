@@ -108,6 +108,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [An id carries its base](ids-with-a-base.md)
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent. The next entry moved those rules into one crate.
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
+- [One machine for an SQL stream, and forwarding in the simulator](stream-machine.md)
 - [Interactive transactions side by side](concurrent-transactions.md)
 - [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
 - [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md). **Replaced in part** by the next entry, which brings likely pages back.

@@ -10,4 +10,5 @@
   - The first try asked whether the script had begun outside a transaction. That misses `COMMIT; BEGIN; ...`.
   - A batch cannot follow the scripts' rule. `@libsql/client` sends `BEGIN` in one batch with a program's first statement, whose error the program may handle.
   - After a refused request, a lone `BEGIN` does not end the failure, since a driver may send its own. After a statement's error it does: the driver has been told that the transaction is open, so the `BEGIN` is the program's.
+  - That was not quite enough. The [model](../stream-machine.md) showed that a refusal in between can make a driver forget the transaction again, so such a refusal brings the stricter rule back.
 - **Cost:** A program that mends a failed script's transaction and commits it gets an error. It can send its `BEGIN` apart.

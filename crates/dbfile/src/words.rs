@@ -26,6 +26,16 @@ pub fn tokens(mut rest: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// The [`tokens`] from the first statement on, as SQLite passes over empty ones.
+pub fn from_first_statement(sql: &str) -> impl Iterator<Item = &str> {
+    tokens(sql).skip_while(|token| *token == ";")
+}
+
+/// The text from one of its own [`tokens`] on.
+pub fn from_token<'a>(sql: &'a str, token: &str) -> &'a str {
+    &sql[token.as_ptr().addr() - sql.as_ptr().addr()..]
+}
+
 /// Two quotes in a row stand for one.
 fn quoted_length(text: &str, quote: char) -> Option<usize> {
     let mut end = 0;

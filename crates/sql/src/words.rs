@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_dbfile::words::tokens;
+use fencepost_dbfile::words::{from_first_statement, from_token};
 use fencepost_outcome::stream::{Intent, Verb};
 use rustc_hash::FxHashMap;
 
@@ -247,8 +247,7 @@ pub fn after_read_only_begin(sql: &str) -> Option<&str> {
     tokens.next().filter(|first| first.eq_ignore_ascii_case("BEGIN"))?;
     for token in tokens {
         if token == ";" {
-            let end = token.as_ptr().addr() - sql.as_ptr().addr() + token.len();
-            return is_read_only.then_some(&sql[end..]);
+            return is_read_only.then(|| &from_token(sql, token)[1..]);
         }
         let words = ["READONLY", "TRANSACTION", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"];
         is_read_only |= *words.iter().find(|it| it.eq_ignore_ascii_case(token))? == "READONLY";
@@ -269,7 +268,7 @@ fn skip_over<'a>(words: &mut impl Iterator<Item = &'a str>, spelling: &[&str]) -
     spelling.iter().all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
 }
 
-/// SQLite passes over empty statements, and stops at a NUL.
+/// SQLite stops at a NUL.
 fn words(sql: &str) -> impl Iterator<Item = &str> {
-    tokens(sql).skip_while(|word| *word == ";").take_while(|word| *word != "\0")
+    from_first_statement(sql).take_while(|word| *word != "\0")
 }

@@ -18,6 +18,11 @@ def test_all_that_a_request_commits_is_one_commit(till, stream):
     assert till.lsn == 2
 
 
+def test_each_result_of_a_batch_has_its_lsn(till):
+    [done] = till.send({"type": "batch", "batch": {"steps": [{"stmt": {"sql": SELL}}] * 2}})
+    assert [it["replication_index"] for it in [done, *done["step_results"]]] == ["2"] * 3
+
+
 def test_a_request_may_commit_and_leave_a_transaction_open(till, stream):
     till.run(SELL, "BEGIN", SELL)
     assert stream(1).one(TEA) == 9
@@ -78,6 +83,14 @@ def test_migrations_and_virtual_tables_pass_the_guard(till):
         "SELECT held FROM shelf WHERE trim(item, 't') = 'ea'",
         "SELECT * FROM pragma_user_version, (SELECT value FROM json_each('[1]'))",
     ) == [[("green tea",)], [(10,)], [(3, 1)]]
+
+
+def test_tuning_is_ignored(till):
+    settings = ["PRAGMA analysis_limit", "PRAGMA automatic_index"]
+    before = till.run(*settings)
+    till.run("PRAGMA analysis_limit = 400", "PRAGMA automatic_index = OFF")
+    till.run("PRAGMA wal_checkpoint", "PRAGMA wal_checkpoint(TRUNCATE)")
+    assert (till.run(*settings), till.one(TEA), till.lsn) == (before, 10, 1)
 
 
 def test_an_import_with_the_same_schema_cookie_is_noticed(stream, cluster, volume, tmp_path):

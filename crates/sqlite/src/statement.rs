@@ -1,5 +1,7 @@
 //! What a statement's text says about how it treats a database.
 
+use fencepost_dbfile::words::{from_first_statement, from_token};
+
 /// How the Python package begins a `with` block, whose end tells if unsaved commits are lost.
 pub const BEGIN_UNSAVED: &str = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved";
 
@@ -28,7 +30,7 @@ pub enum Kind {
 }
 
 pub fn kind(sql: &str) -> Kind {
-    let mut words = words(sql);
+    let mut words = from_first_statement(sql);
     let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
     match words.next() {
         Some(verb) if is(verb, "vacuum") => Kind::Vacuum,
@@ -68,27 +70,8 @@ pub fn may_call_changes(text: impl Iterator<Item = u8>) -> bool {
 }
 
 /// What follows any spaces and comments.
-pub fn skip_blanks(mut sql: &str) -> &str {
-    loop {
-        sql = sql.trim_start_matches(|c: char| c.is_whitespace() || ";\u{feff}".contains(c));
-        let end = match sql.get(..2) {
-            Some("--") => "\n",
-            Some("/*") => "*/",
-            _ => return sql,
-        };
-        sql = sql[2..].split_once(end).map_or("", |(_, rest)| rest);
-    }
-}
-
-/// The leading words, without comments.
-fn words(mut sql: &str) -> impl Iterator<Item = &str> {
-    std::iter::from_fn(move || {
-        sql = skip_blanks(sql);
-        let end = sql.find(|c: char| !c.is_alphanumeric() && c != '_').unwrap_or(sql.len());
-        let word;
-        (word, sql) = sql.split_at(end);
-        (!word.is_empty()).then_some(word)
-    })
+pub fn skip_blanks(sql: &str) -> &str {
+    from_first_statement(sql).next().map_or("", |token| from_token(sql, token))
 }
 
 #[cfg(test)]

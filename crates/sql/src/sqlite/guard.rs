@@ -37,7 +37,9 @@ const OF_A_STREAM: [&str; 2] = ["defer_foreign_keys", "foreign_keys"];
 const CHECKS: [&str; 4] =
     ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check"];
 /// Tuning that frameworks send to every database. The node does its own.
-const IGNORED: [&str; 9] = [
+const IGNORED: [&str; 12] = [
+    "analysis_limit",
+    "automatic_index",
     "busy_timeout",
     "cache_size",
     "journal_mode",
@@ -47,6 +49,7 @@ const IGNORED: [&str; 9] = [
     "synchronous",
     "temp_store",
     "wal_autocheckpoint",
+    "wal_checkpoint",
 ];
 
 /// What the authorizer has learnt of the statement that is being prepared.

@@ -32,7 +32,7 @@ impl Json {
             StreamResult::Ok { response: StreamResponse::Batch(done) } => {
                 self.raw(r#"{"type":"ok","response":{"type":"batch","result":{"step_results":"#);
                 self.list(&done.result.step_results, |json, step| match step {
-                    Some(result) => json.statement(result, None),
+                    Some(result) => json.statement(result, lsn),
                     None => json.raw("null"),
                 });
                 self.raw(r#","step_errors":"#).value(&done.result.step_errors);
