@@ -32,6 +32,7 @@ With that driver, the fix that had just been made failed: an error rolls the sal
 
 Its test of outcomes keeps its 100 seeds, its faults, its stalls and its checker. A sender still gives up after 20 to 1,500 ms, and now also when it suspects the peer.
 "No time left" was a draw of 30% at each retry, and is now a real deadline, which is short for 30% of the sales. Each case that the test must reach is reached in at least 62 seeds, where it needs 10.
+It catches all four faults that were planted in `forward`: silence, or a suspected peer, taken for a request that never left; a failed recall taken for a verdict; and an unknown outcome called unsaved.
 
 ## What is not done
 
