@@ -196,6 +196,8 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [One LSN gave different takings on two nodes, through `localtime`](localtime-of-the-machine.md)
 - [An erased customer stayed in a full-text index](replaced-row-stays-in-an-index.md)
 - [The shell's new rule for rebuilds left a table empty](rebuild-rule-empties-a-table.md)
+- [After `commit()` in a block, each later statement was saved alone](block-goes-on-without-a-transaction.md)
+- [The rule for `RETURNING` refused writes that had none](returning-rule-refuses-other-writes.md)
 
 ## A history that was copied, put back or removed
 

@@ -332,3 +332,26 @@ def test_a_close_beside_another_threads_write_crashes_nothing(extension, start_c
     command = [sys.executable, "-c", CLOSES, "shop", node, method]
     done = subprocess.run(command, capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("mode", MODES[:3], ids=str)
+@pytest.mark.parametrize("end", ["commit", "rollback"])
+@pytest.mark.parametrize("write", ["INSERT INTO ledger VALUES ('debit')", "DROP TABLE ledger"])
+def test_the_rest_of_a_block_is_one_transaction_too(connect, mode, end, write):
+    db = connect(**mode)
+    with suppress(KeyError), db:
+        getattr(db, end)()
+        db.execute(write)
+        raise KeyError
+    assert sides(connect()) == []
+
+
+def test_no_other_thread_writes_into_a_transaction_that_may_run_again(connect):
+    def sell(db):
+        book(db, "debit")
+        with pytest.raises(sqlite3.ProgrammingError, match="may run its transaction again"):
+            pool.submit(book, db, "other").result()
+
+    with ThreadPoolExecutor(1) as pool:
+        connect().transact(sell)
+    assert sides(connect()) == ["debit"]

@@ -44,6 +44,11 @@ class File(sqlite3.Connection):
         finally:
             self.rollback()
 
+    def go_on(self):
+        """A block whose transaction has been ended begins another at its next read or write."""
+        if self.is_in_block and not self.in_transaction and not self.is_undone:
+            self.execute("BEGIN IMMEDIATE")
+
     def take(self, what, action, *, is_script):
         """Does one step of the program, and gives its outcome."""
         if what == "with" and self.is_in_block:
@@ -127,6 +132,7 @@ class Program:
     def open(self):
         name = self.random.choice([self.target, *self.rivals])
         print("a query of", name)
+        self.model.go_on()
         cursor = self.db.execute(f"SELECT sold FROM {name}.stock WHERE item > ?", [0])
         self.cursors.append((cursor, name, self.sales[name]))
 
@@ -164,6 +170,8 @@ class Program:
 
     def send(self, sql, value, may_script=True):
         how = self.random.choice(["execute", "executemany", "returning"] + ["script"] * may_script)
+        if how != "script":
+            self.model.go_on()
         if how == "script":
             parts = [sql.replace("?", str(value)), self.insert().replace("?", "2")]
             script = self.random.choice(["{}; {}", "BEGIN; {}; {}; COMMIT", "BEGIN; {}; {}"])

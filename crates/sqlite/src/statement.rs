@@ -58,6 +58,13 @@ pub fn kind(sql: &str) -> Kind {
     }
 }
 
+/// Whether it changes rows, and has the word `RETURNING` anywhere.
+pub fn may_have_returning(sql: &str) -> bool {
+    let verbs = ["insert", "replace", "update", "delete", "with"];
+    words(sql).next().is_some_and(|verb| verbs.iter().any(|it| verb.eq_ignore_ascii_case(it)))
+        && sql.to_ascii_lowercase().contains("returning")
+}
+
 /// Whether SQL in any encoding has what looks like a call of `changes` or `total_changes`.
 pub fn may_call_changes(text: impl Iterator<Item = u8>) -> bool {
     let sql = String::from_iter(text.filter(|byte| *byte != 0).map(char::from));

@@ -207,3 +207,11 @@ print(volumes.tea(sqlite3.connect({uri(volume, cluster.urls[0])!r}, uri=True)))
     options = {"cwd": Path(__file__).parent, "text": True, "capture_output": True}
     done = subprocess.run([sys.executable, "-c", program], **options)
     assert done.stdout.split() == ["1", "10"] and "another copy of SQLite" in done.stderr
+
+
+def test_a_lone_write_without_returning_passes_although_it_has_a_column(shop):
+    """SQLite gives such a statement a column for its check of the table's rows."""
+    shop.execute("ALTER TABLE stock ADD returning_stock INTEGER CHECK (returning_stock > 0)")
+    shop.execute("PRAGMA count_changes = ON")
+    assert shop.execute("UPDATE stock SET count = 9").fetchall() == [(1,)]
+    assert tea(shop) == 9

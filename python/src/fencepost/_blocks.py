@@ -100,6 +100,14 @@ class Blocks:
             self.line.remove(block)
             block.running.release()
 
+    def check_write(self) -> None:
+        """Raises if a second run of the open block would leave the caller's write out."""
+        if self.is_another() and any(first.may_repeat for first in self.line[:1]):
+            raise sqlite3.ProgrammingError(
+                "another thread or task is inside `transact` on this connection, which may run its "
+                "transaction again without this write; give each a connection of its own"
+            )
+
     def check_early_end(self) -> None:
         """Raises unless the caller may commit or roll back before the open block ends."""
         if self.is_another():

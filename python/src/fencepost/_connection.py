@@ -19,7 +19,7 @@ from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
 from ._guard import Guard, StaleError
-from ._statements import ends_transaction, quoted, split
+from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, ends_transaction, quoted, split
 
 _ABORT_ROLLBACK = 516
 _BUSY = 5
@@ -33,6 +33,7 @@ if sys.version_info >= (3, 12):
 _BEGIN_UNSAVED = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved"
 _COMMIT_FAILURES = ("disk I/O error", "database is locked", "database or disk is full")
 _COMMITS = ("COMMIT", "END", "RELEASE")
+_NEED_TRANSACTION = (*ASKS, *CHANGES_ROWS, *CHANGES_SCHEMA)
 _SERIALS = itertools.count()
 # No script makes a temporary table without this word.
 _TEMP = re.compile(r"\btemp(orary)?\b", re.I)
@@ -434,6 +435,8 @@ class Connection(Guard):
         self._refuse_after_left_block()
         if self._was_undone() and not statement.asks:
             raise _undone()
+        if self._is_in_block and statement.verb in _NEED_TRANSACTION:
+            self._join_block(statement)
         had_transaction = self.in_transaction
         if not had_transaction and self._commits_by_itself():
             self._end_reads(goes_on=False)
@@ -479,6 +482,13 @@ class Connection(Guard):
                     self._hold()
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=self._is_in_block)
+
+    def _join_block(self, statement: Statement) -> None:
+        """After `commit` or `rollback` in a block, its next statement begins another transaction."""
+        if not statement.asks:
+            self._blocks.check_write()
+        if self._blocks.is_caller() and not self.in_transaction and not self._is_undone:
+            self._begin_early()
 
     def _end_failed_release(self, error: sqlite3.DatabaseError) -> None:
         """If its commit fails, SQLite rolls back, but stays in a transaction that nobody ends."""
