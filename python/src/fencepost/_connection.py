@@ -484,7 +484,7 @@ class Connection(Guard):
                 self._end_reads(goes_on=self._is_in_block)
 
     def _join_block(self, statement: Statement) -> None:
-        """After `commit` or `rollback` in a block, its next statement begins another transaction."""
+        """After `commit` or `rollback` in a block, its next statement begins a transaction."""
         if not statement.asks:
             self._blocks.check_write()
         if self._blocks.is_caller() and not self.in_transaction and not self._is_undone:
