@@ -1,6 +1,6 @@
 //! What a statement's text says about how it treats a database.
 
-use fencepost_dbfile::words::{from_first_statement, from_token};
+use fencepost_dbfile::words::{from_first_statement, from_token, tokens};
 
 /// How the Python package begins a `with` block, whose end tells if unsaved commits are lost.
 pub const BEGIN_UNSAVED: &str = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved";
@@ -58,11 +58,13 @@ pub fn kind(sql: &str) -> Kind {
     }
 }
 
-/// Whether it changes rows, and has the word `RETURNING` anywhere.
+/// Whether it changes rows, and has the word `RETURNING`.
 pub fn may_have_returning(sql: &str) -> bool {
     let verbs = ["insert", "replace", "update", "delete", "with"];
-    words(sql).next().is_some_and(|verb| verbs.iter().any(|it| verb.eq_ignore_ascii_case(it)))
-        && sql.to_ascii_lowercase().contains("returning")
+    tokens(sql)
+        .find(|word| *word != ";")
+        .is_some_and(|verb| verbs.iter().any(|it| verb.eq_ignore_ascii_case(it)))
+        && tokens(sql).any(|word| word.eq_ignore_ascii_case("returning"))
 }
 
 /// Whether SQL in any encoding has what looks like a call of `changes` or `total_changes`.
