@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
-use fencepost_cluster::{Delay, Latency};
+use fencepost_cluster::{Cores, Delay, Latency};
 use fencepost_core::limits::PAGES_MAX;
 
 use crate::ledger::Wanted;
@@ -56,6 +56,15 @@ pub struct Options {
     /// its share of the scale (8 x with --beside), and at most the nodes or the cores]
     #[arg(long, env = "FENCEPOST_BENCH_THREADS", value_parser = clap::value_parser!(u16).range(2..=1024))]
     pub threads: Option<u16>,
+    /// Keeps the writers' threads on these cores, such as 0-3,8.
+    #[arg(long, env = "FENCEPOST_BENCH_TILL_CORES", value_name = "LIST")]
+    pub till_cores: Option<Cores>,
+    /// Keeps the subscribers' threads on these cores.
+    #[arg(long, env = "FENCEPOST_BENCH_SUBSCRIBER_CORES", value_name = "LIST")]
+    pub subscriber_cores: Option<Cores>,
+    /// Adds to each second's line how many threads of each kind ran, and how many waited for a core.
+    #[arg(long, env = "FENCEPOST_BENCH_CORE_WAITS", value_parser = BoolishValueParser::new())]
+    pub core_waits: bool,
     /// Counts the bytes and packets of the nodes on this machine, with `ss`.
     #[arg(long, env = "FENCEPOST_BENCH_NETWORK", value_parser = BoolishValueParser::new())]
     pub network: bool,
@@ -157,6 +166,9 @@ pub(crate) struct OwnCluster {
         allow_hyphen_values = true
     )]
     pub node_arg: Vec<String>,
+    /// Keeps the nodes on these cores, such as 0-3,8.
+    #[arg(long, env = "FENCEPOST_BENCH_NODE_CORES", value_name = "LIST", conflicts_with = "node")]
+    pub node_cores: Option<Cores>,
     /// The `fencepost` binary that runs the nodes and the store. [default: this one]
     #[arg(long, env = "FENCEPOST_BENCH_BINARY", conflicts_with = "node")]
     pub binary: Option<PathBuf>,
@@ -337,6 +349,9 @@ pub(crate) struct Knobs {
     /// stampede: seconds between the restart and the subscribers' return.
     #[arg(long, env = "FENCEPOST_BENCH_SETTLE", default_value_t = 0.0, value_parser = between(0.0, 600.0))]
     pub settle: f64,
+    /// stampede: the nodes keep running.
+    #[arg(long, env = "FENCEPOST_BENCH_NO_RESTART", value_parser = BoolishValueParser::new())]
+    pub no_restart: bool,
     /// stampede: subscribers have as many nodes again to themselves, and only those restart.
     #[arg(long, env = "FENCEPOST_BENCH_APART", value_parser = BoolishValueParser::new())]
     pub apart: bool,

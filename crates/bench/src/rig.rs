@@ -93,6 +93,7 @@ impl Rig {
             log_latency: own.log_latency(),
             dir: own.dir.clone(),
             proxies: needs.proxies,
+            node_cores: own.node_cores.clone(),
             node_args: own
                 .node_arg
                 .iter()

@@ -15,6 +15,7 @@
 //! Dropping the [`Cluster`] kills its processes. On Linux they also die if this process is killed.
 
 mod cluster;
+mod cores;
 mod links;
 mod node;
 mod options;
@@ -24,6 +25,7 @@ mod proxy;
 mod store;
 
 pub use cluster::{Cluster, Disk};
+pub use cores::Cores;
 pub use fencepost_devstore::{Control, Counts, Delay, Fault, FaultKind, Latency, Stats};
 pub use links::{Link, Links};
 pub use node::Node;

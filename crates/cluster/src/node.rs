@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use crate::process::{Process, isolated};
+use crate::process::{Process, isolated, pin};
 use crate::{Links, Options, Store, port::Port, proxy::Proxy};
 
 /// A node's place in the cluster, and its latest process.
@@ -37,6 +37,9 @@ impl Seat {
             .envs(store.env(&self.name))
             .envs(store.log_env())
             .envs(options.node_env.iter().cloned());
+        if let Some(cores) = &options.node_cores {
+            pin(&mut command, cores.clone());
+        }
         Process::spawn(command, &self.cache_dir.with_extension("log"))
     }
 }

@@ -44,6 +44,8 @@ pub struct Options {
     pub node_args: Vec<String>,
     /// More environment variables for every node.
     pub node_env: Vec<(String, String)>,
+    /// The cores that all nodes share. Without it, those of this process.
+    pub node_cores: Option<crate::Cores>,
 }
 
 impl Options {
@@ -62,6 +64,7 @@ impl Options {
             proxies: false,
             node_args: Vec::new(),
             node_env: Vec::new(),
+            node_cores: None,
         }
     }
 }

@@ -171,6 +171,13 @@ fn die_with_parent(command: &mut Command) {
     unsafe { command.pre_exec(ask) };
 }
 
+/// The program sees only these cores from its start, so it sizes its pools for them.
+#[allow(unsafe_code)]
+pub(crate) fn pin(command: &mut Command, cores: crate::Cores) {
+    // SAFETY: between fork and exec, the closure makes one system call and allocates nothing.
+    unsafe { command.pre_exec(move || cores.enter()) };
+}
+
 /// Linux sends the parent's death signal when the spawning thread ends, not the process.
 fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
     type Order = (Command, mpsc::Sender<io::Result<Child>>);

@@ -1,5 +1,6 @@
 //! The traffic, running against a cluster: loading, warm-up, the timed part, and the audit.
 
+mod core_waits;
 mod extras;
 mod neighbours;
 mod places;
@@ -149,7 +150,7 @@ pub struct Run {
 impl Load {
     /// Loads the volumes and warms up. It returns as the timed part begins.
     pub async fn start(rig: &mut Rig, shape: Shape) -> Result<Self> {
-        let (threads, _threads) = Threads::start(rig.threads())?;
+        let (threads, _threads) = Threads::start(rig).await?;
         let clients = rig.clients()?;
         let counter = Counter::open(rig, &threads, &clients).await?;
         let chain = preload(rig, &shape, threads).await?;

@@ -3,24 +3,36 @@
 //! A connection and all the calls on it stay on one thread. So no call wakes another thread, and
 //! calls that are ready together share one message.
 
+use anyhow::{Context, Result};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::rig::Rig;
 
 #[derive(Clone)]
 pub struct Threads(Vec<Handle>);
 
 impl Threads {
-    /// They end, with their tasks, when the guard is dropped. `count` must be at least 2.
-    pub fn start(count: usize) -> std::io::Result<(Self, DropGuard)> {
-        let stop = CancellationToken::new();
+    /// They end, with their tasks, when the guard is dropped.
+    pub async fn start(rig: &Rig) -> Result<(Self, DropGuard)> {
+        let (stop, count, mut handles) = (CancellationToken::new(), rig.threads(), Vec::new());
         let guard = stop.clone().drop_guard();
-        let start = |_| {
+        for number in 0..count {
+            let (name, cores) = match number < count.div_ceil(2) {
+                true => ("tills", &rig.options.till_cores),
+                false => ("subscribers", &rig.options.subscriber_cores),
+            };
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, stopped) = (runtime.handle().clone(), stop.clone().cancelled_owned());
-            let thread = std::thread::Builder::new().name("clients".into());
-            thread.spawn(move || runtime.block_on(stopped)).map(|_| handle)
-        };
-        Ok((Self((0..count).map(start).collect::<Result<_, _>>()?), guard))
+            let thread = std::thread::Builder::new().name(name.into());
+            thread.spawn(move || runtime.block_on(stopped))?;
+            if let Some(cores) = cores.clone() {
+                let entered = handle.spawn(async move { cores.enter() }).await?;
+                entered.with_context(|| format!("cannot keep the {name} on those cores"))?;
+            }
+            handles.push(handle);
+        }
+        Ok((Self(handles), guard))
     }
 
     /// Which thread has a node's writers.

@@ -5,15 +5,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fencepost_cluster::Stats;
 
+use super::core_waits::CoreWaits;
 use super::writers::Writers;
 use crate::clock::{self, MINUTE, Micros, SECOND};
 use crate::network::{Network, Traffic};
 use crate::rig::Rig;
 use crate::usage::Meter;
 
+/// Less than this would be printed as none.
+const THREADS_SHOWN_MIN: f64 = 0.05;
+
 pub struct Timeline {
     pub meter: Meter,
     network: Option<Network>,
+    core_waits: Option<CoreWaits>,
     origin: Micros,
     last: Micros,
     store: Option<Stats>,
@@ -32,7 +37,10 @@ impl Timeline {
             network.sample().await?;
         }
         let store = rig.store_stats().await.ok().flatten();
-        Ok(Self { meter, network, origin, last: clock::now(), store, store_minutes: Vec::new() })
+        let mut core_waits = rig.options.core_waits.then(CoreWaits::default);
+        core_waits.iter_mut().for_each(|waits| drop(waits.sample(rig)));
+        let (last, store_minutes) = (clock::now(), Vec::new());
+        Ok(Self { meter, network, core_waits, origin, last, store, store_minutes })
     }
 
     /// With `--network`, what the nodes carried since the last call.
@@ -86,6 +94,15 @@ impl Timeline {
                 per_s(since.writes),
                 per_s(since.reads)
             );
+        }
+        for ((heat, code), count) in std::mem::take(&mut *writers.recent_errors.lock()) {
+            let _ = write!(line, "  {count} {} {code}", format!("{heat:?}").to_lowercase());
+        }
+        for (group, times) in self.core_waits.iter_mut().flat_map(|waits| waits.sample(rig)) {
+            let [ran, waited] = times.map(|seconds| seconds / elapsed);
+            if ran + waited >= THREADS_SHOWN_MIN {
+                let _ = write!(line, "  {group} {ran:.1}/{waited:.1}");
+            }
         }
         eprintln!("{line}");
         if now >= self.origin + (self.store_minutes.len() as Micros + 1) * MINUTE {

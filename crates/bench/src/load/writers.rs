@@ -22,7 +22,7 @@ use crate::http::Http;
 use crate::latencies::{Latencies, NEVER};
 use crate::ledger::{Ledger, RETRY_GAP};
 use crate::rig::Rig;
-use crate::traffic::{Arrival, Content, Sale};
+use crate::traffic::{Arrival, Content, Heat, Sale};
 
 /// Sales that fall due within this time start together.
 const TICK: Duration = Duration::from_micros(400);
@@ -79,6 +79,8 @@ pub struct Writers {
     pub samples: Vec<Mutex<Vec<Sample>>>,
     /// Since the timeline last took them.
     pub recent: Mutex<Latencies>,
+    /// The failures among those, by their volumes' heat and their errors' codes.
+    pub recent_errors: Mutex<BTreeMap<(Heat, &'static str), u64>>,
     pub errors: Mutex<BTreeMap<String, u64>>,
     /// The same for the sales that were due in the timed part.
     pub timed_errors: Mutex<BTreeMap<String, u64>>,
@@ -98,6 +100,7 @@ impl Writers {
             repeated_share: rig.options.stores.repeat,
             samples: chain.ledgers.iter().map(|_| Mutex::default()).collect(),
             recent: Mutex::default(),
+            recent_errors: Mutex::default(),
             errors: Mutex::default(),
             timed_errors: Mutex::default(),
             unanswered: AtomicU64::new(0),
@@ -173,6 +176,8 @@ impl Writers {
         let wait = if result.is_ok() { clock::now() - due } else { NEVER };
         let at_till = result.as_ref().map_or(NEVER, |sold| sold.took.unwrap_or(wait - lateness));
         if let Err(code) = result {
+            let heat = self.chain.plan.volumes[arrival.volume].heat;
+            *self.recent_errors.lock().entry((heat, code)).or_default() += 1;
             *self.errors.lock().entry(code.into()).or_default() += 1;
             if self.chain.timed().contains(&due) {
                 *self.timed_errors.lock().entry(code.into()).or_default() += 1;

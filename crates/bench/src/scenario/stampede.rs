@@ -32,12 +32,14 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     eprintln!("the subscribers leave");
     load.subscribers.leave().await;
     load.watch(&rig, knobs.behind).await;
-    eprintln!("the nodes restart");
     let (killed, usual_unanswered) = (clock::now(), load.unanswered());
-    let cluster = rig.cluster_mut();
-    cluster.kill_together(restarted.clone());
-    restarted.clone().try_for_each(|node| cluster.respawn(node, Disk::Empty))?;
-    try_join_all(restarted.map(|node| cluster.wait_for(node))).await?;
+    if !knobs.no_restart {
+        eprintln!("the nodes restart");
+        let cluster = rig.cluster_mut();
+        cluster.kill_together(restarted.clone());
+        restarted.clone().try_for_each(|node| cluster.respawn(node, Disk::Empty))?;
+        try_join_all(restarted.map(|node| cluster.wait_for(node))).await?;
+    }
     load.watch(&rig, knobs.settle).await;
 
     eprintln!("the subscribers return");

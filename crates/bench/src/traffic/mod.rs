@@ -110,7 +110,7 @@ impl std::str::FromStr for Part {
 }
 
 /// How busy a volume is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heat {
     /// A few commits a second.
     Ordinary,
