@@ -18,6 +18,8 @@ const FREE_RUNS_MAX: u32 = 6;
 pub const FREE_TRANSFERS_MAX: u32 = 2;
 /// The slowest link that a commit is given time for.
 const LINK_BYTES_PER_S_MIN: usize = 16 << 10;
+/// In a lasting overload, a start waits for one part in this many of its timeout, or a little more.
+const QUEUE_SHARE: u32 = 6;
 const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 /// When a call must end.
@@ -64,6 +66,11 @@ impl Deadline {
     /// sale, and one that left with no time for its answer would only take the node from the others.
     pub fn leave_queue_by(self) -> Instant {
         self.start_by().min(self.last_try_at + LAST_TRY_TIME)
+    }
+
+    /// A start is refused if the queue ahead of it would take longer than this at its best.
+    pub fn queue_time(self) -> Duration {
+        (self.ends_at - self.began) / QUEUE_SHARE
     }
 
     /// Well after the last try, so that a transaction which has only just started survives conflicts.

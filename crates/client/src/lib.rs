@@ -42,7 +42,7 @@ mod worker;
 pub mod policy {
     pub use crate::deadline::Deadline;
     pub use crate::retries::{Probe, Retries, Tries};
-    pub use crate::starts::{Ending, Next, Starts};
+    pub use crate::starts::{Ending, Starts};
 }
 
 pub use attempt::{Attempt, Outcome, Retry};

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, Outbox, SESSION};
 use crate::node::{ANSWER_TIME_MAX, Address, no_answer, silence};
-use crate::starts::{Ending, Next, Starts};
+use crate::starts::{Ending, Starts};
 use crate::{Bytes, ErrorKind, VolumeName, deadline::Deadline, error::Fault};
 
 /// Takes in the previews of one start, as they arrive.
@@ -54,8 +54,7 @@ struct Caller {
 /// How a call passes the [queue of starts](Starts).
 enum Passage<'a> {
     Direct,
-    /// With when its transaction began.
-    Start(&'a VolumeName, Instant),
+    Start(&'a VolumeName, Deadline),
     StartWithTurn(Option<Previewer>),
     Finish(&'a VolumeName),
 }
@@ -149,8 +148,7 @@ impl Session {
         deadline: Deadline,
         stays: impl Fn() -> bool,
     ) -> impl Future<Output = Result<Reply, Fault>> {
-        let entered =
-            self.enter(call::Kind::Begin(begin), Passage::Start(volume, deadline.began()));
+        let entered = self.enter(call::Kind::Begin(begin), Passage::Start(volume, deadline));
         async move {
             let ((number, mut reply), mut by) = (entered?, deadline.leave_queue_by());
             loop {
@@ -246,13 +244,20 @@ impl Waiting {
         reply: oneshot::Sender<Result<Reply, Fault>>,
     ) -> Result<(u64, Option<Call>), Fault> {
         self.ended.clone().map_or(Ok(()), |fault| Err(fault.before_sending()))?;
+        let now = Instant::now();
+        if let Passage::Start(volume, deadline) = passage
+            && !self.starts.admits(volume, deadline, now)
+        {
+            return Err(Fault::Shed);
+        }
         self.last_number += 1;
-        let (number, now) = (self.last_number, Instant::now());
+        let number = self.last_number;
         let (call, is_start) =
             (Call { number, kind: Some(kind) }, matches!(passage, Passage::Start(..)));
         let (due, volume, previewer) = match passage {
             Passage::Direct => (Some(call), None, None),
-            Passage::Start(volume, since) => {
+            Passage::Start(volume, deadline) => {
+                let since = deadline.began();
                 let (volume, due) =
                     self.starts.offer(volume, (volume.clone(), call), since, now).unzip();
                 (due, volume, None)
@@ -283,21 +288,12 @@ impl Waiting {
     }
 
     fn start_more(&mut self, outbox: &Outbox, now: Instant) {
-        while let Some(next) =
+        while let Some((volume, call)) =
             self.starts.poll(now, |(_, call)| !self.callers.contains_key(&call.number))
         {
-            match next {
-                Next::Send((volume, call)) => {
-                    let caller = self.callers.get_mut(&call.number);
-                    caller.expect("its caller still waits").in_flight = Some((volume, now));
-                    send(outbox, &call);
-                }
-                Next::Refuse((_, call)) => {
-                    if let Some(caller) = self.callers.remove(&call.number) {
-                        let _ = caller.reply.send(Err(Fault::Shed));
-                    }
-                }
-            }
+            let caller = self.callers.get_mut(&call.number);
+            caller.expect("its caller still waits").in_flight = Some((volume, now));
+            send(outbox, &call);
         }
     }
 }

@@ -8,9 +8,10 @@
 //! node's memory. And one is among the few that are sent ahead of those that the node has admitted.
 //!
 //! The oldest start goes first, as it has the least time left. A backlog is [spread out](replay).
-//! Starts wait until their callers' deadlines, unless the node keeps saving commits and the queue still
-//! grows. That is a lasting overload, in which waiting would not help.
+//! The queue is [bounded](bound), and refuses a start only as it arrives. One that it has taken in
+//! waits until its caller's deadline.
 
+mod bound;
 mod line;
 mod replay;
 
@@ -21,7 +22,8 @@ use fencepost_core::{Shard, limits::WAIT_IN_OVERLOAD};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::VolumeName;
+use crate::{VolumeName, deadline::Deadline};
+use bound::Bound;
 use line::{Line, Queue, Waiter, pop_if};
 use replay::Replay;
 
@@ -35,25 +37,14 @@ const AHEAD_MIN: usize = 8;
 /// The calls that a volume may have in flight at first. Its window grows with each commit that is saved
 /// while only that window holds starts back, and returns to this size with conflicts and long waits.
 const WINDOW: usize = 24;
-/// A window does not grow for this long after a refusal. Refusals that came again sooner would look
-/// like a lasting overload.
+/// A window does not grow for this long after the node's refusal. Refusals that came again sooner would
+/// look like a lasting overload to [`Retries`](crate::retries::Retries).
 const GROWTH_PAUSE: Duration = Duration::from_secs(4);
 /// With fewer calls than this in flight, a backlog is not spread out.
 const FEW_CALLS: usize = 64;
-/// The queue is judged over periods of this length.
-const PERIOD: Duration = Duration::from_secs(1);
-/// A queue that loses so many in a row is overloaded.
-const LOST_PERIODS_MAX: u32 = 5;
-/// The queue that an outage leaves may grow for so many first, as the nodes may have come back cold.
-const RECOVERY_PERIODS: u32 = 20;
-
-/// What becomes of a start that has waited.
-pub enum Next<T> {
-    /// It goes to the node.
-    Send(T),
-    /// Its caller is told `overloaded`.
-    Refuse(T),
-}
+/// A start is refused only behind one that has waited this long. So a burst of any size gets in, and
+/// so does a volume whose starts keep moving beside a flood on another.
+const STANDING: Duration = Duration::from_secs(1);
 
 /// How a call of a volume has ended.
 #[derive(Clone, Copy)]
@@ -93,7 +84,9 @@ pub struct Starts<T> {
     ahead_cut: usize,
     reached: u64,
     quickest: Option<Duration>,
-    trend: Trend,
+    /// All starts that wait.
+    queued: usize,
+    bound: Bound,
 }
 
 const QUIET: usize = 0;
@@ -109,26 +102,11 @@ struct Volume<T> {
     unanswered: usize,
 }
 
-/// Tells a lasting overload from an outage, and from the backlog that one leaves.
-#[derive(Default)]
-struct Trend {
-    lost_periods: u32,
-    /// The periods since an outage, or since the session began. A period without a late start ends
-    /// the recovery.
-    recovered: u32,
-    /// The rest is about the period that began then.
-    began: Option<Instant>,
-    /// The starts that came, less those that were sent.
-    growth: isize,
-    was_late: bool,
-    saved: u32,
-}
-
 impl<T> Default for Starts<T> {
     fn default() -> Self {
-        let (volumes, opened, lines, ahead, ahead_cut, reached, quickest, trend) =
+        let (volumes, opened, lines, ahead, ahead_cut, reached, quickest, bound) =
             Default::default();
-        let (was_busy_last, offered) = Default::default();
+        let (was_busy_last, offered, queued) = Default::default();
         let (unanswered, ahead_max) = ([0; Shard::COUNT], AHEAD);
         Self {
             volumes,
@@ -145,12 +123,29 @@ impl<T> Default for Starts<T> {
             ahead_cut,
             reached,
             quickest,
-            trend,
+            queued,
+            bound,
         }
     }
 }
 
 impl<T> Starts<T> {
+    /// Whether a start may be [offered](Self::offer). If not, its caller is told `overloaded`.
+    pub fn admits(&mut self, name: &VolumeName, deadline: Deadline, now: Instant) -> bool {
+        let is_old = |since: Instant| now - since >= STANDING;
+        // It has waited elsewhere, for a node or after a refusal, and is no part of the present load.
+        if is_old(deadline.began()) {
+            self.bound.excuse();
+            return true;
+        }
+        if self.queued == 0 || !self.bound.is_passed(self.queued, deadline.queue_time(), now) {
+            return true;
+        }
+        let in_volume = self.volumes.get(name).and_then(|it| it.waiting.keys().next().copied());
+        let in_shard = self.lines[QUIET].head(name.shard()).map(|(arrival, _)| arrival);
+        !in_volume.into_iter().chain(in_shard).any(|(since, _)| is_old(since))
+    }
+
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
     /// Its wait counts from `since`, so the sales that an outage has held back go oldest first.
     pub fn offer(
@@ -160,7 +155,6 @@ impl<T> Starts<T> {
         since: Instant,
         now: Instant,
     ) -> Option<T> {
-        self.trend.growth += 1;
         let shard = name.shard();
         let is_free = self.has_room()
             && self.has_room_in(shard, since, now)
@@ -173,6 +167,7 @@ impl<T> Starts<T> {
             return Some(start);
         }
         self.offered += 1;
+        self.queued += 1;
         let waiter = Waiter { volume: name.clone(), arrival: (since, self.offered), start };
         match has_place {
             true => self.lines[QUIET].push(waiter),
@@ -223,7 +218,6 @@ impl<T> Starts<T> {
             }
             Ending::Started(_) | Ending::Saved | Ending::Failed => volume.window,
         };
-        self.trend.saved += u32::from(matches!(ending, Ending::Saved));
         if !matches!(ending, Ending::Lost) {
             self.leave_window(name);
         }
@@ -233,10 +227,13 @@ impl<T> Starts<T> {
     /// long: a start that `is_gone` is dropped when it comes to the head.
     pub fn withdraw(&mut self, name: &VolumeName, is_gone: impl Fn(&T) -> bool) {
         if let Some(Volume { waiting, .. }) = self.volumes.get_mut(name) {
-            while pop_if(waiting, |first| is_gone(&first.start)).is_some() {}
+            while pop_if(waiting, |first| is_gone(&first.start)).is_some() {
+                self.queued -= 1;
+            }
         }
         for line in [QUIET, BUSY] {
             while let Some(gone) = self.lines[line].pop_if(name.shard(), |it| is_gone(&it.start)) {
+                self.queued -= 1;
                 self.leave_window(&gone.volume);
             }
         }
@@ -260,29 +257,21 @@ impl<T> Starts<T> {
         }
     }
 
-    /// The next start whose wait is over.
-    pub fn poll(&mut self, now: Instant, is_gone: impl Fn(&T) -> bool) -> Option<Next<T>> {
-        self.trend.look(now);
-        if let Some(refused) = self.fill_windows(now) {
-            return Some(Next::Refuse(refused));
-        }
-        let (line, shard) = self.next_in_line(now)?;
-        let (has_room, mut is_refused) = (self.has_room(), false);
-        let Waiter { volume, start, arrival: (since, _) } =
-            self.lines[line].pop_if(shard, |first| {
-                // Each of a busy volume's two waits may take that long.
-                let excused = if line == BUSY { WAIT_IN_OVERLOAD } else { Duration::ZERO };
-                let waited = (now - first.arrival.0).saturating_sub(excused);
-                is_refused = self.trend.refuses(waited) || is_gone(&first.start);
-                is_refused || has_room
-            })?;
-        if is_refused {
+    /// The next start to send. Those that are gone are dropped.
+    pub fn poll(&mut self, now: Instant, is_gone: impl Fn(&T) -> bool) -> Option<T> {
+        loop {
+            self.fill_windows(now);
+            let ((line, shard), has_room) = (self.next_in_line(now)?, self.has_room());
+            let Waiter { volume, start, arrival: (since, _) } =
+                self.lines[line].pop_if(shard, |first| has_room || is_gone(&first.start))?;
+            self.queued -= 1;
+            if !is_gone(&start) {
+                self.was_busy_last = line == BUSY;
+                self.send(&volume, since, now);
+                return Some(start);
+            }
             self.leave_window(&volume);
-            return Some(Next::Refuse(start));
         }
-        self.was_busy_last = line == BUSY;
-        self.send(&volume, since, now);
-        Some(Next::Send(start))
     }
 
     fn next_in_line(&self, now: Instant) -> Option<(usize, Shard)> {
@@ -296,28 +285,18 @@ impl<T> Starts<T> {
         firsts.min().map(|(.., line, shard)| (line, shard))
     }
 
-    /// Gives starts the free places in their windows, until one is to be refused. It never looks at a
-    /// volume whose calls are stuck, so its starts are not refused for the others' overload.
-    fn fill_windows(&mut self, now: Instant) -> Option<T> {
-        while let Some(name) = self.opened.last() {
-            if let Some(volume) = self.volumes.get_mut(name)
-                && let Some((since, _)) = volume.waiting.keys().next()
-                && let is_refused = self.trend.refuses(now - *since)
-                && (is_refused || volume.has_room())
+    /// Gives starts the free places in their windows.
+    fn fill_windows(&mut self, now: Instant) {
+        while let Some(name) = self.opened.pop() {
+            let Some(volume) = self.volumes.get_mut(&name) else { continue };
+            while volume.has_room()
                 && let Some((_, waiter)) = volume.waiting.pop_first()
             {
                 volume.in_flight += 1;
                 volume.refused_at.take_if(|at| now > *at + GROWTH_PAUSE);
-                if is_refused {
-                    self.leave_window(&waiter.volume);
-                    return Some(waiter.start);
-                }
                 self.lines[BUSY].push(waiter);
-            } else {
-                self.opened.pop();
             }
         }
-        None
     }
 
     fn send(&mut self, name: &VolumeName, since: Instant, now: Instant) {
@@ -328,7 +307,7 @@ impl<T> Starts<T> {
         volume.unanswered += 1;
         self.unanswered[shard.index()] += usize::from(volume.unanswered <= WINDOW);
         self.ahead.push_back(now);
-        self.trend.growth -= 1;
+        self.bound.sent(self.queued, now);
     }
 
     fn count_call(&mut self, shard: Shard) {
@@ -374,32 +353,6 @@ impl<T> Starts<T> {
 impl<T> Volume<T> {
     fn has_room(&self) -> bool {
         self.in_flight < self.window
-    }
-}
-
-impl Trend {
-    /// Ends the period, if it is over.
-    fn look(&mut self, now: Instant) {
-        let age = now - *self.began.get_or_insert(now);
-        if age < PERIOD {
-            return;
-        }
-        let mut next = Self { began: Some(now), ..Self::default() };
-        // A period ends late only if the node was silent.
-        if self.saved > 0 && age < 2 * PERIOD {
-            let has_recovered = self.recovered == RECOVERY_PERIODS || !self.was_late;
-            next.recovered = if has_recovered { RECOVERY_PERIODS } else { self.recovered + 1 };
-            if has_recovered && self.was_late && self.growth > 0 {
-                next.lost_periods = self.lost_periods + 1;
-            }
-        }
-        *self = next;
-    }
-
-    /// Notes for how long a start has waited, and says whether that is too long.
-    fn refuses(&mut self, waited: Duration) -> bool {
-        self.was_late |= waited > WAIT_IN_OVERLOAD;
-        waited > WAIT_IN_OVERLOAD && self.lost_periods >= LOST_PERIODS_MAX
     }
 }
 

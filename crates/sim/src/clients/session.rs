@@ -4,7 +4,7 @@
 use std::cell::{Cell, RefCell};
 use std::{rc::Rc, time::Duration};
 
-use fencepost_client::policy::{Ending, Next, Starts};
+use fencepost_client::policy::{Deadline, Ending, Starts};
 use fencepost_core::VolumeName;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -31,13 +31,16 @@ pub struct InFlight {
 pub struct Rerun(Rc<Session>, VolumeName);
 
 impl Session {
-    /// Waits until a start may be sent. `None` if the client sheds it.
+    /// Waits until a start may be sent. `None` if the queue is full.
     pub async fn queue(
         self: &Rc<Self>,
         volume: &VolumeName,
-        since: Instant,
+        deadline: Deadline,
     ) -> Option<(Start, InFlight)> {
-        let (send, sent) = oneshot::channel();
+        if !self.starts.borrow_mut().admits(volume, deadline, Instant::now()) {
+            return None;
+        }
+        let ((send, sent), since) = (oneshot::channel(), deadline.began());
         let at_once =
             self.starts.borrow_mut().offer(volume, (volume.clone(), send), since, Instant::now());
         match at_once {
@@ -68,10 +71,8 @@ impl Session {
         let now = Instant::now();
         self.starts.borrow_mut().reached(self.begun.get(), now);
         let poll = || self.starts.borrow_mut().poll(now, |(_, send)| send.is_closed());
-        while let Some(next) = poll() {
-            if let Next::Send((volume, send)) = next {
-                drop(send.send((Start(self.clone()), self.in_flight(volume))));
-            }
+        while let Some((volume, send)) = poll() {
+            drop(send.send((Start(self.clone()), self.in_flight(volume))));
         }
     }
 }

@@ -104,7 +104,7 @@ impl Till {
         loop {
             let (place, by) = (self.place_for(&tries).await, deadline.start_by());
             let (session, pages) = (&self.route[place].1, order.sale.reads());
-            let queued = session.queue(order.volume, deadline.began());
+            let queued = session.queue(order.volume, deadline);
             let Ok(start) = timeout_at(deadline.leave_queue_by(), queued).await else {
                 session.withdraw(order.volume);
                 self.pause(&mut tries, silence()).await?;

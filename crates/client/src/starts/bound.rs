@@ -1,0 +1,75 @@
+//! How long a session's queue of starts may get.
+//!
+//! The queue may hold what the session sends in a given time at its best recent rate. To that comes
+//! whatever has piled up only because the node was slower than that rate. So an outage, a restart or
+//! a cold cache fills no queue at the usual load, and a load above the best rate soon does.
+//!
+//! `journal/bounded-queue.md` has the rules that lost.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::time::Instant;
+
+/// Rates are counted over periods of this length.
+const PERIOD: Duration = Duration::from_secs(1);
+/// The best rate is that of so many periods. Those in which nothing was sent do not count.
+const PERIODS_KEPT: usize = 20;
+/// A new session begins as if it had sent so many in a period, which is what one core of a node carries.
+/// It may have replaced a session whose node has restarted, and has yet to see that node warm.
+const FIRST_RATE: usize = 10_000;
+/// This share of the excuse is left after each period. Most periods fall a little short of the best,
+/// and in a lasting overload that would add up without end.
+const EXCUSE_KEPT: f64 = 0.98;
+
+pub struct Bound {
+    /// The starts that were sent in each recent period, and the most of them.
+    rates: VecDeque<usize>,
+    best_rate: usize,
+    /// When the present period began, and the starts that it has sent.
+    began: Option<Instant>,
+    sent: usize,
+    /// The starts that would no longer wait if the node had always worked at the best rate.
+    excused: f64,
+}
+
+impl Default for Bound {
+    fn default() -> Self {
+        let rates = [FIRST_RATE].into();
+        Self { rates, best_rate: FIRST_RATE, began: None, sent: 0, excused: 0.0 }
+    }
+}
+
+impl Bound {
+    /// Notes that a start is sent while `queued` others wait.
+    pub fn sent(&mut self, queued: usize, now: Instant) {
+        self.end_period(queued, now);
+        self.sent += 1;
+    }
+
+    /// Notes a start that an outage has held back before it reached the queue.
+    pub fn excuse(&mut self) {
+        self.excused += 1.0;
+    }
+
+    /// Whether so many starts are more than may wait, if they are to be sent within `time`.
+    pub fn is_passed(&mut self, queued: usize, time: Duration, now: Instant) -> bool {
+        self.end_period(queued, now);
+        queued as f64 >= self.excused + self.best_rate as f64 * time.div_duration_f64(PERIOD)
+    }
+
+    fn end_period(&mut self, queued: usize, now: Instant) {
+        let age = now - *self.began.get_or_insert(now);
+        if age < PERIOD {
+            return;
+        }
+        let sent = std::mem::take(&mut self.sent);
+        if sent > 0 {
+            self.rates.push_back(sent);
+            self.rates.drain(..self.rates.len().saturating_sub(PERIODS_KEPT));
+            self.best_rate = self.rates.iter().copied().max().unwrap_or(sent);
+        }
+        let shortfall = self.best_rate as f64 * age.div_duration_f64(PERIOD) - sent as f64;
+        self.excused = (EXCUSE_KEPT * self.excused + shortfall).min(queued as f64);
+        self.began = Some(now);
+    }
+}
