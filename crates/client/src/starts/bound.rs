@@ -13,13 +13,13 @@ use tokio::time::Instant;
 /// Rates are counted over periods of this length.
 const PERIOD: Duration = Duration::from_secs(1);
 /// The best rate is that of so many periods. Those in which nothing was sent do not count.
-const PERIODS_KEPT: usize = 20;
+const PERIODS_KEPT: usize = 25;
 /// A new session begins as if it had sent so many in a period, which is what one core of a node carries.
 /// It may have replaced a session whose node has restarted, and has yet to see that node warm.
 const FIRST_RATE: usize = 10_000;
-/// This share of the excuse is left after each period. Most periods fall a little short of the best,
+/// The excuse loses this share in each period at the best rate. Most periods fall a little short of the best,
 /// and in a lasting overload that would add up without end.
-const EXCUSE_KEPT: f64 = 0.98;
+const FADING: f64 = 0.02;
 
 pub struct Bound {
     /// The starts that were sent in each recent period, and the most of them.
@@ -69,7 +69,8 @@ impl Bound {
             self.best_rate = self.rates.iter().copied().max().unwrap_or(sent);
         }
         let shortfall = self.best_rate as f64 * age.div_duration_f64(PERIOD) - sent as f64;
-        self.excused = (EXCUSE_KEPT * self.excused + shortfall).min(queued as f64);
+        let kept = 1.0 - FADING * sent as f64 / self.best_rate as f64;
+        self.excused = (kept * self.excused + shortfall).min(queued as f64);
         self.began = Some(now);
     }
 }

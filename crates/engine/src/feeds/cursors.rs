@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::ready;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use super::appetite::Appetite;
 use super::portions::{Brake, FETCH_BYTES, Lent};
 use super::shelf::{Counted, Lot};
 use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
-use crate::deadline::{in_time, out_of_time};
+use crate::deadline::in_time;
 use crate::replicas::{After, Alerts, Replica};
 
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
@@ -35,8 +36,6 @@ const ITEM_COMMITS_MAX: usize = 1024;
 const ITEM_BYTES_MAX: usize = 512 << 10;
 /// The volumes asked of the archive at once, unless the feed is one of portions.
 const FETCHES_MAX: usize = 8;
-/// A read of the archive that takes longer, waiting for its share included, ends the feed.
-const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
 const FIRST_COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 /// The shortest retention.
@@ -48,6 +47,8 @@ struct Followed {
     progress: Progress,
     /// Whether its cursor is at a deletion, which may be its head.
     is_deleted: bool,
+    /// See [`Follow::is_late`].
+    is_late: bool,
     /// Alive while the reader has a portion of it.
     brake: Weak<Brake>,
 }
@@ -83,6 +84,7 @@ struct Cursors {
     /// The last item, until the reader asks for the next.
     handed_out: Option<Counted>,
     allowance: Option<Arc<dyn Allowance>>,
+    last_is_late: Arc<AtomicBool>,
     /// The read that follows a lone volume's last portion, which runs while that is decoded.
     ahead: Option<Fetch>,
     /// For a feed that follows a prefix.
@@ -120,6 +122,7 @@ impl Feeds {
             appetite: Appetite::FULL,
             handed_out: None,
             allowance: request.allowance,
+            last_is_late: request.is_late,
             ahead: None,
             discovery: None,
             share: request.share,
@@ -241,7 +244,14 @@ impl Cursors {
         self.shards.insert(replica.volume.shard());
         self.deleted += usize::from(is_deleted);
         let (progress, brake) = (Progress::Watching, Weak::new());
-        self.volumes.push(Followed { replica, cursor, progress, is_deleted, brake });
+        self.volumes.push(Followed {
+            replica,
+            cursor,
+            progress,
+            is_deleted,
+            is_late: false,
+            brake,
+        });
     }
 
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
@@ -362,6 +372,7 @@ impl Cursors {
             bytes_max,
         ) {
             After::Commits(commits, reaches_head) if commits.is_empty() => {
+                volume.is_late &= !reaches_head;
                 let table = self.table.as_ref().filter(|_| reaches_head && !volume.is_deleted);
                 if table
                     .is_some_and(|it| it.join(number, &volume.replica, volume.cursor, &self.alerts))
@@ -373,10 +384,12 @@ impl Cursors {
             }
             After::Commits(commits, reaches_head) => {
                 self.advance(number, &commits, reaches_head)?;
-                self.item(number, Ok(commits), 0).map(Some)
+                let item = self.item(number, Ok(commits), 0)?;
+                self.volumes[number].is_late &= !reaches_head;
+                Ok(Some(item))
             }
             After::Gap(_) => {
-                volume.progress = Progress::Behind;
+                (volume.progress, volume.is_late) = (Progress::Behind, true);
                 match ahead {
                     Some(fetch) => self.fetches.push(fetch),
                     None => self.behind.push_back(number),
@@ -414,7 +427,9 @@ impl Cursors {
         commits: Result<Vec<Arc<Commit>>>,
         fetched_bytes: usize,
     ) -> Result<FeedItem> {
-        let volume = self.volumes[number].replica.volume.clone();
+        let Followed { ref replica, is_late, .. } = self.volumes[number];
+        let volume = replica.volume.clone();
+        self.last_is_late.store(is_late, Relaxed);
         let is_one = self.volumes.len() == 1 && self.discovery.is_none() && self.share.is_none();
         let handed_out = commits.as_ref().ok().and_then(|it| self.feeds.shelf.hand_out(it));
         let Some(lent) = &self.lent else {
@@ -429,7 +444,7 @@ impl Cursors {
         let charge = (fetched_bytes > 0).then(|| lent.charge(fetched_bytes));
         let brake = Brake::new(&self.alerts, number, charge, handed_out);
         self.volumes[number].brake = Arc::downgrade(&brake);
-        Ok(FeedItem::Portion(Portion { volume, commits, brake }))
+        Ok(FeedItem::Portion(Portion { volume, commits, brake, is_late }))
     }
 
     fn advance(
@@ -487,8 +502,7 @@ impl Cursors {
                 Some(whole.map(|commits| shelf.put(commits)))
             };
             // On a task of its own, or a subscriber's pause would use up its time.
-            let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
-            (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
+            (number, host.run(read).await)
         };
         fetch.boxed()
     }

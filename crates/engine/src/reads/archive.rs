@@ -14,7 +14,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::time::timeout;
 
 use super::Reads;
-use crate::deadline::{in_time, unexpected};
+use crate::deadline::{in_time, out_of_time, unexpected};
 use crate::replicas::{After, Replica};
 
 /// The commits asked for at once for a feed that is behind.
@@ -27,6 +27,15 @@ const READ_COMMITS: u64 = 2048;
 /// A read that takes longer goes on without its turn. It may wait for a lane that is down, and the
 /// feeds of other lanes must not.
 const TURN_MAX: Duration = Duration::from_secs(2);
+/// One that takes this much longer ends its feed. The wait for its turn and for a core does not count.
+const READ_PATIENCE: Duration = Duration::from_secs(60);
+/// What a feed's read costs on ordinary threads: its requests, and checking and sending each commit
+/// and each KiB. Sending is paced again, but must count here, or more would be read than can be sent.
+const READ_TIME: Duration = Duration::from_micros(150);
+const COMMIT_TIME: Duration = Duration::from_micros(1);
+const KIB_TIME: Duration = Duration::from_micros(1);
+/// Reads ask for this much at a time, or those who send what has been read would queue behind them all.
+pub const ASKED_MAX: Duration = Duration::from_millis(4);
 /// This far from the end of an upload, a feed that is behind looks for more in this many commits.
 const LOOK_AHEAD_PAGES: PageNo = 8192;
 const LOOK_AHEAD_COMMITS: usize = 32;
@@ -36,7 +45,8 @@ impl Reads {
     /// `None` if there is no gap by then, because the replica has started afresh.
     ///
     /// Feeds that wait at about the same place of a volume go together. Each block is then read and
-    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for `room`.
+    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for `room`,
+    /// and after its read for spare processor time, which so sets the pace of its requests.
     pub async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
@@ -56,10 +66,20 @@ impl Reads {
         let turn = self.env.history.queue().turn(Need::CatchUp, place, bytes).await;
         room.await;
         // The window has moved on meanwhile.
-        let mut read = pin!(self.archived_log(&replica.volume, after, upto()?));
-        let in_turn = timeout(TURN_MAX, &mut read).await;
-        drop(turn);
-        Some(if let Ok(commits) = in_turn { commits } else { read.await })
+        let mut read = pin!(self.log_for(Priority::Spare, &replica.volume, after, upto()?));
+        let (_turn, commits) = match timeout(TURN_MAX, &mut read).await {
+            Ok(commits) => (Some(turn), commits),
+            Err(_) => {
+                drop(turn);
+                (None, timeout(READ_PATIENCE, read).await.unwrap_or_else(|_| Err(out_of_time())))
+            }
+        };
+        if let Ok(commits) = &commits {
+            let time = time_to_send(commits);
+            let _asked = self.late_reads.acquire_many(time.min(ASKED_MAX).as_micros() as u32).await;
+            self.env.host.spare_turn(time).await;
+        }
+        Some(commits)
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
@@ -69,10 +89,20 @@ impl Reads {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<Arc<Commit>>> {
+        self.log_for(Priority::CatchUp, volume, after, upto).await
+    }
+
+    async fn log_for(
+        &self,
+        priority: Priority,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+    ) -> Result<Vec<Arc<Commit>>> {
         debug_assert!(after < upto, "no commit could be given, which would look like damage");
         let read = |Segments { history, listed, volume, compacted }| async move {
             let count = upto.min(compacted).since(after) as usize;
-            history.commits(&listed, &volume, after, count, Priority::CatchUp).await
+            history.commits(&listed, &volume, after, count, priority).await
         };
         let (older, newer) = self.locate(between(volume, after, upto), read).await?;
         Ok(older.unwrap_or(newer.commits))
@@ -209,6 +239,11 @@ impl Reads {
             }
         }
     }
+}
+
+fn time_to_send(commits: &[Arc<Commit>]) -> Duration {
+    let bytes: usize = commits.iter().map(|commit| commit.weight_bytes()).sum();
+    READ_TIME + COMMIT_TIME * commits.len() as u32 + KIB_TIME * (bytes >> 10) as u32
 }
 
 /// What a read of segments needs.

@@ -18,6 +18,7 @@ mod woken;
 use std::{sync::Arc, time::Duration};
 
 use fencepost_access::Pass;
+use fencepost_bucket::Host;
 use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
@@ -32,7 +33,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 pub use attempt::{Attempt, Committing, Ending};
 pub use compare::Diff;
 pub use consumers::Consumer;
-pub use delivery::Delivery;
+pub use delivery::{Delivery, Pace};
 pub use feed::{Detail, Part, Step, Wanted};
 pub use fencepost_service::DEADLINE;
 pub use restore::Restore;
@@ -62,6 +63,7 @@ const UPLOAD_BYTES: usize = 16 << 20;
 /// What all requests to one node share.
 pub struct Node {
     service: Arc<dyn Service>,
+    host: Arc<dyn Host>,
     consumers: Consumers,
     pub observer: Observer,
     starts: Arc<Starts>,
@@ -81,6 +83,7 @@ pub struct Node {
 impl Node {
     pub fn new(
         service: Arc<dyn Service>,
+        host: Arc<dyn Host>,
         observer: Observer,
         budgets: &Budgets,
         starts: Arc<Starts>,
@@ -88,6 +91,7 @@ impl Node {
     ) -> Self {
         Self {
             service: service.clone(),
+            host,
             consumers: observer.consumers.clone(),
             observer,
             starts,

@@ -100,7 +100,9 @@ impl Merge {
         if let Some((_, next)) = self.snapshots.get_mut(&portion.volume) {
             return *next = Some(portion);
         }
-        let strand = self.strand(&portion.volume).rows(portion.commits, Some(portion.brake));
+        let mut strand = self.strand(&portion.volume);
+        strand.database.is_late = portion.is_late;
+        let strand = strand.rows(portion.commits, Some(portion.brake));
         self.strands.push(strand.boxed().into_future());
     }
 
