@@ -53,7 +53,7 @@ These 63 mechanisms decide when work is done, where, or whether it is refused. A
 | Hand-overs | who wrote a consumer last | passes saves to that node | `consumers/src/handover.rs` |
 | Order of saves | how lately a node wrote a consumer | delays or hurries its next write | `consumers/src/turn.rs` |
 | Feed wake-ups | new commits | wakes feeds in rounds | `engine/src/replicas/mod.rs` |
-| Feed backlogs | a framed connection with more to send than one write takes | sends it from a few threads of low priority | `node/src/frames/connection.rs` |
+| Spare cores | how soon an idle thread runs | paces the reads, the rows and the sending of late feeds | `bucket/src/turns.rs`, `bucket/src/spare.rs` |
 | Feed credit | what a client has read | pauses one feed of a stream | `node/src/grpc/feeds.rs` |
 | Row decoders | whether a commit is new and small | decodes it once for all feeds, and any other on separate threads | `node/src/api/rows/shared.rs` |
 | Attached rows | whether a follower has lately asked for rows | decodes them once, where the SQL ran | `node/src/api/rows/attached.rs` |
@@ -73,7 +73,7 @@ These 63 mechanisms decide when work is done, where, or whether it is refused. A
 | Bucket retries | late, failed and throttled requests | sends them again from one budget, or a flush under a new key, and lets abandoned ones run on | `bucket/src/schedule.rs` |
 | Connection caps | those in flight, by urgency | lets commits go first | `bucket/src/connections.rs` |
 | **Clients and commands** | | | |
-| Queue of starts | how long starts wait | bounds each volume's calls in flight; takes the oldest first, and paces a backlog; refuses in a lasting overload | `client/src/starts.rs` |
+| Queue of starts | how long starts wait | bounds each volume's calls in flight; takes the oldest first, and paces a backlog; refuses new ones past a bound | `client/src/starts.rs` |
 | Client retries | how a shard's calls have ended | chooses the node, spaces retries, and holds them in an outage | `client/src/retries.rs` |
 | Use of the cache | the round trip; steps of reads | caches a volume or not | `client/src/upkeep.rs` |
 | Prefetch | time lost in misses; a miss under way; a first long wait for a turn | fetches pages ahead, or pauses that | `client/src/prefetch.rs`, `sqlite/src/tops.rs` |

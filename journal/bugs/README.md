@@ -404,6 +404,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 A shared queue, link or turn goes to whoever asks most, unless each kind of work has its own share.
 
 - [A backlog failed sales that the nodes had time for](backlog-fails-its-sales.md)
+- [An overloaded client saved nothing](overloaded-client-saves-nothing.md)
 - [Open transactions committed one by one after a change of sequencer](bans-are-read-in-the-turn.md)
 - [`BEGIN IMMEDIATE` can end in `SQLITE_BUSY` over HTTP (no fix)](begin-immediate-can-be-busy.md)
 - [A bulk delete was repeated whole for one failed key](bulk-delete-repeats-every-key.md)

@@ -1,0 +1,54 @@
+# Late feeds get only spare cores
+
+## The problem
+
+When 6,000 subscribers return at the peak, sales wait for seconds. A study by a model traced that to the wait for a core: in the first second, some 60 threads of the nodes stood in the run queues, and each loop waited longer than it ran.
+0.6 sent backlogs from threads at nice 10. Many of those together weigh as much as several ordinary ones, and they also did flushes and cache misses, so they could not be lowered further.
+
+A prototype ran whole connections under `SCHED_IDLE`, and took the p99 on eight cores from 5.3 s to 0.16 s. Nice 19 reached 0.8 s.
+
+## Why the prototype could not stay
+
+An idle thread has a weight of 3 against 1,024. On a full machine it may stand still for a second, at any instruction, and a process cannot raise it again without a privilege. A feed's task takes these on its way:
+
+| lock | who else needs it |
+|---|---|
+| A replica's state, for each item | every commit and read of that volume |
+| The caches of blocks and slices, and the table of flights | cache misses |
+| A young chunk that is being read | misses in the same chunk |
+| The queue of fetches, and a link's questions | misses, and commits |
+| A connection's budgets | all requests |
+| Tokio's queues and timers, whenever it wakes a task | everything |
+
+The prototype also demoted a connection's current feeds with its late ones.
+
+## The design
+
+There are two tools, in `bucket/src/`. Long SQL can use the second as it is, by `Host::pace`.
+
+- **Work without locks runs in the idle class** (`spare.rs`). That is the unpacking of a late feed's blocks. An ordinary thread hands each job over and delivers its result, so the idle thread wakes no task.
+  Such reads have a priority of their own, `Spare`, and so flights of their own: no miss, warming or merge joins one. A reserve thread does overdue jobs, if need be a second time, for up to a quarter of its time.
+- **All other work takes turns** (`turns.rs`). It runs at ordinary priority, a millisecond at a time. Before each turn an idle thread is woken, and if the system has not run it within 0.5 ms, all turns pause for 8 ms.
+  That paces the reads, the sending on every face, and the decoding of rows. So the system says when a core is free, and no thread with a lock is ever demoted.
+
+Each tool has half as many cores as the node's pool has threads, which follows a cgroup's quota. A feed is late from when a cursor leaves the window until it is at the head again.
+Late reads have at most 16 MiB in flight, and merges no longer wait for them. The wait for a turn no longer counts towards the 60 s after which a read ends its feed.
+
+An idle thread still allocates. The node's allocator keeps its free blocks by thread, and mimalloc's usual paths take no lock. Its rare ones, such as reserving an arena, and the kernel's lock on the address space are left, and we did not measure them.
+
+## The profile
+
+On two nodes with cores to spare, catching up on 1.66 million events took about 3.4 CPU seconds on the pool and 1.2 on idle threads. That is 2 µs for each event that is sent, spread over encoding, copying and counting, with no function above 3%.
+So sending, and not unpacking, is what has to be paced.
+
+## What failed
+
+The first form gave a turn whenever an idle thread had run at all, and only to a feed's reads, by an estimate of their sending. `--scenario stampede --no-restart --scale 1 --warmup 20 --seconds 5` on 32 quiet cores of an AMD EPYC:
+
+| | p99 while catching up | level after | the pools' threads that ran, and that waited |
+|---|---|---|---|
+| 0.6 | failed | 14.7; 14.1; 15.1 s | 8, and 14; the background's 7 to 10, and 17 to 25 |
+| The first form | 8.2; 9.0; 6.5 s | 11.3; 12.4; 10.6 s | 11, and 14 |
+
+We had guessed that idle threads would hardly run on a full machine. The 128 of them waited nearly all the time, and still got 3 to 5 cores, and each empty job let loose milliseconds of other work.
+That an idle thread has run says little. That it has run *at once* does. And a sender with a shelf full of commits needs no further read, so it must be paced itself.
