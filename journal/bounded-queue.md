@@ -25,11 +25,13 @@ Only the last was built. The others lost on paper.
 `client/src/starts/bound.rs` counts the starts that were sent in each of the last 25 seconds that sent any. Each second adds what it fell short of the best of those to the *excuse*, which never exceeds the queue.
 A start is refused if the queue holds more than the excuse and a sixth of its timeout at the best rate. At the usual load, an outage or a cold cache adds as much to the excuse as to the queue.
 
-Three details came from cases that the plain rule gets wrong:
+Two details came from cases that the plain rule gets wrong:
 
 - **A restart ends the session,** and with it the known rate. A new session begins with 10,000 a second. Sales that have waited for a node outside the queue are always taken in, and are excused.
 - **A start is refused only behind one that has waited for a second,** in the queue that it would join. So a batch job may start any number of transactions at once, and a flood on one volume gets no other volume refused.
-- **A busy volume may always keep one window of starts waiting.** Without that its queue ran dry, its next starts joined the long line of the quiet volumes, and its share in a unit test of an overload fell to 25%.
+
+In an overload each volume gets its share of what is offered, and busy volumes together at most half. 0.6's shedding favoured busy volumes a little: two that were offered 25% of a unit test's starts got over 30%, and now get 25%.
+We guessed that their queues ran dry, and let each keep one window of starts waiting. That changed nothing, since the oldest start goes first anyway.
 
 The excuse fades by 2% for each second's worth of starts, since most seconds fall a little short of the best. At first it faded by the clock, and 67 sales were refused after an outage of 20 s.
 

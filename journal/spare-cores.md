@@ -52,3 +52,8 @@ The first form gave a turn whenever an idle thread had run at all, and only to a
 
 We had guessed that idle threads would hardly run on a full machine. The 128 of them waited nearly all the time, and still got 3 to 5 cores, and each empty job let loose milliseconds of other work.
 That an idle thread has run says little. That it has run *at once* does. And a sender with a shelf full of commits needs no further read, so it must be paced itself.
+
+## A heartbeat that came by chance
+
+`subscribers_catch_up_although_their_node_is_always_late` then took 60 s against its limit of 40, and 18 to 42 s on six other seeds. We guessed at the cap on reads, but the time went after the subscribers had caught up.
+A feed counted as current only if no new commit was waiting at the very moment of its tick. It now first delivers what has just come, and then looks again.

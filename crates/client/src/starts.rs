@@ -141,14 +141,9 @@ impl<T> Starts<T> {
         if self.queued == 0 || !self.bound.is_passed(self.queued, deadline.queue_time(), now) {
             return true;
         }
-        let first =
-            match self.volumes.get(name).filter(|it| !it.has_room() || !it.waiting.is_empty()) {
-                // A busy volume whose queue ran dry would have to wait in the line of the quiet ones.
-                Some(busy) if busy.waiting.len() < busy.window => None,
-                Some(busy) => busy.waiting.keys().next().copied(),
-                None => self.lines[QUIET].head(name.shard()).map(|(arrival, _)| arrival),
-            };
-        first.is_none_or(|(since, _)| !is_old(since))
+        let in_volume = self.volumes.get(name).and_then(|it| it.waiting.keys().next().copied());
+        let in_shard = self.lines[QUIET].head(name.shard()).map(|(arrival, _)| arrival);
+        !in_volume.into_iter().chain(in_shard).any(|(since, _)| is_old(since))
     }
 
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).

@@ -92,6 +92,8 @@ struct Cursors {
     share: Option<Share>,
     ticks: Interval,
     heartbeat_at: Instant,
+    /// Whether a heartbeat waits for the commits that had just come when it was due.
+    is_heartbeat_put_off: bool,
     deleted: usize,
     /// For a feed of portions.
     lent: Option<Lent>,
@@ -128,6 +130,7 @@ impl Feeds {
             share: request.share,
             ticks,
             heartbeat_at: now,
+            is_heartbeat_put_off: false,
             deleted: 0,
             doubts_before: match request.in_portions {
                 true => {
@@ -307,6 +310,7 @@ impl Cursors {
                     }
                 }
                 number = alerts.next() => self.look(number)?,
+                () = ready(()), if self.is_heartbeat_put_off => Box::pin(self.tick()).await?,
             };
             if item.is_some() {
                 return Ok(item);
@@ -509,6 +513,7 @@ impl Cursors {
 
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.
     async fn tick(&mut self) -> Result<Option<FeedItem>> {
+        let was_put_off = std::mem::take(&mut self.is_heartbeat_put_off);
         if let Some(discovery) = &mut self.discovery {
             let made = discovery.new_volumes(&self.feeds).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
@@ -537,12 +542,14 @@ impl Cursors {
             if !by_shard.is_empty() {
                 self.fresh_heads(by_shard.into_values().collect()).await?;
             }
+            let is_current = (0..self.volumes.len()).all(|number| self.is_current(number));
+            // A busy feed nearly always has a new commit, and would count as current only by chance.
+            if !is_current && !was_put_off && !self.volumes.iter().any(|it| it.is_late) {
+                self.is_heartbeat_put_off = true;
+                return Ok(None);
+            }
             self.heartbeat_at = Instant::now();
-            Ok(Some(if (0..self.volumes.len()).all(|number| self.is_current(number)) {
-                FeedItem::Heartbeat
-            } else {
-                FeedItem::CatchingUp
-            }))
+            Ok(Some(if is_current { FeedItem::Heartbeat } else { FeedItem::CatchingUp }))
         } else if self.heartbeat_at.elapsed() > UNPROVEN_MAX {
             Err(Error::Unavailable(
                 "this node cannot tell whether the feed is current; follow on from another".into(),
