@@ -44,6 +44,15 @@ The excuse fades by 2% for each second's worth of starts, since most seconds fal
 | 0.6 | 36,760; 21,190; 59,992 | failed |
 | With the bound | 0; 0; 0 | 8.2; 9.0; 6.5 s |
 
+`--scenario overload --scale 0.15 --pages 64 --nodes 2 --threads 4 --patience 10 --warmup 4 --seconds 60`, with the nodes, the tills and the subscribers on two cores each of that machine. Each row is one run with a surge of 20 s.
+
+| offered a second | saved a second | the best and the worst second | feeds' p99 | recovery |
+|---|---|---|---|---|
+| 54,900 | 26,200 | 31,400 and 20,900 | 18 ms | 11 s |
+| 109,800 | 27,200 | 31,300 and 22,800 | 18 ms | 11 s |
+
+The nodes' two cores were full. We did not measure their capacity by itself. Of the sales that failed, 18% and 5% were not refused on arrival, but failed as `unavailable`. The rate slides during a surge, so the best rate is too hopeful, and waits reach the deadline.
+
 ## What it costs
 
 In a lasting overload, a saved sale waits for a sixth of its timeout or a little more, where 0.6 held that to 0.2 s if it did not collapse.

@@ -28,7 +28,7 @@ There are two tools, in `bucket/src/`. Long SQL can use the second as it is, by 
 
 - **Work without locks runs in the idle class** (`spare.rs`). That is the unpacking of a late feed's blocks. An ordinary thread hands each job over and delivers its result, so the idle thread wakes no task.
   Such reads have a priority of their own, `Spare`, and so flights of their own: no miss, warming or merge joins one. A reserve thread does overdue jobs, if need be a second time, for up to a quarter of its time.
-- **All other work takes turns** (`turns.rs`). It runs at ordinary priority, a millisecond at a time. Before each turn an idle thread is woken, and if the system has not run it within 0.5 ms, all turns pause for 8 ms.
+- **All other work takes turns** (`turns.rs`). It runs at ordinary priority, a few milliseconds at a time. For each millisecond an idle thread is woken, and if the system has not run it within 0.5 ms, all turns pause for 8 ms.
   That paces the reads, the sending on every face, and the decoding of rows. So the system says when a core is free, and no thread with a lock is ever demoted.
 
 Each tool has half as many cores as the node's pool has threads, which follows a cgroup's quota. A feed is late from when a cursor leaves the window until it is at the head again.
@@ -52,6 +52,19 @@ The first form gave a turn whenever an idle thread had run at all, and only to a
 
 We had guessed that idle threads would hardly run on a full machine. The 128 of them waited nearly all the time, and still got 3 to 5 cores, and each empty job let loose milliseconds of other work.
 That an idle thread has run says little. That it has run *at once* does. And a sender with a shelf full of commits needs no further read, so it must be paced itself.
+
+The second form had the probe, and paced the senders. But a read paid after its end, for its sending too, and reads could ask for 4 ms at once against a sender's 1.
+These are single runs, with `--warmup 15 --seconds 4 --behind 40`, which were stopped about 70 s after the subscribers' return:
+
+| the probe's limit; the pause | the worst second's p99 | the p99 from the sixth second on | level |
+|---|---|---|---|
+| 0.5 ms; 8 ms | 1,900 ms | 85 to 116 ms | not by then |
+| 0.15 ms; 8 ms | 487 | 77 to 84 | not by then |
+| 0.5 ms; 25 ms | 394 | 76 to 84 | not by then |
+| 0.15 ms; 25 ms | 411 | 76 to 83 | not by then |
+
+Sales were safe, but the pools used five more cores than usual while little was sent. As we read it, reads took most turns, and the crowded shelf threw their commits away.
+The first seconds' burst came from reads that had not paid yet. So a read now pays first and only for itself, reads ask for 1 ms at once, and a sender for up to 4.
 
 ## A heartbeat that came by chance
 

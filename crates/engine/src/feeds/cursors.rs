@@ -393,7 +393,8 @@ impl Cursors {
                 Ok(Some(item))
             }
             After::Gap(_) => {
-                (volume.progress, volume.is_late) = (Progress::Behind, true);
+                volume.progress = Progress::Behind;
+                volume.is_late = true;
                 match ahead {
                     Some(fetch) => self.fetches.push(fetch),
                     None => self.behind.push_back(number),

@@ -29,13 +29,12 @@ const READ_COMMITS: u64 = 2048;
 const TURN_MAX: Duration = Duration::from_secs(2);
 /// One that takes this much longer ends its feed. The wait for its turn and for a core does not count.
 const READ_PATIENCE: Duration = Duration::from_secs(60);
-/// What a feed's read costs on ordinary threads: its requests, and checking and sending each commit
-/// and each KiB. Sending is paced again, but must count here, or more would be read than can be sent.
-const READ_TIME: Duration = Duration::from_micros(150);
-const COMMIT_TIME: Duration = Duration::from_micros(1);
-const KIB_TIME: Duration = Duration::from_micros(1);
-/// Reads ask for this much at a time, or those who send what has been read would queue behind them all.
-pub const ASKED_MAX: Duration = Duration::from_millis(4);
+/// What a feed's read costs on ordinary threads: its requests, and finding and checking each commit.
+const READ_TIME: Duration = Duration::from_micros(300);
+const COMMIT_TIME: Duration = Duration::from_nanos(300);
+/// Reads ask for this much spare time at once, or those who send what has been read would queue behind
+/// them all, and most would be read in vain.
+pub const ASKED_MAX: Duration = Duration::from_millis(1);
 /// This far from the end of an upload, a feed that is behind looks for more in this many commits.
 const LOOK_AHEAD_PAGES: PageNo = 8192;
 const LOOK_AHEAD_COMMITS: usize = 32;
@@ -45,8 +44,8 @@ impl Reads {
     /// `None` if there is no gap by then, because the replica has started afresh.
     ///
     /// Feeds that wait at about the same place of a volume go together. Each block is then read and
-    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for `room`,
-    /// and after its read for spare processor time, which so sets the pace of its requests.
+    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for spare
+    /// processor time, and then for `room`.
     pub async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
@@ -61,25 +60,26 @@ impl Reads {
             After::Commits(..) => None,
         };
         let place = FxBuildHasher.hash_one((&replica.volume, after.0 / READ_COMMITS));
-        let bytes =
-            upto()?.since(after).clamp(READ_COMMITS_MIN, READ_COMMITS) as usize * COMMIT_BYTES;
-        let turn = self.env.history.queue().turn(Need::CatchUp, place, bytes).await;
+        let count = upto()?.since(after).clamp(READ_COMMITS_MIN, READ_COMMITS);
+        let turn = self
+            .env
+            .history
+            .queue()
+            .turn(Need::CatchUp, place, count as usize * COMMIT_BYTES)
+            .await;
+        let time = READ_TIME + COMMIT_TIME * count as u32;
+        let asked = self.late_reads.acquire_many(time.min(ASKED_MAX).as_micros() as u32).await;
+        self.env.host.spare_turn(time).await;
+        drop(asked);
         room.await;
         // The window has moved on meanwhile.
         let mut read = pin!(self.log_for(Priority::Spare, &replica.volume, after, upto()?));
-        let (_turn, commits) = match timeout(TURN_MAX, &mut read).await {
-            Ok(commits) => (Some(turn), commits),
-            Err(_) => {
-                drop(turn);
-                (None, timeout(READ_PATIENCE, read).await.unwrap_or_else(|_| Err(out_of_time())))
-            }
-        };
-        if let Ok(commits) = &commits {
-            let time = time_to_send(commits);
-            let _asked = self.late_reads.acquire_many(time.min(ASKED_MAX).as_micros() as u32).await;
-            self.env.host.spare_turn(time).await;
-        }
-        Some(commits)
+        let in_turn = timeout(TURN_MAX, &mut read).await;
+        drop(turn);
+        Some(match in_turn {
+            Ok(commits) => commits,
+            Err(_) => timeout(READ_PATIENCE, read).await.unwrap_or_else(|_| Err(out_of_time())),
+        })
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
@@ -239,11 +239,6 @@ impl Reads {
             }
         }
     }
-}
-
-fn time_to_send(commits: &[Arc<Commit>]) -> Duration {
-    let bytes: usize = commits.iter().map(|commit| commit.weight_bytes()).sum();
-    READ_TIME + COMMIT_TIME * commits.len() as u32 + KIB_TIME * (bytes >> 10) as u32
 }
 
 /// What a read of segments needs.
