@@ -1,14 +1,15 @@
 //! The meaning of Hrana's requests, by
 //! <https://github.com/tursodatabase/libsql/blob/main/docs/HRANA_3_SPEC.md>.
 
+mod bind;
 mod replay;
+mod state;
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use fencepost_core::Error;
 use fencepost_dbfile::words::tokens;
-use fencepost_outcome::stream::{Event, StreamState, Verb};
+use fencepost_outcome::stream::{Event, Verb};
 use tokio::time::Instant;
 
 use crate::concurrent::Concurrent;
@@ -16,12 +17,11 @@ use crate::costs;
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
 use crate::limits::{STORED_BYTES_MAX, answer_bytes_max};
-use crate::nesting::Nesting;
 use crate::session::{LeftOpen, Session};
 use crate::sqlite::{Statement, memory::AnswerCharge, out_of_memory};
 use crate::streams::{Expired, Stream};
 use crate::transcript::Step;
-use crate::words::{after_read_only_begin, changes_rows, verb};
+use crate::words::{after_read_only_begin, changes_rows};
 use replay::told;
 
 /// What a result, a value, a column or a stored text counts as, beside its own bytes.
@@ -228,28 +228,6 @@ impl Pipeline<'_> {
         Ok(done)
     }
 
-    /// Whether the steps have the end of the transaction that the first begins. Drivers also send
-    /// BEGIN with a program's first statement, whose error the program may handle.
-    fn mean_to_commit(&self, steps: &[hrana::BatchStep]) -> bool {
-        let mut nesting = Nesting::default();
-        steps.iter().any(|hrana::BatchStep { stmt, .. }| {
-            let stored = self.stored(&stmt.sql, stmt.sql_id).unwrap_or_default();
-            let sql = stmt.sql.as_deref().unwrap_or(&stored);
-            if verb(sql) != Verb::Rollback {
-                nesting.follow(sql);
-            }
-            !nesting.is_open()
-        })
-    }
-
-    /// Rolls back the transaction of a script or batch that has failed. Its client may not know of
-    /// that transaction, and would write on into it.
-    fn abort(&mut self) -> Result<(), Failure> {
-        self.execute(&hrana::Stmt::new("ROLLBACK", false)).map_err(Stop::into_failure)?;
-        self.stream.settings.step(Event::ScriptFailed);
-        Ok(())
-    }
-
     fn holds(&self, condition: &BatchCond, done: &hrana::BatchResult) -> bool {
         match condition {
             BatchCond::Ok { step } => {
@@ -374,48 +352,6 @@ impl Pipeline<'_> {
         })
     }
 
-    /// Every parameter must get a value, and every value a parameter.
-    fn bind(&mut self, statement: &mut Statement, stmt: &hrana::Stmt) -> Result<(), Stop> {
-        let (count, given) = (statement.parameter_count(), stmt.args.len());
-        let invalid = |message| Stop::statement("ARGS_INVALID", message);
-        if given > count || (given < count && stmt.named_args.is_empty()) {
-            return Err(invalid(format!(
-                "the statement has {count} parameters, and {given} values"
-            )));
-        }
-        // A driver may have dropped the names, and sent the values in another order.
-        let needs_name = |index| statement.parameter_name(index).filter(|it| !is_place(it, index));
-        if let Some(name) = (0..given).filter(|_| count > 1).find_map(needs_name) {
-            return Err(invalid(format!(
-                "the parameter {name} has a name, but its value came by position; send values \
-                 by name, or write ? if your driver drops the names"
-            )));
-        }
-        if stmt.named_args.is_empty() {
-            let bind = |(index, value)| self.session.connection.bind(statement, index, value);
-            return stmt.args.iter().enumerate().try_for_each(bind);
-        }
-        let named: HashMap<_, _> =
-            stmt.named_args.iter().map(|arg| (arg.name.as_str(), &arg.value)).collect();
-        let mut unused: HashSet<_> = named.keys().copied().collect();
-        for index in 0..count {
-            let name = statement.parameter_name(index);
-            // A name may be given without its first character.
-            let spellings = name.iter().flat_map(|name| [name.get(..), name.get(1..)]).flatten();
-            let by_name = spellings.clone().find_map(|name| named.get(name));
-            spellings.for_each(|name| _ = unused.remove(name));
-            let Some(value) = by_name.copied().or(stmt.args.get(index)) else {
-                let name = name.unwrap_or_else(|| (index + 1).to_string());
-                return Err(invalid(format!("the parameter {name} has no value")));
-            };
-            self.session.connection.bind(statement, index, value)?;
-        }
-        match unused.into_iter().min() {
-            Some(name) => Err(invalid(format!("the statement has no parameter {name}"))),
-            None => Ok(()),
-        }
-    }
-
     fn step_through(
         &mut self,
         statement: &mut Statement,
@@ -434,33 +370,6 @@ impl Pipeline<'_> {
             self.concurrent.map_or(Ok(()), Concurrent::end_statement)?;
         }
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
-    }
-
-    /// Must come before each statement runs.
-    fn admit(&mut self, statement: &Statement) -> Result<(), Stop> {
-        let (state, verb) = (self.stream.settings.state, verb(&statement.sql()));
-        if !state.admits(verb, statement.writes()) {
-            return Err(if state == StreamState::Aborted {
-                let message = "an earlier statement's error has rolled this transaction back; \
-                               send ROLLBACK, or BEGIN another";
-                Stop::statement("SQLITE_ABORT_ROLLBACK", message)
-            } else {
-                Failure::never_began().into()
-            });
-        }
-        self.stream.settings.step(Event::Started(verb));
-        // The ROLLBACK of a transaction that has failed needs one to end.
-        let has_failed = verb == Verb::Rollback && !state.shows_autocommit();
-        if has_failed && self.session.connection.is_autocommit() {
-            self.session.connection.begin()?;
-        }
-        Ok(())
-    }
-
-    /// Must come after each statement, also if it failed.
-    fn note_end(&mut self, verb: Verb, is_ok: bool) {
-        let is_open = !self.session.connection.is_autocommit();
-        self.stream.settings.step(Event::Ended { verb, is_ok, is_open });
     }
 
     fn step_to_end(
@@ -546,11 +455,6 @@ impl Pipeline<'_> {
         };
         self.count(ITEM_BYTES + bytes).map(|()| value)
     }
-}
-
-/// Whether a parameter's name only gives its place, as `?2` or `$2` does for the second.
-fn is_place(name: &str, index: usize) -> bool {
-    name[1..].parse() == Ok(index + 1)
 }
 
 /// Tools for libSQL send its `ALTER TABLE t ALTER COLUMN a TO ...`, and some show only the message.

@@ -157,3 +157,10 @@ def test_the_compat_driver_saves_no_value_under_another_name(till):
     )
     assert with_compat_driver(till, f"await tell(db.execute({sale}))") == ["ARGS_INVALID"]
     assert till.run(ITEMS) == [[("tea",)]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the request is a right program's")
+def test_the_compat_driver_saves_no_value_under_another_number(till):
+    sale = """{ sql: "INSERT INTO stock VALUES (?1, ?2)", args: { "?2": 2, "?1": "jam" } }"""
+    with_compat_driver(till, f"await tell(db.execute({sale}))")
+    assert (2,) not in till.run(ITEMS)[0]

@@ -168,7 +168,7 @@ def by_position(till, parameters, count, **named):
     return till.send({"type": "execute", "stmt": stmt})[0]["rows"][0][0]["value"]
 
 
-@pytest.mark.parametrize("parameters", [":a, :b", "@a, @b", "$a, $b", "?, :b", "$2, $1"])
+@pytest.mark.parametrize("parameters", [":a, :b", "@a, @b", "$a, $b", "?, :b", "$1, $2"])
 def test_a_value_by_position_is_refused_for_a_name(till, parameters):
     with pytest.raises(SqlError, match=r"ARGS_INVALID.*came by position"):
         by_position(till, parameters, 2)
@@ -176,8 +176,8 @@ def test_a_value_by_position_is_refused_for_a_name(till, parameters):
         by_position(till, f"{parameters}, :c", 2, c="c")
 
 
-def test_a_value_by_position_is_taken_where_no_order_can_be_wrong(till):
-    assert by_position(till, "?, ?", 2) == by_position(till, "$1, $2", 2) == "12"
+def test_a_value_by_position_is_taken_for_a_place_or_the_only_name(till):
+    assert by_position(till, "?, ?", 2) == "12"
     assert by_position(till, "?2, ?1", 2) == "21"
     assert by_position(till, ":a, :a", 1) == "11"
     assert by_position(till, "?, :b", 1, b="b") == "1b"
