@@ -70,3 +70,10 @@ The first seconds' burst came from reads that had not paid yet. So a read now pa
 
 `subscribers_catch_up_although_their_node_is_always_late` then took 60 s against its limit of 40, and 18 to 42 s on six other seeds. We guessed at the cap on reads, but the time went after the subscribers had caught up.
 A feed counted as current only if no new commit was waiting at the very moment of its tick. It now first delivers what has just come, and then looks again.
+
+## What is left
+
+An independent test, by a model, ran the second form on a node with two cores of a machine that stayed full, at 200 sales a second. Of 2,000 feeds from LSN 0, the median got one batch and then nothing for 93 s. 600 feeds caught up in 39 s, against 14 s in 0.6.
+No sale failed, and their p99 was 0.33 s against 0.97. The floor is simply less than such a crowd needs to stay level. A floor that grows with the wait has not been tried.
+
+Nothing has run under a cgroup's quota. The pages that a late feed loads for its events, and snapshots of rows, are not paced by their own cost.
