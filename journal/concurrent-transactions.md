@@ -18,7 +18,7 @@ A program that polls `WHERE id > last` needs ids to rise with commits, in every 
 - **The order.** A transaction takes a *place* with its first id, and commits go by place.
 - **Blocks.** A transaction may come to a table after one that is behind it. So whoever draws there first leaves a block for each place ahead. A block is twice the most that a recent transaction took, and at most three times the mean. A table that always gets the same number of rows has blocks of just that size, and no gaps.
 - **Credit.** Each committed row earns its table four ids, and each block is paid for in advance. So ids never grow more than four times as fast as rows, even if most transactions roll back.
-- **Where no block fits,** as in a new table, a rarely used one, or one with a few very large transactions, a transaction draws only at the front of the order. It waits, and does not fail.
+- **Where no block fits,** as in a new table, a rarely used one, or one with a few very large transactions, a transaction waits until one does, or until it is at the front of the order. It does not fail.
 - **A transaction that outgrows its block** cannot commit: its first table puts it before its neighbour, and this one after. It fails, and the table has no blocks for the next 512 to 1,024 commits, so that its next try succeeds.
 
 | option | why not |
@@ -49,7 +49,7 @@ A statement that would tell of a change after its snapshot moves to a later one,
 
 - **`BEGIN IMMEDIATE` is a lock.** Two tills must not both read "unpaid". So what it is told is exclusive, until that statement has led to 32 commits in a row that wrote nothing which it read. One such write makes it exclusive for the next 100,000.
 - **A deferred transaction** locks exclusively only with a statement that has led to such a write.
-- **Row locks and the gate.** Row locks let transactions on different rows pass each other, but can deadlock. One gate for the shop cannot deadlock, but serializes all. A deadlock needs two transactions that each wait while they hold something. So the home counts such waits, by a transaction's first statement. If more than one transaction in 16 has one, those transactions take the gate before all else. Twenty counters never wait while holding, rows that rarely collide seldom do, and unsorted baskets of best sellers do all the time.
+- **Row locks and the gate.** Row locks let transactions on different rows pass each other, but can deadlock. One gate for the shop cannot deadlock, but serializes all. A deadlock needs two transactions that each wait while they hold something. So the home counts such waits, by a transaction's first statement. If more than one transaction in 16 has one, those transactions take the gate before all else. A new statement starts at the gate, and leaves it after 8 transactions that took their locks in one step, or 64 others. A deferred transaction that reads first never takes it. Twenty counters never wait while holding, rows that rarely collide seldom do, and unsorted baskets of best sellers do all the time.
 - **One wait-for graph** has the waits for locks, for earlier askers and for the order. The prototype kept the order apart, and so deadlocked with the gate until a timeout. A cycle through a queue is cured by letting one pass. Otherwise the victim is a batch, or else a deferred transaction, or else the youngest.
 - **A client that is silent** for 0.5 s while another waits for it loses its locks and its place. With a place it fails, as it must not commit after those behind it. Without one it goes on at its own risk.
 - **Memory.** A set of claims widens to whole trees at 2,048 items. Recent changes are kept in two generations, and a snapshot that is older than both counts as outdated.
@@ -66,6 +66,7 @@ One that has not been sent could overtake them before they learn of the loss. So
 | Resends | `fencepost_id` is looked for on the snapshot, so that a resend is refused early, and again in the replay's turn, which decides. |
 | Notes, savepoints, triggers | The replay runs the same statements, so they come out the same. |
 | Feeds' origins | The replay counts as the request's own statements, so a sale still cannot share a migration's commit. |
+| Batches | While a shop has concurrent transactions, each batch takes a place and claims its writes too, whatever its URL. |
 | A change of the schema, or a transaction too large to replay | It moves to the turn before that statement, and goes on as a serial one. |
 | Writers on other nodes, and the extension | They take `max(rowid) + 1` and know of no claims, so they fail sales, though never wrongly. The home is to hold one turn for all its open transactions. When another asks for it, the home admits no more, lets those finish, and hands it over. |
 | A quiet shop | It is to keep the serial path, until writers queue. |
@@ -74,3 +75,55 @@ One that has not been sent could overtake them before they learn of the loss. So
 
 `crates/concurrency/tests/scheduler.rs` runs seeded clients against the scheduler and a plain volume, with stalls, rollbacks, a clock that steps back, writers from elsewhere and lost tips.
 Twelve planted faults are each caught by it.
+
+## On real nodes
+
+Only a URL that ends in `/sql/concurrent/` begins such transactions. No run waits inside SQLite: it is dropped, and its request starts again after the wait, with a replay.
+
+`test_sql_concurrent_random.py` runs all saved transactions again on a local SQLite, in the order of their LSNs, and matches each other one to a saved state. Pollers of ids and times run beside it,
+also with serial tills, and while a home or a sequencer is killed or paused. It does not yet cut a node off. With the replay's comparison taken out, five of its six cases failed. With locks and the gate taken out, all passed.
+
+The older tests of SQL were run once under the new URL too. That found [a stale read](bugs/stale-read-after-a-concurrent-reader.md). Of the 18 other failures one lacked the extension.
+The rest expect an error at the write that now comes at COMMIT, or a wait or a time limit that is gone, or show a needless `SQLITE_BUSY` that is listed below.
+
+### What each part gains
+
+`node benches/transactions/main.js --suffix concurrent/ --seconds 4`, with 40 tills, three nodes and a bucket of 20-80 ms. **These are a debug build on 32 cores that other work kept at a load of 40-80,**
+so rates are rough: the same binary made 158 and 661 within a minute. Each figure is one run, as sales a second. No run had a wrong audit or a row missed by polling.
+The parts were switched off with [this patch](patches/concurrent-parts.patch).
+
+| style A | rate | failures for each saved |
+|---|---|---|
+| Serial | 12 | 0 |
+| The replay, with times pinned but not ids | 9 | 75 |
+| With ids pinned but not times | 0 | all |
+| With both, and no locks | 530 | 0 |
+| With locks, but no blocks of ids | 66; 14 with 64 tills at 10 ms, where 4 timed out | 0 |
+| All parts | 158, 261, 298, 661; 216 with 64 tills at 10 ms; 949 with 150 tills | 0 |
+
+| rate, and failures | no locks | row locks alone | the gate for all | combined |
+|---|---|---|---|---|
+| Rows that rarely collide | | | 269 | 594 |
+| One of 20 counters | | 209 | 77 | 170, 197, 198, 226 |
+| B, sorted | 79, with 2,983 | 97, with 1 | | 30, 30, 51; deferred 91, with 1 |
+| B, unsorted | | 50, with 37 | 54 | 56 |
+| Transfers in any order | | 26, with 52 | | 44 |
+
+So the combination gets the better of the two everywhere but on sorted baskets. Those wait while they hold locks, yet never deadlock, and counting waits cannot tell that.
+
+### Wrong guesses
+
+- A holder that only passed the queue for its own row counted as having waited. That kept the counters at the gate, at 82 a second.
+- Those who waited for ids waited for the front, even once blocks could be had. With 64 tills at 10 ms, a new shop took over 4 s to drain that queue, and now takes 2.
+- A transaction's 5 s included its waits, so those at the end of that queue were evicted.
+- Eight transactions without a wait were taken as proof that the gate is needless. Transfers left it by luck, and 19 of them deadlocked.
+
+## What is left
+
+- **The home does not hold the turn.** A serial transaction, the extension or another node fails every open sale that has drawn a time, or an id in its table.
+- A transaction that outgrows its block of ids fails once, unless that is its first statement. So a large one can fail before it moves to the turn.
+- A slow client is always evicted after 0.5 s, so it never finishes on a busy row. The serial path learns to be patient.
+- A request that ends a concurrent reader and then writes fails if what it read has changed.
+- Reads inside a trigger count as told if the statement has `RETURNING`, and so do those of FTS5's own statements. Those idioms run at the serial rate, 18 a second.
+- Claims and pins are bounded, but do not count as a node's memory for SQL.
+- Commits in the order each wait for the one before to be sent, and a sale took 3-4 ms of a debug build's CPU. Neither has been measured on a quiet machine.

@@ -234,7 +234,8 @@ impl Session {
 
     /// Has the running request go on with a concurrent transaction whose connection is gone.
     pub fn take_over(&mut self, transcript: Transcript) {
-        (self.owed, self.goes_on) = (Some(transcript), true);
+        // Its snapshot may be that of an earlier request.
+        (self.owed, self.goes_on, self.is_inherited) = (Some(transcript), true, true);
     }
 
     fn keep_within(&mut self, limit: Option<Instant>) {

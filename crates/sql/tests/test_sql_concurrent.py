@@ -117,15 +117,15 @@ def test_a_batch_waits_its_place_and_a_silent_client_loses_its_own(tills, stream
     assert stream().run(SALES) == [[row]]
 
 
-def test_a_reader_keeps_its_snapshot_and_nobody_waiting(tills):
+def test_a_reader_keeps_nobody_waiting_and_keeps_its_snapshot_just_until_it_ends(tills):
     till = tills()
     reader = till()
-    assert reader.run("BEGIN", TEA)[1] == [(1000,)]
+    reader.run("BEGIN", TEA)
     transact(till(), SELL)
-    # It is too long to run on the thread that read it, so it starts again on another.
-    long = f"{COUNT_TO.format(300_000)} SELECT max(i), ({TEA}) FROM n"
-    assert reader.run(long, TEA) == [[(300_000, 1000)], [(1000,)]]
-    reader.run("COMMIT")
+    # After these quick ones the long one starts on the thread that read it, and again on another.
+    assert [reader.one(TEA) for _ in range(10)] == [1000] * 10
+    long = f"{COUNT_TO.format(1_000_000)} SELECT max(i), ({TEA}) FROM n"
+    assert reader.run(long, "COMMIT", TEA) == [[(1_000_000, 1000)], [], [(999,)]]
 
 
 def test_a_resend_is_refused_whether_or_not_its_snapshot_shows_the_first(tills, stream):
