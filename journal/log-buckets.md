@@ -95,3 +95,48 @@ Nothing changes on a bucket that takes 14 ms or more. On a faster one, a lane un
 
 The first draft waited for its majority with a `FuturesUnordered`, which wakes its task once more after each poll. That showed as a changed schedule in the simulator.
 Without it, five of eight seeds send the same requests at the same times as before, and the first differences in the other three are the times of slots' puts. A manifest of format 6 is one byte longer.
+
+## First figures
+
+These are **single runs of a debug build on a busy machine,** at a hundredth of the peak on one lane: `fencepost bench --scale 0.01 --nodes 3 --seconds 15`. No sale failed, and no answer was wrong.
+They show that the design works, and are no measurement of its targets.
+
+| further options | p50, ms | p99, ms | writes a second | a lane's writes, $ a month |
+|---|---|---|---|---|
+| none | 55 | 88 | 83 | 1,100 |
+| `--spells` | 56 | 258 | 85 | 1,100 |
+| `--log-buckets 3 --spells` | 58 | 87 | 234 | 3,000 |
+| `--log-buckets 3 --log-latency 3-8` | 9.7 | 15.8 | 1,082 | 3,200 |
+
+The prices are from memory: $5 for a million writes, and $1.13 on S3 Express, without its charge for bytes.
+
+`--scenario lose-log` on the fast buckets had a p99 of 14.4 ms as usual, and 15.2 to 15.8 while one was frozen, slow, killed or back but empty. The wiped one's return paused the lane for 83 ms. That run was before the change to a quiet lane's budget.
+
+**The roofline** on buckets of 3 to 8 ms is a p99 of about 9.5 ms. The second of three answers has a p99 of 7.7 ms, and a commit first waits up to 2 ms for its slot. With one bucket away, it is 0.3 ms more.
+
+## Using it
+
+```sh
+export FENCEPOST_LOG_ACCESS=/etc/fencepost/log-access.json   # on every node, before it starts
+fencepost log-buckets s3://log-a/prod s3://log-b/prod s3://log-c/prod
+fencepost log-buckets          # shows each one's health
+fencepost log-buckets --main   # goes back
+```
+
+The file is a JSON object with an entry for each URL, which has that bucket's `AWS_` variables. Nodes read it again for a bucket that they have not opened yet.
+
+- **To replace a bucket,** name the other two again. If the old one is gone for good, add `--lost URL`. Until then `erase` fails, and names it.
+- **If two are lost,** their lanes are `damaged`. Stop all nodes, and run `fencepost log-buckets --salvage`. It keeps what follows on in the buckets that are left, so saved commits may be missing.
+- **A copy of the main bucket** is refused by nodes and commands until it has had `--salvage`. A recovery from a backup needs nothing.
+- **With only the main bucket down,** commits go on until too much waits for compaction, but no lane can be taken.
+
+## Open
+
+- The targets, at half and all of the peak and for a hot shop, on a release build. Nothing has run on MinIO.
+- The status and the metrics do not show log buckets, and count only the main bucket's requests.
+- A running lane probes only the main bucket for conditions that are ignored, and so does a standby before it takes a lane. Log buckets have their trial when they are set.
+- Each put still goes to a bucket that is frozen or down. That costs connections, and has not been measured at the peak.
+- Nothing warns that a log bucket has been away for long. A wiped one is logged.
+- All lanes change hands at the same moment after a change of the setting.
+- No test on real processes replaces one bucket, erases, or starts on a copy. The simulator does the first two, and a test of the crate tells a copy.
+- The manual needs the assumption about clocks, and the new words for promise 5.
