@@ -5,13 +5,17 @@ import ssl
 import subprocess
 import time
 from itertools import pairwise
+from pathlib import Path
 
 import pytest
 from independent.targets import SASL_AUTHENTICATION_FAILED, SECRET
 
+import fencepost
+
 from .broker import Broker
 from .support import ends, numbers, until
 
+OLD = Path(__file__).parents[2] / ".tools/release-0.6/fencepost"
 NOT_LEADER, CLUSTER_AUTHORIZATION_FAILED = 6, 31
 TOPIC_AUTHORIZATION_FAILED, UNSUPPORTED_FOR_MESSAGE_FORMAT = 29, 43
 
@@ -219,3 +223,53 @@ def test_tls_reaches_an_ipv6_address(sink, tmp_path):
         ends(sink("--once", "--target-ca-file", certificate, url=url))
         broker.shutdown()
     assert broker.records[0] == 1
+
+
+@pytest.mark.skipif(not OLD.exists(), reason="needs scripts/build-last-release")
+def test_the_count_of_partitions_outlasts_a_node_of_0_6_and_a_recovery_but_no_removal(
+    start_cluster, spawn, broker, binary
+):
+    cluster = start_cluster(nodes=1, release=OLD)
+    [node], shops = cluster.nodes, [f"shop-{number}" for number in range(12)]
+    cluster.run("sql", shops[0], "CREATE TABLE t AS SELECT 0 n")
+    cluster.run("fork", *shops)
+
+    def switch_to(release):
+        node.stop()
+        node.binary = release
+        node.start()
+
+    def partitions_of_new_sales():
+        for shop in shops:
+            cluster.run("sql", shop, "INSERT INTO t VALUES (1)")
+        broker.records.clear()
+        url, options = f"kafka://127.0.0.1:{broker.port}/rows", ["--consumer", "k", "--once"]
+        ends(spawn("sink", url, "--prefix", "shop-", *options, cluster=cluster))
+        return set(broker.records)
+
+    switch_to(binary)
+    broker.partitions = 3
+    assert partitions_of_new_sales() == {0, 1, 2}
+    broker.partitions = 16
+    switch_to(OLD)
+    cluster.run("sql", shops[0], "INSERT INTO t VALUES (1)")
+    with fencepost.Client(cluster.urls) as client:
+        client.save_cursors("k", {shops[0]: 3})
+        assert list(client.consumers()) == ["k"]
+    ends(spawn("verify", "--store", cluster.store_url, cluster=cluster, binary=OLD))
+    switch_to(binary)
+    assert partitions_of_new_sales() == {0, 1, 2}
+
+    cluster.run("backup", "--to", "s3://test/vault")
+    switch_to(OLD)
+    cluster.run("consumers", "k", "--remove")
+    switch_to(binary)
+    assert max(partitions_of_new_sales()) >= 3
+
+    node.stop()
+    cluster.release, cluster.store_url = binary, "s3://test/recovered"
+    cluster.run("recover", "--from", "s3://test/vault")
+    cluster.add_node()
+    cluster.nodes.remove(node)
+    cluster.run("consumers", "--confirm-all")
+    assert partitions_of_new_sales() == {0, 1, 2}

@@ -5,13 +5,14 @@ use fencepost_core::{Error, Result};
 use crate::{Identity, S3Options, Store, SystemHost, open_bucket};
 
 /// A cluster takes all that lies in these for its own.
-const FOLDERS: [&str; 10] = [
+const FOLDERS: [&str; 11] = [
     "bans",
     "consumers",
     "copyings",
     "expiry",
     "lanes",
     "nodes",
+    "partitions",
     "pins",
     "probes",
     "shards",

@@ -18,7 +18,7 @@ use crate::expiry::{Defence, Oldest};
 use crate::handover::{Handover, Peers, RECENT};
 use crate::lineage::{CopyId, Lineage};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record, Standing};
-use crate::{FixedSnapshots, Heartbeat, cell::Cell, room::Room, turn::Turn};
+use crate::{FixedSnapshots, Heartbeat, cell::Cell, partitions, room::Room, turn::Turn};
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
 const REQUESTS_MAX: usize = 80;
@@ -167,11 +167,8 @@ impl Consumers {
     /// Stores a sink's count of partitions unless the consumer has one, and gives the one that counts.
     pub async fn fix_partitions(&self, name: &str, offered: NonZeroU32) -> Result<NonZeroU32> {
         in_time(async {
-            let mut cell = self.read(name).await?;
-            match cell.value().partitions {
-                Some(stored) => Ok(stored),
-                None => cell.update(|record| *record.partitions.get_or_insert(offered)).await,
-            }
+            let removals = self.read(name).await?.into_value().removals;
+            partitions::fix(&self.store, name, removals, offered).await
         })
         .await
     }
@@ -370,15 +367,17 @@ impl Consumers {
             let mut cell = match self.read(name).await {
                 Err(Error::Damaged { object, .. }) => {
                     let mut removed = Record::default();
+                    // The number is lost, and an earlier one may have a count of partitions.
+                    removed.removals = self.store.host().random() >> 1;
                     removed.remove();
                     return Cell::mend(&self.store, &object, removed).await.map(|()| true);
                 }
                 cell => cell?,
             };
-            if !cell.value().exists() {
+            let (exists, removals) = (cell.value().exists(), cell.value().removals);
+            if !exists && !partitions::are_fixed(&self.store, name, removals).await? {
                 return Ok(false);
             }
-            let removals = cell.value().removals;
             let remove = |record: &mut Record| {
                 if record.removals == removals {
                     record.remove();

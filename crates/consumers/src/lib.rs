@@ -14,6 +14,7 @@ mod handover;
 mod lanes;
 mod lineage;
 mod packed;
+mod partitions;
 mod record;
 mod retention;
 mod room;

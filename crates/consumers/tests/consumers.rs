@@ -465,3 +465,20 @@ async fn saves_of_large_consumers_take_turns_and_those_that_wait_too_long_are_re
         assert!(matches!(outcome, (Ok(()), 101) | (Err("overloaded"), 100)), "{outcome:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_count_of_partitions_lasts_until_a_removal_even_without_cursors_or_with_damage() {
+    let world = World::new();
+    let (node, store) = (world.node(), world.store());
+    let fix = async |count: u32| node.fix_partitions("k", count.try_into().unwrap()).await;
+    for count in [3, 5] {
+        assert_eq!(node.remove("k").await, Ok(count == 5));
+        for offered in [count, 16] {
+            assert_eq!(fix(offered).await.unwrap().get(), count);
+        }
+    }
+    let version = store.version("consumers/k").await.unwrap().unwrap();
+    store.put("consumers/k", Bytes::from_static(b"junk"), Condition::Is(version)).await.unwrap();
+    assert_eq!(node.remove("k").await, Ok(true));
+    assert_eq!(fix(7).await.unwrap().get(), 7);
+}

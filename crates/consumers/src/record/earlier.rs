@@ -50,14 +50,14 @@ pub fn decode(from: Decoder<'_>) -> Result<Stamped<Record>> {
         KIND_3 => Ok(from.take::<Stamped<_>>()?.map(from_3)),
         KIND_4 => Ok(from.take::<Stamped<_>>()?.map(from_4)),
         _ => {
-            let (stamped, Added(snapshots), Added(partitions)): (Stamped<_>, _, _) = from.take()?;
-            Ok(stamped.map(|older| Record { snapshots, partitions, ..from_5(older) }))
+            let (stamped, Added(snapshots)): (Stamped<_>, _) = from.take()?;
+            Ok(stamped.map(|older| Record { snapshots, ..from_5(older) }))
         }
     }
 }
 
-/// Writes format 5. A node of release 0.6 drops the count of partitions when it saves.
+/// Writes format 5.
 pub fn encode(Stamped { value: it, stamp }: &Stamped<Record>, to: &mut Encoder) {
     to.put(&(it.removals, &it.cursors, it.has_begun, &it.workers, &it.gaps, &it.writer));
-    to.put(&(&it.prefixes, it.confirmed, stamp, Added(&it.snapshots), Added(it.partitions)));
+    to.put(&(&it.prefixes, it.confirmed, stamp, Added(&it.snapshots)));
 }

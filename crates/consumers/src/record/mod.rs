@@ -3,7 +3,6 @@
 mod earlier;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
 
 use fencepost_bucket::envelope::{Decoder, Encoder};
 use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, Timestamp, VolumeName};
@@ -45,8 +44,6 @@ pub struct Record {
     /// The last copying of the store after which an operator has let this consumer go on.
     pub confirmed: Option<CopyId>,
     snapshots: FixedSnapshots,
-    /// How many of a topic's partitions its sinks spread the volumes over.
-    pub partitions: Option<NonZeroU32>,
 }
 
 /// Where a consumer is, for its lag and for retention.
@@ -98,7 +95,7 @@ pub enum Occasion {
 
 impl Record {
     pub fn exists(&self) -> bool {
-        self.has_position() || !self.prefixes.is_empty() || self.partitions.is_some()
+        self.has_position() || !self.prefixes.is_empty()
     }
 
     /// Until it has one, it may still start at the heads.

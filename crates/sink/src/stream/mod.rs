@@ -118,11 +118,8 @@ pub async fn run(
         };
         let relayed = async {
             let (name, target) = (consumer.as_str(), &mut sender.target);
-            let count = partitions::fix(settings, client, name, target, &interrupted).await?;
-            tokio::select! {
-                relayed = relay.run(&mut sender, &interrupted) => relayed,
-                never = partitions::keep_stored(client, name, count) => match never {},
-            }
+            partitions::fix(settings, client, name, target, &interrupted).await?;
+            relay.run(&mut sender, &interrupted).await
         };
         let relayed = relayed.await;
         let left = relay.worker.leave().await;

@@ -3,29 +3,25 @@
 //! Readers get partitions in any order, and drop a row that is older than the last of its volume.
 //! So if a volume moved when the topic gained partitions, they would drop rows that they never had.
 
-use std::{convert::Infallible, time::Duration};
-
 use anyhow::Result;
 use fencepost_client::{Client, Error, ErrorKind};
 use tokio_util::sync::CancellationToken;
 
 use super::{Settings, Target};
 
-const STORE_GAP: Duration = Duration::from_secs(60);
-
-/// Has the target keep to the consumer's count, and gives that. A consumer without one, as of 0.6,
-/// takes the topic's. A web hook has none.
+/// Has the target keep to the consumer's count. A consumer without one, as of 0.6, takes the
+/// topic's. A web hook has none.
 pub async fn fix(
     settings: &Settings,
     client: &Client,
     consumer: &str,
     target: &mut Target,
     interrupted: &CancellationToken,
-) -> Result<Option<u32>> {
-    let Target::Kafka(kafka) = target else { return Ok(None) };
+) -> Result<()> {
+    let Target::Kafka(kafka) = target else { return Ok(()) };
     let offered = kafka.partitions();
     let store = async || client.fix_partitions(consumer, offered).await.map_err(explain);
-    let Some(stored) = settings.persist(interrupted, store).await? else { return Ok(None) };
+    let Some(stored) = settings.persist(interrupted, store).await? else { return Ok(()) };
     if stored < offered {
         tracing::info!(
             "The topic has {offered} partitions. This consumer keeps to the first {stored}, so \
@@ -33,7 +29,7 @@ pub async fn fix(
         );
     }
     kafka.keep_to(stored);
-    Ok(Some(stored))
+    Ok(())
 }
 
 /// A node of 0.6 lacks the call, which to the client looks like a node that fails.
@@ -42,15 +38,5 @@ fn explain(error: Error) -> Error {
     match error.kind() {
         ErrorKind::Unavailable(cause) => ErrorKind::Unavailable(format!("{why}: {cause}")).into(),
         _ => error,
-    }
-}
-
-/// A node of 0.6 drops the count when it saves the consumer, as it may during an upgrade.
-pub async fn keep_stored(client: &Client, consumer: &str, count: Option<u32>) -> Infallible {
-    let Some(count) = count else { return std::future::pending().await };
-    loop {
-        tokio::time::sleep(STORE_GAP).await;
-        // The feed reports nodes that fail, and the next round tries again.
-        _ = client.fix_partitions(consumer, count).await;
     }
 }
