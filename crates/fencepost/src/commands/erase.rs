@@ -64,7 +64,7 @@ pub async fn run(args: Args) -> Result<()> {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
     }
     tokio::select! {
-        checked = refuse_stale_indexes(&store, &states, &args.trust_index) => checked?,
+        checked = refuse_stale_indexes(&store, &states, &args.trust_index, is_late) => checked?,
         // The copies of the volumes are then removed.
         () = interruption()? => bail!("interrupted, and nothing was erased"),
     }
@@ -104,9 +104,19 @@ fn tell_how_to_resume(volumes: &[VolumeName], states: &Erased) {
     ));
 }
 
-async fn refuse_stale_indexes(store: &Store, states: &Erased, trusted: &[String]) -> Result<()> {
+async fn refuse_stale_indexes(
+    store: &Store,
+    states: &Erased,
+    trusted: &[String],
+    is_late: impl Fn() -> bool,
+) -> Result<()> {
+    // Only the bucket's errors may pass, and not those of this machine's disk.
+    let find = async || match find_stale_indexes(store, states, trusted).await {
+        Err(error) => error.downcast::<Error>().map_or_else(|other| Ok(Err(other)), Err),
+        found => Ok(found),
+    };
     let mut lines = String::new();
-    for (volume, findings) in find_stale_indexes(store, states, trusted).await? {
+    for (volume, findings) in patiently(is_late, find).await?? {
         lines.extend(findings.iter().map(|it| format!("\nIn {volume}, {}.", printable(it))));
     }
     ensure!(lines.is_empty(), "nothing was erased, as an index may keep a deleted row.{lines}");
