@@ -79,7 +79,7 @@ def test_it_names_each_index_that_has_outlived_a_replaced_row(cluster, tmp_path)
     for name, line in advice.items():
         if rebuild := re.search(r"run (INSERT .*'rebuild'\))", line):
             sql(rebuild[1])
-        elif "delete them" in line:
+        elif "search it" in line:
             sql(f'DELETE FROM "{name}" WHERE rowid = 1')
         else:
             sql(f"""DROP TABLE {name}; CREATE VIRTUAL TABLE {name} USING {INDEXES[name][0]};
@@ -118,3 +118,11 @@ def test_it_compares_the_oldest_state_that_stays(cluster):
         head = json.load(answer)["head"]
     assert set(named(cluster, "--lsn", str(head - 1))) == {"search"}
     assert named(cluster) == {}
+
+
+def test_it_does_not_advise_to_delete_rows_that_may_be_sound(cluster):
+    stamp = "INSERT INTO {0}(rowid, email, at) VALUES (new.id, new.email, random())"
+    cluster.run("sql", "shop", CUSTOMERS + indexed("search", "fts5(email, at)", stamp, DELETE))
+    cluster.run("sql", "shop", "INSERT INTO customers VALUES (1, 'ann', 1, 1)")
+    advice = named(cluster)["search"]
+    assert "what was to be erased, delete that" in advice and "stamp the time" in advice

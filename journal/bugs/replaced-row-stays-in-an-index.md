@@ -18,3 +18,10 @@
 
 Words are compared by the number of rows that have them. So a stale word passes if a live row that the index leaves out has the same word. That word is in the shop anyway.
 A virtual table with rows of its own that no trigger fills has nothing to be compared with, and the manual says to delete from it.
+
+## The independent check
+
+An independent test, by a model, found no shop of 174 that passed with the name still in its head. It found two faults in what the command says:
+
+- A sound index whose triggers stamp the time, or let an R-tree choose its ids, is refused, and the advice was to delete the rows that differ, which were all of them. The advice is now to search it for the customer. It is still refused, since leaving out the columns that differ could leave out the name.
+- If the `VACUUM` is left out, the check passes, and the deleted words are still in the index's older segments. The command now says so. It cannot refuse, as a shop that goes on selling has always deleted something since its last `VACUUM`.

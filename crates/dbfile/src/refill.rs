@@ -119,7 +119,7 @@ fn of_rows(name: &str, refill: String) -> Comparison {
             "SELECT count(*) FROM (SELECT * FROM fencepost_held EXCEPT SELECT * FROM {name})"
         ),
         unit: "rows",
-        remedy: "delete them from it".into(),
+        remedy: "search it for what was to be erased, delete that".into(),
     }
 }
 

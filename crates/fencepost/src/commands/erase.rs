@@ -92,6 +92,10 @@ pub async fn run(args: Args) -> Result<()> {
             lines.push(format!("It is a fork, so {parent} keeps what it had at LSN {at}."));
         }
     }
+    remark(format_args!(
+        "Note: the state that stays has traces of each row that was deleted since its last VACUUM. \
+         If you have left that step out, run it, and then this command again."
+    ));
     show_setting(&lines.join("\n"), true)
 }
 
