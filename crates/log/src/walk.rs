@@ -16,6 +16,8 @@ use crate::{ending::Ending, sightings::Sightings};
 const WIDTH: u64 = 48;
 /// Slots that a skim reads at once. They span a busy lane's log between two compactions.
 const SKIM_WIDTH: u64 = 104;
+/// The same after those. The reads past the log's end are wasted, and that is seldom much further.
+const LATER_SKIM_WIDTH: u64 = SKIM_WIDTH / 2;
 /// A skim reads one slot in this many. On a busy lane, most carry the batches in between.
 pub(crate) const STRIDE: u64 = 4;
 /// How far past a missing batch to look for a slot that carries it, or calls it durable.
@@ -66,11 +68,11 @@ impl Walk {
 
     /// Reads every few slots of the current epoch, until it is past the last.
     pub async fn skim(&mut self) -> Result<()> {
-        let (epoch, mut from) = (self.next.epoch, self.frontier());
+        let (epoch, mut from, mut width) = (self.next.epoch, self.frontier(), SKIM_WIDTH);
         while self.next.epoch == epoch && self.frontier() >= from {
-            let slots = (1..=SKIM_WIDTH).map(|count| from.saturating_add(count * STRIDE - 1));
+            let slots = (1..=width).map(|count| from.saturating_add(count * STRIDE - 1));
             self.read(vec![slots.collect(); self.slots.members().len()], Duration::ZERO).await?;
-            from = from.saturating_add(SKIM_WIDTH * STRIDE);
+            (from, width) = (from.saturating_add(width * STRIDE), LATER_SKIM_WIDTH);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::{hash::BuildHasher, hash::Hash, sync::Arc};
 
 use fencepost_bucket::Host;
+use fencepost_wire::segments::{Index, Segment};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -54,6 +55,15 @@ impl Requester {
     pub fn new(priority: Priority, owner: &impl Hash) -> Self {
         let share = (FxBuildHasher.hash_one(owner) % SHARES as u64) as usize;
         Self { priority, is_solitary: false, object_bytes: None, share }
+    }
+
+    /// Lets a small young segment come whole with its index.
+    pub fn for_leaves_of(mut self, segment: &Segment) -> Self {
+        if segment.is_young() && matches!(segment.index, Index::Leaf(_)) {
+            let last = segment.ledger.unwrap_or(segment.heads);
+            self.object_bytes = last.offset.checked_add(last.len);
+        }
+        self
     }
 }
 

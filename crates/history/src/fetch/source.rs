@@ -61,7 +61,8 @@ impl Source {
     /// The checked frames of blocks that a merge reads once, and that no cache should keep.
     pub async fn frames_once(&self, blocks: Vec<Extent>) -> Result<BTreeMap<Extent, Bytes>> {
         let read = |span: Span| async move {
-            let frames = match self.young.cached(span.whole).and_then(|b| span.split(&b).ok()) {
+            let kept = self.young.cached(span.whole).or_else(|| self.young.of_small(span.whole));
+            let frames = match kept.and_then(|bytes| span.split(&bytes).ok()) {
                 Some(frames) => frames,
                 None => span.split(&get(&self.store, span.whole, Priority::CatchUp).await?)?,
             };

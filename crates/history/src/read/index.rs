@@ -193,10 +193,7 @@ impl Reader<'_> {
     }
 
     async fn leaves(mut self, segment: &Segment, extents: &[Extent]) -> Result<Vec<Arc<Leaf>>> {
-        if segment.is_young() && matches!(segment.index, Index::Leaf(_)) {
-            let last = segment.ledger.unwrap_or(segment.heads);
-            self.requester.object_bytes = last.offset.checked_add(last.len);
-        }
+        self.requester = self.requester.for_leaves_of(segment);
         self.load(extents).await
     }
 

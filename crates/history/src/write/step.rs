@@ -113,7 +113,8 @@ impl History {
         let root = self.root(segment, Requester::LIVE).await?;
         let start = root.bounds.partition_point(|bound| Some(bound) <= resume);
         let end = root.leaves.len().min(start + 2);
-        let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], Requester::LIVE).await?;
+        let requester = Requester::LIVE.for_leaves_of(segment);
+        let leaves = self.loader.load::<Leaf>(&root.leaves[start..end], requester).await?;
         let mut candidates = Vec::new();
         for leaf in leaves {
             let (part, runs) = (leaf.last.object, leaf.runs()?);
