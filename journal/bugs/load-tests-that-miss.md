@@ -75,3 +75,14 @@ A panic in a story skips the audit, and is reported together with every other vi
 `half_the_packets_by_delay_on_400_nodes` had come to miss its other target, so it failed outright on e3a11ba. Either is now its known miss.
 
 **Since 36699c58,** `cut_off` and `power_loss` meet their limits on all 24 seeds, with 50-59 reads a second, so they are no longer expected to fail. We did not trace which change did that, and one seed has no room at all: 55 against 55.
+
+**In 0.7** unrelated changes shifted the schedules, and seed 3 of both came to miss, with 60 and 62 reads against 55. The limits and seeds stayed, and we traced that seed's reads.
+Of about 660 in the eleven seconds, 318 were slots at the takeover, 134 were segments' heads, and 92 were merges that happened to fall due just then.
+
+| change | `power_loss`, seed 3 | `cut_off`, seed 3 | over 24 seeds |
+|---|---|---|---|
+| None | 60 | 62 | |
+| A merge reads a small segment whole with its index, as other reads already did. It used to make two requests for each. | 52 | 53 | `cut_off` still missed on seed 7, with 56 |
+| That, and a skim's later rounds are half as wide. Most of their reads lay past the end of the log. | | | Both pass |
+
+The second costs a takeover one more round trip for each 416 slots past the first 624.
