@@ -86,3 +86,6 @@ Of about 660 in the eleven seconds, 318 were slots at the takeover, 134 were seg
 | That, and a skim's later rounds are half as wide. Most of their reads lay past the end of the log. | | | Both pass |
 
 The second costs a takeover one more round trip for each 416 slots past the first 624.
+Another design sent eight scouts ahead of each round, to bound the next. It gave 44-51 reads on all 48 runs without the first change, but has more rules: [the patch](../patches/skim-with-scouts.patch) applies to 212a87a9.
+
+`a_lane_that_loses_all_five_heirs_is_soon_taken` stopped showing its known miss on its one seed, whose longest wait fell to 2.9 s. The bug is still there: 3 of 24 cases on four seeds take 3.5 to 4.1 s. It now runs those four, with the same limit.

@@ -7,9 +7,9 @@ use tokio::time::sleep;
 #[test]
 #[should_panic(expected = "the known miss")]
 fn a_lane_that_loses_all_five_heirs_is_soon_taken() {
-    let time_without_lane = |place: usize| {
+    let time_without_lane = |(seed, place): (u64, usize)| {
         let setup = Setup::nodes(20).configured(|node, config| config.sequences = node < 7);
-        trial(0, setup, async move |clients| {
+        trial(seed, setup, async move |clients| {
             let cluster = &clients.cluster;
             cluster.start_all().await;
             sleep(ms(5000)).await;
@@ -25,6 +25,7 @@ fn a_lane_that_loses_all_five_heirs_is_soon_taken() {
             now() - began
         })
     };
-    let times = Vec::from_iter((1..7).map(time_without_lane));
+    let cases = (0..4).flat_map(|seed| (1..7).map(move |place| (seed, place)));
+    let times = Vec::from_iter(cases.map(time_without_lane));
     assert!(times.iter().all(|time| *time < ms(3000)), "the known miss: {times:?}");
 }
