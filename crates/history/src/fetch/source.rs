@@ -58,11 +58,27 @@ impl Source {
         span.split(&all.slice(..all.len().min(len as usize)))
     }
 
-    /// The checked frames of blocks that a merge reads once, and that no cache should keep.
+    /// The checked frames of blocks that are read once, and that no cache should keep.
+    ///
+    /// A takeover finds a segment missing when it reads its heads, so this does not look at the copies
+    /// of small objects, which any node that has served a read may have.
     pub async fn frames_once(&self, blocks: Vec<Extent>) -> Result<BTreeMap<Extent, Bytes>> {
+        self.frames_unless_kept(blocks, |extent| self.young.cached(extent)).await
+    }
+
+    /// The same for a merge's input, which may have come whole with its index.
+    pub async fn frames_to_merge(&self, blocks: Vec<Extent>) -> Result<BTreeMap<Extent, Bytes>> {
+        let kept = |extent| self.young.cached(extent).or_else(|| self.young.of_small(extent));
+        self.frames_unless_kept(blocks, kept).await
+    }
+
+    async fn frames_unless_kept(
+        &self,
+        blocks: Vec<Extent>,
+        kept: impl Fn(Extent) -> Option<Bytes> + Copy,
+    ) -> Result<BTreeMap<Extent, Bytes>> {
         let read = |span: Span| async move {
-            let kept = self.young.cached(span.whole).or_else(|| self.young.of_small(span.whole));
-            let frames = match kept.and_then(|bytes| span.split(&bytes).ok()) {
+            let frames = match kept(span.whole).and_then(|bytes| span.split(&bytes).ok()) {
                 Some(frames) => frames,
                 None => span.split(&get(&self.store, span.whole, Priority::CatchUp).await?)?,
             };

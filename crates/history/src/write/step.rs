@@ -98,7 +98,7 @@ impl History {
         };
         let runs = few_at_once(chosen.chunk_by(same_run).map(run).collect());
         let extents = chosen.iter().filter(|block| !block.stays).map(|block| block.entry.extent);
-        let (runs, frames) = try_join(runs, source.frames_once(extents.collect())).await?;
+        let (runs, frames) = try_join(runs, source.frames_to_merge(extents.collect())).await?;
         Ok((Work { runs, frames }, stop))
     }
 
