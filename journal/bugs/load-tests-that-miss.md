@@ -85,6 +85,8 @@ Of about 660 in the eleven seconds, 318 were slots at the takeover, 134 were seg
 | A merge reads a small segment whole with its index, as other reads already did. It used to make two requests for each. | 52 | 53 | `cut_off` still missed on seed 7, with 56 |
 | That, and a skim's later rounds are half as wide. Most of their reads lay past the end of the log. | | | Both pass |
 
+At first the takeover's read of heads used those copies too. It then overlooked a segment that was gone, which `a_feed_from_a_copy_that_outlived_its_shard_ends_with_the_damage` caught.
+
 The second costs a takeover one more round trip for each 416 slots past the first 624.
 Another design sent eight scouts ahead of each round, to bound the next. It gave 44-51 reads on all 48 runs without the first change, but has more rules: [the patch](../patches/skim-with-scouts.patch) applies to 212a87a9.
 
