@@ -26,6 +26,7 @@ They tested while fixes were still landing, so most results are of a commit shor
 | From 0.6, back, and `upgrade --finish` under faults | 4 runs and 24,133 confirmed sales, none lost; the longest gap was 0.7 s |
 | `erase` beside paused, crashed, cloned and cut-off nodes | No node or object gave the name after a success |
 | Full-text indexes and R-trees | None of 174 shops passed with the name kept |
+| Python's blocks and `transact`, plain `sqlite3`, apsw, Django, SQLAlchemy and Node, some of 0.6 | 6,917 writes through 29 faults, none lost, halved or doubled |
 | `migrate` | 36 odd folders |
 | The client's bounded queue | A million calls in an overload, a restart and an outage |
 

@@ -75,5 +75,6 @@ A feed counted as current only if no new commit was waiting at the very moment o
 
 An independent test, by a model, ran the second form on a node with two cores of a machine that stayed full, at 200 sales a second. Of 2,000 feeds from LSN 0, the median got one batch and then nothing for 93 s. 600 feeds caught up in 39 s, against 14 s in 0.6.
 No sale failed, and their p99 was 0.33 s against 0.97. The floor is simply less than such a crowd needs to stay level. A floor that grows with the wait has not been tried.
+In one later run of the last form, on a less loaded machine, 787 of those feeds were through their backlog after 70 s, against 738 in 0.6. The longest silence was 36 s, against 10.
 
 Nothing has run under a cgroup's quota. The pages that a late feed loads for its events, and snapshots of rows, are not paced by their own cost.

@@ -346,6 +346,28 @@ def test_the_rest_of_a_block_is_one_transaction_too(connect, mode, end, write):
     assert sides(connect()) == []
 
 
+@pytest.mark.parametrize("how", ["savepoint", "number", "blob"])
+def test_so_it_is_with_other_kinds_of_write(connect, how):
+    db = connect()
+    if how == "blob" and not hasattr(sqlite3.Connection, "blobopen"):
+        pytest.skip("this Python has no blobs")
+    with suppress(KeyError), db:
+        db.commit()
+        if how == "savepoint":
+            for sql in "SAVEPOINT a", "UPDATE ledger SET side = 'other'", "RELEASE a":
+                db.execute(sql)
+        elif how == "number":
+            db.execute("PRAGMA user_version = 7")
+        else:
+            db.execute("CREATE TABLE notes AS SELECT 'first' AS text")
+            db.commit()
+            with db.blobopen("notes", "text", 1) as blob:
+                blob.write(b"other")
+        raise KeyError
+    saved = "\n".join(connect().iterdump())
+    assert "other" not in saved and db.execute("PRAGMA user_version").fetchall() == [(0,)]
+
+
 def test_no_other_thread_writes_into_a_transaction_that_may_run_again(connect):
     def sell(db):
         book(db, "debit")

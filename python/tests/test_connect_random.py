@@ -186,6 +186,8 @@ class Program:
 
     def control(self):
         sql = self.random.choice(CONTROLS)
+        if sql.startswith("SAVEPOINT"):
+            self.model.go_on()
         self.both(sql, lambda db: db.execute(sql))
 
     def end(self):

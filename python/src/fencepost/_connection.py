@@ -19,7 +19,7 @@ from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
 from ._guard import Guard, StaleError
-from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, ends_transaction, quoted, split
+from ._statements import ASKS, CHANGES_ROWS, ends_transaction, quoted, split
 
 _ABORT_ROLLBACK = 516
 _BUSY = 5
@@ -33,7 +33,7 @@ if sys.version_info >= (3, 12):
 _BEGIN_UNSAVED = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved"
 _COMMIT_FAILURES = ("disk I/O error", "database is locked", "database or disk is full")
 _COMMITS = ("COMMIT", "END", "RELEASE")
-_NEED_TRANSACTION = (*ASKS, *CHANGES_ROWS, *CHANGES_SCHEMA)
+_NEED_TRANSACTION = (*ASKS, *CHANGES_ROWS, "SAVEPOINT")
 _SERIALS = itertools.count()
 # No script makes a temporary table without this word.
 _TEMP = re.compile(r"\btemp(orary)?\b", re.I)
@@ -172,6 +172,8 @@ class Connection(Guard):
 
         plain = cast(Any, super()).blobopen
         with self._lock:
+            if self._is_in_block and not readonly and not self._was_undone():
+                self._join_block(Statement(self, "UPDATE"))
             return self._call(open_blob, Statement(self, "SELECT") if readonly else None)
 
     def backup(self, *arguments: Any, name: str = "main", **named: Any) -> None:
@@ -435,7 +437,7 @@ class Connection(Guard):
         self._refuse_after_left_block()
         if self._was_undone() and not statement.asks:
             raise _undone()
-        if self._is_in_block and statement.verb in _NEED_TRANSACTION:
+        if self._is_in_block and (statement.verb in _NEED_TRANSACTION or statement.defines):
             self._join_block(statement)
         had_transaction = self.in_transaction
         if not had_transaction and self._commits_by_itself():
