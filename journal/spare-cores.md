@@ -71,10 +71,26 @@ The first seconds' burst came from reads that had not paid yet. So a read now pa
 `subscribers_catch_up_although_their_node_is_always_late` then took 60 s against its limit of 40, and 18 to 42 s on six other seeds. We guessed at the cap on reads, but the time went after the subscribers had caught up.
 A feed counted as current only if no new commit was waiting at the very moment of its tick. It now first delivers what has just come, and then looks again.
 
+## Measurements of the present form
+
+On the same 32 cores, 0.6 and 970036e8 ran `--scale 1 --warmup 30 --seconds 15` in turn. No sale failed, and no answer was wrong. That commit has all other changes of 0.7 so far too.
+
+| | p99, ms | the nodes' CPU for a commit, µs |
+|---|---|---|
+| 0.6 | 89.3; 82.0; 87.4 | 208; 189; 209 |
+| 970036e8 | 88.1; 84.8; 83.8 | 212; 203; 196 |
+
+**The stampede misses its targets.** It ran once, with `--no-restart --scale 1 --warmup 20 --seconds 5`, while the host withheld more CPU than in any other run. It was stopped about 55 s after the subscribers' return, so it has no audit and no time until level.
+Each second's p99 rose to 6 s within 27 s, and then to 24 s. In three seconds, over 1% of sales failed. We did not record on which volumes.
+In the fourteenth second the pools ran 10.5 threads while 11 waited, and the idle threads ran 4. So this form lets too much through, where the second let too little be sent.
+We cannot say that it is better than 0.6 there: that failed 21,190 to 59,992 sales, but its backlog was gone after 16 to 19 s.
+
+Our guess is that a read costs far more than the 0.3 ms that it pays, and that much is still read in vain. The next things to try are to charge reads by their measured time, to make them wait for a crowded shelf, and the pause of 25 ms.
+
 ## What is left
 
 An independent test, by a model, ran the second form on a node with two cores of a machine that stayed full, at 200 sales a second. Of 2,000 feeds from LSN 0, the median got one batch and then nothing for 93 s. 600 feeds caught up in 39 s, against 14 s in 0.6.
 No sale failed, and their p99 was 0.33 s against 0.97. The floor is simply less than such a crowd needs to stay level. A floor that grows with the wait has not been tried.
-In one later run of the last form, on a less loaded machine, 787 of those feeds were through their backlog after 70 s, against 738 in 0.6. The longest silence was 36 s, against 10.
+In one run of the present form, on a less busy machine, 787 of the 2,000 got through their backlog in 70 s, against 738 in 0.6. The longest silence was 36 s, against 10, and the sales' p99 0.22 s.
 
 Nothing has run under a cgroup's quota. The pages that a late feed loads for its events, and snapshots of rows, are not paced by their own cost.
