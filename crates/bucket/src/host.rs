@@ -1,17 +1,13 @@
 //! Tasks, clocks and randomness. Timers are Tokio's, which the simulator can drive.
 
-use std::task::Poll;
-use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration, time::SystemTime};
+use std::{io, sync::Arc, time::Duration, time::SystemTime};
 
 use fencepost_core::Timestamp;
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
-use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 
 use crate::event_loop;
-use crate::spare::{Spare, SpareWork};
-use crate::turns::{SLICE, Turns};
 
 /// The process that a node runs in.
 pub trait Host: Send + Sync {
@@ -37,19 +33,6 @@ pub trait Host: Send + Sync {
 
     /// Runs work that needs much CPU, at a priority that leaves commits alone.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
-
-    /// Runs work only on a core that nothing else wants, or slowly if there is none. No sale, flush,
-    /// cache miss or compaction may wait for its result.
-    fn offload_to_spare(&self, work: SpareWork) {
-        self.offload(Box::new(move || work()()));
-    }
-
-    /// Waits until the machine has had this much time to spare, or a small share of a full machine
-    /// allows it. For work on ordinary threads, which may take locks, but must hold nothing that a sale
-    /// needs while it waits here.
-    fn spare_turn(&self, _time: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
 
     /// A clock that never goes back and counts time spent suspended. Leases run on it.
     fn uptime(&self) -> Duration;
@@ -99,43 +82,6 @@ impl dyn Host {
         unless_stopping(result).await
     }
 
-    /// [`Host::offload_to_spare`], with a result. `work` takes no lock, and may run twice.
-    pub async fn compute_on_spare<T: Send + 'static>(
-        &self,
-        work: impl Fn() -> T + Send + Sync + 'static,
-    ) -> T {
-        let (done, result) = oneshot::channel();
-        let (done, caller) = (Arc::new(Mutex::new(Some(done))), Arc::new(()));
-        let wanted = Arc::downgrade(&caller);
-        self.offload_to_spare(Box::new(move || {
-            let (value, done) = ((wanted.strong_count() > 0).then(&work), done.clone());
-            Box::new(move || drop(done.lock().take().zip(value).map(|(to, it)| to.send(it))))
-        }));
-        unless_stopping(result).await
-    }
-
-    /// Slows long work down to the spare processor time, by [turns](Host::spare_turn) between its
-    /// polls. So it must yield often, and hold nothing that a sale needs when it does.
-    pub async fn pace<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
-        loop {
-            let mut used = Duration::ZERO;
-            let slice = poll_fn(|cx| {
-                let (began, polled) = (Instant::now(), work.as_mut().poll(cx));
-                used += began.elapsed();
-                match polled {
-                    Poll::Pending if used >= SLICE => Poll::Ready(None),
-                    polled => polled.map(Some),
-                }
-            });
-            let done = slice.await;
-            self.spare_turn(used).await;
-            if let Some(done) = done {
-                return done;
-            }
-        }
-    }
-
     /// A random time below `limit`.
     pub fn jitter(&self, limit: Duration) -> Duration {
         limit.mul_f64((self.random() >> 11) as f64 / (1u64 << 53) as f64)
@@ -170,8 +116,6 @@ pub struct SystemHost {
 struct Runtimes {
     pool: Handle,
     event_loop: Handle,
-    spare: Spare,
-    turns: Turns,
 }
 
 impl SystemHost {
@@ -185,11 +129,7 @@ impl SystemHost {
 
     /// The host of a node. The current runtime is its pool, and its loop lasts as long as the process.
     pub fn with_loop() -> io::Result<Arc<dyn Host>> {
-        let (pool, event_loop) = (Handle::current(), event_loop::start()?);
-        // The pool is sized by the machine's cores, or by a cgroup's quota if that is less.
-        let cores = pool.metrics().num_workers().div_ceil(2) as u32;
-        let (spare, turns) = (Spare::start(cores)?, Turns::start(cores)?);
-        Ok(Self::on(Some(Runtimes { pool, event_loop, spare, turns })))
+        Ok(Self::on(Some(Runtimes { pool: Handle::current(), event_loop: event_loop::start()? })))
     }
 
     fn on(runtimes: Option<Runtimes>) -> Arc<dyn Host> {
@@ -234,7 +174,7 @@ impl Host for SystemHost {
 
     fn spawn_near_loop(&self, busy_share_max: f64, task: BoxFuture<'static, ()>) {
         match &self.runtimes {
-            Some(Runtimes { pool, event_loop, .. }) => {
+            Some(Runtimes { pool, event_loop }) => {
                 event_loop::spawn_near(task, busy_share_max, pool, event_loop)
             }
             None => self.spawn(task),
@@ -245,18 +185,6 @@ impl Host for SystemHost {
         if let Some(background) = &self.background {
             background.spawn_blocking(work);
         }
-    }
-
-    fn offload_to_spare(&self, work: SpareWork) {
-        match &self.runtimes {
-            Some(runtimes) => runtimes.spare.run(work),
-            None => self.offload(Box::new(move || work()())),
-        }
-    }
-
-    fn spare_turn(&self, time: Duration) -> BoxFuture<'static, ()> {
-        let Some(runtimes) = &self.runtimes else { return Box::pin(async {}) };
-        Box::pin(runtimes.turns.after(time).map(drop))
     }
 
     fn uptime(&self) -> Duration {

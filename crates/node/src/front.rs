@@ -63,9 +63,9 @@ impl Front {
         let early = consumers.clone();
         store.host().detach(async move { drop(early.unconfirmed().await) });
         let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
-        let (starts, host) = (Starts::new(store.host().clone()), store.host().clone());
+        let starts = Starts::new(store.host().clone());
         let node =
-            Arc::new(Node::new(service.clone(), host, observer, budgets, starts.clone(), stopping));
+            Arc::new(Node::new(service.clone(), observer, budgets, starts.clone(), stopping));
         let sql = http::Sql::new(&parts, budgets, starts.clone(), node.attach());
         Self {
             parts,

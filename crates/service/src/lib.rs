@@ -312,9 +312,6 @@ pub struct Follow {
     pub partial: bool,
     /// It is asked before the feed takes on more volumes. A refusal ends the feed.
     pub allowance: Option<Arc<dyn Allowance>>,
-    /// The feed keeps here whether its last commits are *late*: their volume's cursor has left the
-    /// window, and has not reached the head since. Work on those gets only spare processor time.
-    pub is_late: Arc<std::sync::atomic::AtomicBool>,
 }
 
 /// The memory that a feed may take.
@@ -332,8 +329,6 @@ pub struct Portion {
     pub commits: Result<Vec<Arc<Commit>>>,
     /// The volume's next portion comes once this is dropped. Other volumes go on meanwhile.
     pub brake: Arc<dyn Brake>,
-    /// Whether they are [late](Follow::is_late).
-    pub is_late: bool,
 }
 
 /// See [`Portion::brake`].

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::ready;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use super::appetite::Appetite;
 use super::portions::{Brake, FETCH_BYTES, Lent};
 use super::shelf::{Counted, Lot};
 use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
-use crate::deadline::in_time;
+use crate::deadline::{in_time, out_of_time};
 use crate::replicas::{After, Alerts, Replica};
 
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
@@ -36,6 +35,8 @@ const ITEM_COMMITS_MAX: usize = 1024;
 const ITEM_BYTES_MAX: usize = 512 << 10;
 /// The volumes asked of the archive at once, unless the feed is one of portions.
 const FETCHES_MAX: usize = 8;
+/// A read of the archive that takes longer, waiting for its share included, ends the feed.
+const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
 const FIRST_COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 /// The shortest retention.
@@ -47,8 +48,6 @@ struct Followed {
     progress: Progress,
     /// Whether its cursor is at a deletion, which may be its head.
     is_deleted: bool,
-    /// See [`Follow::is_late`].
-    is_late: bool,
     /// Alive while the reader has a portion of it.
     brake: Weak<Brake>,
 }
@@ -84,7 +83,6 @@ struct Cursors {
     /// The last item, until the reader asks for the next.
     handed_out: Option<Counted>,
     allowance: Option<Arc<dyn Allowance>>,
-    last_is_late: Arc<AtomicBool>,
     /// The read that follows a lone volume's last portion, which runs while that is decoded.
     ahead: Option<Fetch>,
     /// For a feed that follows a prefix.
@@ -92,8 +90,6 @@ struct Cursors {
     share: Option<Share>,
     ticks: Interval,
     heartbeat_at: Instant,
-    /// Whether a heartbeat waits for the commits that had just come when it was due.
-    is_heartbeat_put_off: bool,
     deleted: usize,
     /// For a feed of portions.
     lent: Option<Lent>,
@@ -124,13 +120,11 @@ impl Feeds {
             appetite: Appetite::FULL,
             handed_out: None,
             allowance: request.allowance,
-            last_is_late: request.is_late,
             ahead: None,
             discovery: None,
             share: request.share,
             ticks,
             heartbeat_at: now,
-            is_heartbeat_put_off: false,
             deleted: 0,
             doubts_before: match request.in_portions {
                 true => {
@@ -247,14 +241,7 @@ impl Cursors {
         self.shards.insert(replica.volume.shard());
         self.deleted += usize::from(is_deleted);
         let (progress, brake) = (Progress::Watching, Weak::new());
-        self.volumes.push(Followed {
-            replica,
-            cursor,
-            progress,
-            is_deleted,
-            is_late: false,
-            brake,
-        });
+        self.volumes.push(Followed { replica, cursor, progress, is_deleted, brake });
     }
 
     /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
@@ -310,7 +297,6 @@ impl Cursors {
                     }
                 }
                 number = alerts.next() => self.look(number)?,
-                () = ready(()), if self.is_heartbeat_put_off => Box::pin(self.tick()).await?,
             };
             if item.is_some() {
                 return Ok(item);
@@ -376,7 +362,6 @@ impl Cursors {
             bytes_max,
         ) {
             After::Commits(commits, reaches_head) if commits.is_empty() => {
-                volume.is_late &= !reaches_head;
                 let table = self.table.as_ref().filter(|_| reaches_head && !volume.is_deleted);
                 if table
                     .is_some_and(|it| it.join(number, &volume.replica, volume.cursor, &self.alerts))
@@ -388,13 +373,10 @@ impl Cursors {
             }
             After::Commits(commits, reaches_head) => {
                 self.advance(number, &commits, reaches_head)?;
-                let item = self.item(number, Ok(commits), 0)?;
-                self.volumes[number].is_late &= !reaches_head;
-                Ok(Some(item))
+                self.item(number, Ok(commits), 0).map(Some)
             }
             After::Gap(_) => {
                 volume.progress = Progress::Behind;
-                volume.is_late = true;
                 match ahead {
                     Some(fetch) => self.fetches.push(fetch),
                     None => self.behind.push_back(number),
@@ -432,9 +414,7 @@ impl Cursors {
         commits: Result<Vec<Arc<Commit>>>,
         fetched_bytes: usize,
     ) -> Result<FeedItem> {
-        let Followed { ref replica, is_late, .. } = self.volumes[number];
-        let volume = replica.volume.clone();
-        self.last_is_late.store(is_late, Relaxed);
+        let volume = self.volumes[number].replica.volume.clone();
         let is_one = self.volumes.len() == 1 && self.discovery.is_none() && self.share.is_none();
         let handed_out = commits.as_ref().ok().and_then(|it| self.feeds.shelf.hand_out(it));
         let Some(lent) = &self.lent else {
@@ -449,7 +429,7 @@ impl Cursors {
         let charge = (fetched_bytes > 0).then(|| lent.charge(fetched_bytes));
         let brake = Brake::new(&self.alerts, number, charge, handed_out);
         self.volumes[number].brake = Arc::downgrade(&brake);
-        Ok(FeedItem::Portion(Portion { volume, commits, brake, is_late }))
+        Ok(FeedItem::Portion(Portion { volume, commits, brake }))
     }
 
     fn advance(
@@ -507,14 +487,14 @@ impl Cursors {
                 Some(whole.map(|commits| shelf.put(commits)))
             };
             // On a task of its own, or a subscriber's pause would use up its time.
-            (number, host.run(read).await)
+            let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
+            (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
         };
         fetch.boxed()
     }
 
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.
     async fn tick(&mut self) -> Result<Option<FeedItem>> {
-        let was_put_off = std::mem::take(&mut self.is_heartbeat_put_off);
         if let Some(discovery) = &mut self.discovery {
             let made = discovery.new_volumes(&self.feeds).await?;
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
@@ -543,14 +523,12 @@ impl Cursors {
             if !by_shard.is_empty() {
                 self.fresh_heads(by_shard.into_values().collect()).await?;
             }
-            let is_current = (0..self.volumes.len()).all(|number| self.is_current(number));
-            // A busy feed nearly always has a new commit, and would count as current only by chance.
-            if !is_current && !was_put_off && !self.volumes.iter().any(|it| it.is_late) {
-                self.is_heartbeat_put_off = true;
-                return Ok(None);
-            }
             self.heartbeat_at = Instant::now();
-            Ok(Some(if is_current { FeedItem::Heartbeat } else { FeedItem::CatchingUp }))
+            Ok(Some(if (0..self.volumes.len()).all(|number| self.is_current(number)) {
+                FeedItem::Heartbeat
+            } else {
+                FeedItem::CatchingUp
+            }))
         } else if self.heartbeat_at.elapsed() > UNPROVEN_MAX {
             Err(Error::Unavailable(
                 "this node cannot tell whether the feed is current; follow on from another".into(),

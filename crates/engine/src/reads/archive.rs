@@ -14,7 +14,7 @@ use rustc_hash::FxBuildHasher;
 use tokio::time::timeout;
 
 use super::Reads;
-use crate::deadline::{in_time, out_of_time, unexpected};
+use crate::deadline::{in_time, unexpected};
 use crate::replicas::{After, Replica};
 
 /// The commits asked for at once for a feed that is behind.
@@ -27,14 +27,6 @@ const READ_COMMITS: u64 = 2048;
 /// A read that takes longer goes on without its turn. It may wait for a lane that is down, and the
 /// feeds of other lanes must not.
 const TURN_MAX: Duration = Duration::from_secs(2);
-/// One that takes this much longer ends its feed. The wait for its turn and for a core does not count.
-const READ_PATIENCE: Duration = Duration::from_secs(60);
-/// What a feed's read costs on ordinary threads: its requests, and finding and checking each commit.
-const READ_TIME: Duration = Duration::from_micros(300);
-const COMMIT_TIME: Duration = Duration::from_nanos(300);
-/// Reads ask for this much spare time at once, or those who send what has been read would queue behind
-/// them all, and most would be read in vain.
-pub const ASKED_MAX: Duration = Duration::from_millis(1);
 /// This far from the end of an upload, a feed that is behind looks for more in this many commits.
 const LOOK_AHEAD_PAGES: PageNo = 8192;
 const LOOK_AHEAD_COMMITS: usize = 32;
@@ -44,8 +36,7 @@ impl Reads {
     /// `None` if there is no gap by then, because the replica has started afresh.
     ///
     /// Feeds that wait at about the same place of a volume go together. Each block is then read and
-    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for spare
-    /// processor time, and then for `room`.
+    /// unpacked once for all of them, however small the cache is. In its turn, a feed waits for `room`.
     pub async fn missed_commits(
         self: &Arc<Self>,
         replica: &Replica,
@@ -60,26 +51,15 @@ impl Reads {
             After::Commits(..) => None,
         };
         let place = FxBuildHasher.hash_one((&replica.volume, after.0 / READ_COMMITS));
-        let count = upto()?.since(after).clamp(READ_COMMITS_MIN, READ_COMMITS);
-        let turn = self
-            .env
-            .history
-            .queue()
-            .turn(Need::CatchUp, place, count as usize * COMMIT_BYTES)
-            .await;
-        let time = READ_TIME + COMMIT_TIME * count as u32;
-        let asked = self.late_reads.acquire_many(time.min(ASKED_MAX).as_micros() as u32).await;
-        self.env.host.spare_turn(time).await;
-        drop(asked);
+        let bytes =
+            upto()?.since(after).clamp(READ_COMMITS_MIN, READ_COMMITS) as usize * COMMIT_BYTES;
+        let turn = self.env.history.queue().turn(Need::CatchUp, place, bytes).await;
         room.await;
         // The window has moved on meanwhile.
-        let mut read = pin!(self.log_for(Priority::Spare, &replica.volume, after, upto()?));
+        let mut read = pin!(self.archived_log(&replica.volume, after, upto()?));
         let in_turn = timeout(TURN_MAX, &mut read).await;
         drop(turn);
-        Some(match in_turn {
-            Ok(commits) => commits,
-            Err(_) => timeout(READ_PATIENCE, read).await.unwrap_or_else(|_| Err(out_of_time())),
-        })
+        Some(if let Ok(commits) = in_turn { commits } else { read.await })
     }
 
     /// Some of the commits after `after`, at least one, and none past `upto`, which must be durable.
@@ -89,20 +69,10 @@ impl Reads {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<Arc<Commit>>> {
-        self.log_for(Priority::CatchUp, volume, after, upto).await
-    }
-
-    async fn log_for(
-        &self,
-        priority: Priority,
-        volume: &VolumeName,
-        after: Lsn,
-        upto: Lsn,
-    ) -> Result<Vec<Arc<Commit>>> {
         debug_assert!(after < upto, "no commit could be given, which would look like damage");
         let read = |Segments { history, listed, volume, compacted }| async move {
             let count = upto.min(compacted).since(after) as usize;
-            history.commits(&listed, &volume, after, count, priority).await
+            history.commits(&listed, &volume, after, count, Priority::CatchUp).await
         };
         let (older, newer) = self.locate(between(volume, after, upto), read).await?;
         Ok(older.unwrap_or(newer.commits))

@@ -25,14 +25,11 @@ pub struct Reads {
     routes: Arc<Routes>,
     replicas: Arc<Replicas>,
     listings: listings::Listings,
-    /// The microseconds that late feeds' reads may yet ask for in turns.
-    late_reads: tokio::sync::Semaphore,
 }
 
 impl Reads {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
-        let late_reads = tokio::sync::Semaphore::new(archive::ASKED_MAX.as_micros() as usize);
-        Arc::new(Self { env, routes, replicas, listings: Default::default(), late_reads })
+        Arc::new(Self { env, routes, replicas, listings: Default::default() })
     }
 
     /// The volume's replica, and the latest state that it knows.

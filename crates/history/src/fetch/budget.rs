@@ -25,16 +25,12 @@ const MERGES_MAX: usize = 4;
 const UPLOAD_PARTS_MAX: usize = 6;
 
 /// Who is waiting for a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Priority {
     /// A transaction or a snapshot read. It never queues behind catch-up.
     Live,
-    /// An export, or a read ahead of transactions. These share a capped budget, fairly by volume.
+    /// A feed that is behind, or an export. These share a capped budget, fairly by volume.
     CatchUp,
-    /// A feed that has left the window. It is the same to the bucket and to other nodes, but its blocks
-    /// are decoded on spare cores. So no read of another priority may wait for one of these.
-    #[serde(skip)]
-    Spare,
 }
 
 /// On whose account a read is made.
@@ -133,7 +129,7 @@ pub struct Budget {
     /// The same, for solitary scans.
     pub scans: Gate,
     host: Arc<dyn Host>,
-    /// For live reads, and for all else.
+    /// By [`Priority`].
     computing: [Semaphore; 2],
     merges: Semaphore,
     upload_parts: Arc<Semaphore>,
@@ -162,8 +158,7 @@ impl Budget {
         requester: Requester,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let _turn =
-            self.computing[usize::from(requester.priority != Priority::Live)].acquire().await;
+        let _turn = self.computing[requester.priority as usize].acquire().await;
         self.host.compute(work).await
     }
 

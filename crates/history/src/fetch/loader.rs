@@ -330,15 +330,13 @@ impl Loader {
         }
         let small = blocks_of(spans).map(|at| at.len as usize).sum::<usize>() <= INLINE_BYTES_MAX;
         // Only a scan comes back for a packed block. There a slice would keep the whole answer alive.
-        let is_kept = !B::IS_PACKED || requester.priority != Priority::Live;
+        let is_kept = !B::IS_PACKED || requester.priority == Priority::CatchUp;
         let own = move |it: Bytes| if is_kept && B::IS_PACKED { it.to_vec().into() } else { it };
-        let decode = move || {
-            Vec::from_iter(frames.iter().map(|(at, bytes)| B::of(*at, &own(bytes.clone()?))))
-        };
-        let blocks = match requester.priority {
-            priority if small && (B::IS_PACKED || priority == Priority::Live) => decode(),
-            Priority::Spare => self.source.store.host().compute_on_spare(decode).await,
-            _ => self.source.budget.compute_for(requester, decode).await,
+        let decode =
+            move || Vec::from_iter(frames.into_iter().map(|(at, bytes)| B::of(at, &own(bytes?))));
+        let blocks = match small && (B::IS_PACKED || requester.priority == Priority::Live) {
+            true => decode(),
+            false => self.source.budget.compute_for(requester, decode).await,
         };
         self.fit();
         let keep = |(extent, decoded): (&Extent, Result<(B, usize)>)| {

@@ -26,7 +26,7 @@ use crate::format::Extent;
 async fn get(store: &Store, extent: Extent, priority: Priority) -> Result<Bytes> {
     let store = store.at_most(match priority {
         Priority::Live => Urgency::Data,
-        Priority::CatchUp | Priority::Spare => Urgency::Background,
+        Priority::CatchUp => Urgency::Background,
     });
     let bytes = store.get_range(&extent.object.key(), extent.range()).await?;
     bytes.ok_or_else(|| extent.object.missing())

@@ -27,9 +27,6 @@ pub enum Need {
 
 /// To the others, misses in flight count this many times, so they give way before misses queue.
 const MISS_WEIGHT: usize = 4;
-/// Feeds that are behind have at most this much in flight, and at most half of the capacity. Their
-/// requests run on ordinary threads, so with more they would take the sales' cores in one burst.
-const CATCH_UP_BYTES_MAX: usize = 16 << 20;
 const NEEDS: [Need; 4] = [Need::Miss, Need::ReadAhead, Need::CatchUp, Need::Merge];
 
 /// Gives turns by [`Need`], and within one in order of arrival.
@@ -108,15 +105,9 @@ impl FetchQueue {
         let is_next = lines[..need as usize].iter().all(|line| line.order.is_empty());
         match need {
             Need::Miss => own_bytes == 0 || own_bytes + bytes <= self.capacity_bytes,
-            // Feeds go at the pace of spare cores, which must not become that of compaction.
-            Need::Merge => lines[..Need::CatchUp as usize].iter().all(|line| line.order.is_empty()),
+            Need::Merge => is_next,
             // One at a time goes on whatever else is in flight, so only misses can stop it.
             _ if own_bytes == 0 => lines[Need::Miss as usize].order.is_empty(),
-            Need::CatchUp
-                if own_bytes + bytes > CATCH_UP_BYTES_MAX.min(self.capacity_bytes / 2) =>
-            {
-                false
-            }
             _ => is_next && all_bytes + bytes <= self.capacity_bytes,
         }
     }
@@ -159,14 +150,13 @@ mod tests {
     }
 
     #[test]
-    fn feeds_and_merges_wait_for_sales_and_no_merge_waits_for_a_feed() {
+    fn sales_come_first_then_feeds_then_merges() {
         let queue = FetchQueue::new(10);
         let first_feed = starts(&queue, Need::CatchUp, 10);
         let mut feed = waits(&queue, Need::CatchUp, 1, 10);
-        drop(starts(&queue, Need::Merge, 0));
+        let mut merge = waits(&queue, Need::Merge, 2, 0);
         let first_sale = starts(&queue, Need::Miss, 10);
         let mut sale = waits(&queue, Need::Miss, 3, 10);
-        let mut merge = waits(&queue, Need::Merge, 2, 0);
         drop(first_feed);
         assert!([&mut sale, &mut feed, &mut merge].into_iter().all(|it| got(it).is_none()));
         drop(first_sale);
@@ -185,13 +175,6 @@ mod tests {
         assert!(got(&mut other).is_none());
         drop(same);
         assert!(got(&mut other).is_some());
-    }
-
-    #[test]
-    fn feeds_leave_room_for_reading_ahead() {
-        let queue = FetchQueue::new(10);
-        let _feeds = (starts(&queue, Need::CatchUp, 5), waits(&queue, Need::CatchUp, 1, 1));
-        let _ahead = [2, 3].map(|bytes| starts(&queue, Need::ReadAhead, bytes));
     }
 
     #[test]

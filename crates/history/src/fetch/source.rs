@@ -102,7 +102,7 @@ impl Source {
         else {
             return self.young.read(extent, requester.priority).await;
         };
-        match asker.ask(extent, requester.priority.min(Priority::CatchUp)).await {
+        match asker.ask(extent, requester.priority).await {
             Some(answer @ (Ok(_) | Err(Error::Damaged { .. }))) => answer.map(Some),
             _ => Ok(None),
         }

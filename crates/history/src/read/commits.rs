@@ -36,7 +36,7 @@ impl History {
         let last = Lsn(after.0.saturating_add(limit.clamp(1, ANSWER_COMMITS_MAX) as u64));
         let read = reader.commits(shard, after.next()..=last);
         let commits = reader.unless_expired(shard, after, read).await?;
-        self.read_log_ahead(shard, volume, &commits, priority.max(Priority::CatchUp));
+        self.read_log_ahead(shard, volume, &commits);
         Ok(commits)
     }
 
@@ -100,13 +100,7 @@ impl History {
         earlier.last().ok_or(Error::Expired { oldest: oldest.lsn })
     }
 
-    fn read_log_ahead(
-        &self,
-        shard: &ShardHistory,
-        volume: &VolumeName,
-        commits: &[Arc<Commit>],
-        priority: Priority,
-    ) {
+    fn read_log_ahead(&self, shard: &ShardHistory, volume: &VolumeName, commits: &[Arc<Commit>]) {
         let (Some(first), Some(last)) = (commits.first(), commits.last()) else { return };
         let item_bytes = commits.iter().map(|c| c.weight_bytes()).sum::<usize>() / commits.len();
         let read = first.lsn().0..last.lsn().next().0;
@@ -116,7 +110,7 @@ impl History {
         let bytes_max = 2 * item_bytes * (ahead.end - ahead.start) as usize;
         let (history, shard, volume) = (self.clone(), shard.clone(), volume.clone());
         self.store().host().detach(async move {
-            let reader = history.reader(&volume, priority);
+            let reader = history.reader(&volume, Priority::CatchUp);
             let lsns = Lsn(ahead.start)..=Lsn(ahead.end - 1);
             // The read that needs these blocks reports any error.
             let entries = reader.log_entries(&shard, lsns, bytes_max).await.unwrap_or_default();

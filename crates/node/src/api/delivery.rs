@@ -1,9 +1,7 @@
 //! Turns a feed's commits into parts of bounded size, at the detail asked for, in batches.
 
 mod look_ahead;
-mod pace;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc, time::Duration};
 
@@ -19,7 +17,6 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
 use self::look_ahead::LookAhead;
-pub use self::pace::Pace;
 use super::Caller;
 use super::feed::{Content, Detail, Part, Step};
 use super::rows::{Item, Merge, RowPart};
@@ -91,9 +88,6 @@ pub struct Delivery {
     fixed_snapshots: Cursors,
     /// While a part loads, the engine's feed is not read, and so gives no heartbeats.
     heartbeat: Option<BoxFuture<'static, Result<()>>>,
-    is_late: Arc<AtomicBool>,
-    /// For its batches. Whoever takes single steps paces those.
-    pace: Pace,
     pub watch: Arc<Watch>,
     _ticket: Ticket,
 }
@@ -104,9 +98,6 @@ impl Stream for Delivery {
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Vec<Step>>> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let bytes_max = self.batch_bytes();
-        if self.is_late() {
-            ready!(self.pace.poll_turn(cx));
-        }
         while bytes < bytes_max {
             match self.poll_step(cx) {
                 Poll::Ready(Some(step)) => {
@@ -116,9 +107,6 @@ impl Stream for Delivery {
                 idle if batch.is_empty() => return idle.map(|_| None),
                 _ => break,
             }
-        }
-        if self.is_late() {
-            self.pace.note_sent(bytes);
         }
         Poll::Ready(Some(batch))
     }
@@ -139,7 +127,6 @@ impl Delivery {
             Either::Right(with_rows) => Either::Right(with_rows),
         };
         let mut delivery = Self {
-            pace: caller.pace(),
             caller,
             detail,
             feed: Some(rest),
@@ -150,22 +137,11 @@ impl Delivery {
             rows: None,
             fixed_snapshots,
             heartbeat: None,
-            is_late: Arc::default(),
             watch: watch.into(),
             _ticket: ticket,
         };
         delivery.plan(first.map(Item::Plain).map(Ok));
         delivery
-    }
-
-    /// Gives it its feed's [`Follow::is_late`](fencepost_service::Follow::is_late).
-    pub fn late_while(self, is_late: Arc<AtomicBool>) -> Self {
-        Self { is_late, ..self }
-    }
-
-    /// Whether it is to send only as fast as cores are spare.
-    pub fn is_late(&self) -> bool {
-        self.is_late.load(Relaxed)
     }
 
     /// After this much, its steps leave.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::rows::{Merge, RowOptions, take_snapshots};
 use super::woken::WorkersFeed;
-use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, Pace, RowPart, delivery::Delivery};
+use super::{CURSOR_BYTES, Caller, LOOKUP_BYTES, RowPart, delivery::Delivery};
 use crate::bounds::Ticket;
 
 /// What a feed counts as beside its cursors: its buffers, while its client keeps up.
@@ -148,10 +148,6 @@ impl Caller {
         })
     }
 
-    pub fn pace(&self) -> Pace {
-        Pace::new(self.node().host.clone())
-    }
-
     pub fn cursor_table(&self) -> Option<Arc<dyn CursorTable>> {
         self.service().cursor_table()
     }
@@ -178,7 +174,7 @@ impl Caller {
         ticket.grow(named * CURSOR_BYTES + tables_bytes)?;
         request.allowance =
             Some(Arc::new(VolumesTicket { named, ticket: ticket.empty_twin().into() }));
-        let (mut fixed_snapshots, is_late) = (Cursors::new(), request.is_late.clone());
+        let mut fixed_snapshots = Cursors::new();
         let start = async {
             let fixed = match &rows {
                 Some(rows) => self.fixed_snapshots(consumer, &request, rows).await?,
@@ -236,9 +232,7 @@ impl Caller {
         let name = consumer.map_or(address.to_string(), |name| format!("{name} at {address}"));
         let (first, feed) = self.answer(if looks_up { LOOKUP_BYTES } else { 0 }, start).await?;
         let watch = self.observer().watch(name);
-        let delivery =
-            Delivery::new(self.clone(), detail, first, fixed_snapshots, feed, watch, ticket);
-        Ok(delivery.late_while(is_late))
+        Ok(Delivery::new(self.clone(), detail, first, fixed_snapshots, feed, watch, ticket))
     }
 }
 

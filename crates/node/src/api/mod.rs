@@ -18,7 +18,6 @@ mod woken;
 use std::{sync::Arc, time::Duration};
 
 use fencepost_access::Pass;
-use fencepost_bucket::Host;
 use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
@@ -33,7 +32,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 pub use attempt::{Attempt, Committing, Ending};
 pub use compare::Diff;
 pub use consumers::Consumer;
-pub use delivery::{Delivery, Pace};
+pub use delivery::Delivery;
 pub use feed::{Detail, Part, Step, Wanted};
 pub use fencepost_service::DEADLINE;
 pub use restore::Restore;
@@ -63,7 +62,6 @@ const UPLOAD_BYTES: usize = 16 << 20;
 /// What all requests to one node share.
 pub struct Node {
     service: Arc<dyn Service>,
-    host: Arc<dyn Host>,
     consumers: Consumers,
     pub observer: Observer,
     starts: Arc<Starts>,
@@ -83,7 +81,6 @@ pub struct Node {
 impl Node {
     pub fn new(
         service: Arc<dyn Service>,
-        host: Arc<dyn Host>,
         observer: Observer,
         budgets: &Budgets,
         starts: Arc<Starts>,
@@ -91,7 +88,6 @@ impl Node {
     ) -> Self {
         Self {
             service: service.clone(),
-            host,
             consumers: observer.consumers.clone(),
             observer,
             starts,

@@ -1,14 +1,16 @@
 //! One framed connection. Each round reads once, takes the calls, and writes once.
 
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::{convert::Infallible, future::poll_fn, io, sync::Arc, time::Duration};
 
+use fencepost_bucket::Host;
 use fencepost_core::{Error, Result};
 use fencepost_proto::error_of;
 use fencepost_proto::frames::{self, Route, Socket};
 use futures::FutureExt;
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
+use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::Status;
 
 use crate::api::Caller;
@@ -24,11 +26,16 @@ const MESSAGES_AT_ONCE: usize = 256;
 const UNSENT_BYTES_MAX: usize = 256 << 10;
 /// A larger buffer is dropped once it is empty, as only unsent bytes count.
 const KEPT_BYTES_MAX: usize = 32 << 10;
+/// The rounds that a backlog gets on a background thread, before others have their turn.
+const BACKLOG_ROUNDS: usize = 8;
+/// Backlogs leave the other background threads to loads and flushes.
+static BACKLOG_THREADS: Semaphore = Semaphore::const_new(4);
 
 /// What a connection serves.
 pub trait Stream: Send + 'static {
     const ROUTE: Route;
-    /// Whether a backlog is sent a little at a time while the node's buffers are crowded.
+    /// Whether a backlog is sent from background threads, which get the processor after sales,
+    /// and a little at a time while the node's buffers are crowded.
     const GIVES_WAY: bool = false;
 
     /// False while so many answers wait for the client that more calls would only add to them.
@@ -60,7 +67,7 @@ struct Connection<S> {
     unsent: (Hold, usize),
 }
 
-pub async fn serve<S: Stream>(stream: S, caller: Caller, upgrade: OnUpgrade) {
+pub async fn serve<S: Stream>(stream: S, caller: Caller, upgrade: OnUpgrade, host: Arc<dyn Host>) {
     let Ok(upgraded) = upgrade.await else { return };
     let (client, method) = (caller.client(), method_at(S::ROUTE.grpc_path));
     let connection = Box::new(Connection {
@@ -72,17 +79,40 @@ pub async fn serve<S: Stream>(stream: S, caller: Caller, upgrade: OnUpgrade) {
         has_ended: false,
         unsent: (client.buffer(0), 0),
     });
-    client.serve(connection.run().map(drop)).await;
+    client.serve(connection.run(host).map(drop)).await;
 }
 
 impl<S: Stream> Connection<S> {
     /// It fails once the client has gone.
-    async fn run(mut self: Box<Self>) -> io::Result<Infallible> {
-        poll_fn(|cx| self.round(cx).map_or_else(|gone| Poll::Ready(Err(gone)), |()| Poll::Pending))
-            .await
+    async fn run(mut self: Box<Self>, host: Arc<dyn Host>) -> io::Result<Infallible> {
+        loop {
+            let mut has_backlog = true;
+            let waker = poll_fn(|cx| self.poll_backlog(cx)).await?;
+            while has_backlog {
+                let _thread = BACKLOG_THREADS.acquire().await;
+                let (waker, runtime) = (waker.clone(), Handle::current());
+                let send = move || {
+                    let (_timers, cx) = (runtime.enter(), &mut Context::from_waker(&waker));
+                    let next = |has_more, _| io::Result::Ok(has_more && self.round(cx)?);
+                    (0..BACKLOG_ROUNDS).try_fold(true, next).map(|has_more| (self, has_more))
+                };
+                (self, has_backlog) = host.compute(send).await?;
+            }
+        }
     }
 
-    fn round(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+    /// Makes a round. It is ready if the next should be made in the background.
+    fn poll_backlog(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Waker>> {
+        match self.round(cx)? {
+            true if S::GIVES_WAY => return Poll::Ready(Ok(cx.waker().clone())),
+            true => cx.waker().wake_by_ref(),
+            false => {}
+        }
+        Poll::Pending
+    }
+
+    /// Says whether it has more to send than one round takes, and a client that takes it.
+    fn round(&mut self, cx: &mut Context<'_>) -> io::Result<bool> {
         let has_unread = self.read(cx)?;
         let is_full = self.fill_output(cx);
         let unsent_before = self.socket.unsent_bytes();
@@ -91,11 +121,10 @@ impl<S: Stream> Connection<S> {
         if is_written && !is_full && self.socket.output.capacity() > KEPT_BYTES_MAX {
             self.socket.output = Vec::new();
         }
-        if (is_full && is_written) || (has_unread && (self.has_ended || self.stream.wants_calls()))
-        {
+        if has_unread && (self.has_ended || self.stream.wants_calls()) {
             cx.waker().wake_by_ref();
         }
-        Ok(())
+        Ok(is_full && is_written)
     }
 
     /// Says whether it has stopped short of the input's end.

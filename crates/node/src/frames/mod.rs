@@ -38,10 +38,10 @@ pub fn accept(caller: Caller, mut request: Parts, host: Arc<dyn Host>) -> Result
         return Err(Error::Invalid(format!("this route needs HTTP/1.1 and `Upgrade: {PROTOCOL}`")));
     };
     if request.uri.path() == SESSION.path {
-        let serving = serve(Session::new(caller.clone())?, caller, upgrade);
+        let serving = serve(Session::new(caller.clone())?, caller, upgrade, host.clone());
         host.spawn_near_loop(SESSIONS_LEAVE_AT, Box::pin(connections.track_future(serving)));
     } else {
-        let serving = serve(FeedStream::new(caller.clone())?, caller, upgrade);
+        let serving = serve(FeedStream::new(caller.clone())?, caller, upgrade, host.clone());
         host.spawn_near_loop(FEEDS_LEAVE_AT, Box::pin(connections.track_future(serving)));
     }
     let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];

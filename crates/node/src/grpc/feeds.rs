@@ -66,8 +66,7 @@ pub fn start(caller: Caller, calls: Messages) -> Result<Replies<FeedBatch>> {
 
 impl Feeds {
     pub fn new(caller: Caller) -> Result<Self> {
-        let (_ticket, running) = (caller.admit_stream(STREAM_BYTES)?, FuturesUnordered::new());
-        let outbox = Arc::new(Mutex::new(Outbox::new(caller.pace())));
+        let (_ticket, (outbox, running)) = (caller.admit_stream(STREAM_BYTES)?, Default::default());
         Ok(Self { table: caller.cursor_table(), caller, outbox, running, last_number: 0, _ticket })
     }
 
@@ -78,12 +77,7 @@ impl Feeds {
 
     pub fn poll_batch(&mut self, cx: &mut Context<'_>) -> Poll<FeedBatch> {
         self.take_offers(cx);
-        loop {
-            while let Poll::Ready(Some(())) = self.running.poll_next_unpin(cx) {}
-            if !self.outbox.lock().resume_late_feed(cx) {
-                break;
-            }
-        }
+        while let Poll::Ready(Some(())) = self.running.poll_next_unpin(cx) {}
         self.outbox.lock().take_message().map_or(Poll::Pending, Poll::Ready)
     }
 

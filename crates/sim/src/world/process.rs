@@ -151,11 +151,6 @@ impl Host for Process {
         }));
     }
 
-    fn spare_turn(&self, time: Duration) -> BoxFuture<'static, ()> {
-        let Some(wait) = self.processor.clone().spare_turn(time) else { return Box::pin(async {}) };
-        Box::pin(wait)
-    }
-
     fn uptime(&self) -> Duration {
         let has_faulty_clock = self.state.lock().has_faulty_clock;
         let elapsed = if has_faulty_clock { self.running_time() } else { now() };

@@ -7,7 +7,6 @@
 use std::task::{Context, Poll, Waker};
 use std::{sync::Arc, time::Duration};
 
-use fencepost_bucket::SLICE;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -15,9 +14,6 @@ use super::{dice, interfaces::PACKET_BYTES, ms, now, scheduler::detach};
 
 /// Timers have steps of this size, so a processor may run this far ahead of the clock.
 const TIMER_STEP: Duration = ms(1);
-
-/// Turns pause for this long when the processor is behind, as they do on a real machine.
-const TURNS_PAUSE: Duration = ms(8);
 
 /// Time on one core. `journal/simulated-peak.md` derives these from a profile of real nodes.
 pub struct Cost;
@@ -60,8 +56,6 @@ struct State {
     queue: Vec<Waker>,
     /// The longest that a task that wakes waits for a core, whatever has been charged.
     wait: Duration,
-    /// The work since turns last looked at the processor. The next turn holds the lock.
-    turns: Arc<tokio::sync::Mutex<Duration>>,
 }
 
 /// What a task waits for.
@@ -112,22 +106,6 @@ impl Processor {
     /// For how long all its cores have worked.
     pub fn time_busy(&self) -> Duration {
         self.0.lock().time_busy
-    }
-
-    /// The wait for a [turn](fencepost_bucket::Host::spare_turn), unless cores have no limit.
-    pub(super) fn spare_turn(self, work: Duration) -> Option<impl Future<Output = ()>> {
-        let turns = Some(self.0.lock()).filter(|state| state.cores.is_some())?.turns.clone();
-        let (give, turn) = tokio::sync::oneshot::channel();
-        detach(async move {
-            let mut owed = turns.lock().await;
-            *owed += work;
-            while let Some(rest) = owed.checked_sub(SLICE) {
-                *owed = rest;
-                tokio::time::sleep(if self.lag().is_zero() { SLICE } else { TURNS_PAUSE }).await;
-            }
-            let _ = give.send(());
-        });
-        Some(turn.map(drop))
     }
 
     /// How long work that comes now has to wait.

@@ -100,9 +100,7 @@ impl Merge {
         if let Some((_, next)) = self.snapshots.get_mut(&portion.volume) {
             return *next = Some(portion);
         }
-        let mut strand = self.strand(&portion.volume);
-        strand.database.is_late = portion.is_late;
-        let strand = strand.rows(portion.commits, Some(portion.brake));
+        let strand = self.strand(&portion.volume).rows(portion.commits, Some(portion.brake));
         self.strands.push(strand.boxed().into_future());
     }
 

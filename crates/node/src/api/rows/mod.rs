@@ -87,8 +87,6 @@ struct Database {
     /// The node's own threads.
     runtime: Handle,
     bulk: Arc<Bulk>,
-    /// Whether the commits that it is given are [late](fencepost_service::Follow::is_late).
-    is_late: bool,
 }
 
 /// The large commits and long runs of one feed.
@@ -155,24 +153,7 @@ impl Caller {
 impl Database {
     fn new(caller: &Caller, volume: &VolumeName, tables: &Tables, bulk: &Arc<Bulk>) -> Self {
         let (caller, volume, tables) = (caller.clone(), volume.clone(), tables.clone());
-        Self {
-            caller,
-            volume,
-            tables,
-            runtime: Handle::current(),
-            bulk: bulk.clone(),
-            is_late: false,
-        }
-    }
-
-    /// Decodes on the backlog's threads, and for a late feed only as fast as cores are spare.
-    fn in_backlog<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
-        &self,
-        decode: F,
-    ) -> impl Future<Output = Result<T>> + use<T, F> {
-        let (node, is_late) = (self.caller.node(), self.is_late);
-        let (backlog, host) = (&node.decoders.backlog, node.host.clone());
-        backlog.run(async move { if is_late { host.pace(decode).await } else { decode.await } })
+        Self { caller, volume, tables, runtime: Handle::current(), bulk: bulk.clone() }
     }
 
     /// The rows of consecutive commits.
@@ -251,7 +232,8 @@ impl Database {
                 _ => None,
             };
             let (sender, mut parts) = mpsc::channel(1);
-            let decoding = self.in_backlog(self.clone().send_large(commit.clone(), sent, sender));
+            let backlog = &self.caller.node().decoders.backlog;
+            let decoding = backlog.run(self.clone().send_large(commit.clone(), sent, sender));
             while let Some(part) = parts.recv().await {
                 yield Item::Rows(self.volume.clone(), commit.clone(), part);
             }

@@ -204,8 +204,8 @@ impl Database {
             if run.is_empty() {
                 // On a task of its own, or a feed that is not read would keep the reader from the rest.
                 let decode = self.clone().decode_run(decoder, commits.into());
-                run = match self.is_late || is_old(&commits[0]) {
-                    true => self.in_backlog(decode).await?,
+                run = match is_old(&commits[0]) {
+                    true => decoders.backlog.run(decode).await?,
                     false => detached(self.clone().promptly(decode)).await?,
                 };
             }

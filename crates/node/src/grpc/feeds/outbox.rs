@@ -1,7 +1,7 @@
 //! The next message of a stream of feeds, and what each open feed may add to it.
 
 use std::task::{Context, Poll, Waker, ready};
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use fencepost_core::{Commit, Error};
@@ -10,7 +10,7 @@ use fencepost_service::Offer;
 use prost::Message;
 use rustc_hash::FxHashMap;
 
-use crate::api::{Caller, Delivery, Detail, Pace, Part, RowPart, Step};
+use crate::api::{Caller, Delivery, Detail, Part, RowPart, Step};
 use crate::grpc::feed::{cursors, encoded_event, trouble};
 use crate::observe::Watch;
 
@@ -18,20 +18,15 @@ use crate::observe::Watch;
 const MESSAGE_BYTES: usize = 256 << 10;
 /// The same for a commit that is being offered to one feed after another.
 const OFFERED_MESSAGE_BYTES: usize = 4 * MESSAGE_BYTES;
-/// A round of all late feeds sends about this much. It must not take so long, even on a full machine,
-/// that a client takes one of them for silent.
-const LATE_ROUND_BYTES: usize = 4 << 20;
 /// What each step of a feed costs in credit beside its bytes, for the client's queue.
 const STEP_BYTES: usize = 128;
 /// What a step adds to a message at most, beside its event.
 const PLACE_BYTES: usize = 32;
 
+#[derive(Default)]
 pub struct Outbox {
     batch: Batch,
     feeds: FxHashMap<u64, Open>,
-    /// The pace of all its late feeds, and those of them that wait for it, in order.
-    pace: Pace,
-    paused: VecDeque<u64>,
 }
 
 struct Open {
@@ -39,8 +34,6 @@ struct Open {
     form: Form,
     /// A commit's parts come in a row, so no other volume's commit may be offered meanwhile.
     is_inside_commit: bool,
-    /// Whether it is among the paused.
-    is_paused: bool,
     /// Once the feed has started: what wakes it for credit or its closing, and what notes its progress.
     started: Option<(Waker, Arc<Watch>)>,
 }
@@ -65,21 +58,6 @@ struct Batch {
 type EventKey = (Form, usize, usize);
 
 impl Outbox {
-    pub fn new(pace: Pace) -> Self {
-        Self { batch: Batch::default(), feeds: FxHashMap::default(), pace, paused: VecDeque::new() }
-    }
-
-    /// Wakes the late feed that has waited longest, if it may send now. Says whether one has left the line.
-    pub fn resume_late_feed(&mut self, cx: &mut Context<'_>) -> bool {
-        let may = !self.paused.is_empty() && self.has_room() && self.pace.poll_turn(cx).is_ready();
-        let Some(number) = self.paused.pop_front_if(|_| may) else { return false };
-        if let Some(feed) = self.feeds.get_mut(&number) {
-            feed.is_paused = false;
-            feed.wake();
-        }
-        true
-    }
-
     pub fn has_room(&self) -> bool {
         self.batch.bytes < MESSAGE_BYTES
     }
@@ -92,16 +70,8 @@ impl Outbox {
     /// The feed starts without credit. It takes room, as its refusal will wait for a message too.
     pub fn open(&mut self, number: u64, form: Form) {
         self.batch.bytes += size_of::<FeedShare>();
-        self.feeds.insert(
-            number,
-            Open {
-                credit_bytes: 0,
-                form,
-                is_inside_commit: false,
-                is_paused: false,
-                started: None,
-            },
-        );
+        self.feeds
+            .insert(number, Open { credit_bytes: 0, form, is_inside_commit: false, started: None });
     }
 
     pub fn add_credit(&mut self, number: u64, bytes: u32) {
@@ -173,25 +143,14 @@ impl Outbox {
     ) -> Poll<()> {
         let Some(feed) = self.feeds.get_mut(&number) else { return Poll::Ready(()) };
         feed.started.get_or_insert_with(|| (cx.waker().clone(), steps.watch.clone()));
-        if steps.is_late() && (feed.is_paused || self.pace.is_used_up()) {
-            self.paused.extend((!mem::replace(&mut feed.is_paused, true)).then_some(number));
-            return Poll::Pending;
-        }
         let (batch, mut share) = (&mut self.batch, FeedShare { number, ..FeedShare::default() });
-        let late_bytes = (LATE_ROUND_BYTES / (1 + self.paused.len())).max(1);
-        let bytes_max =
-            steps.batch_bytes().min(if steps.is_late() { late_bytes } else { usize::MAX });
         let ending = loop {
             if share.bytes as i64 >= feed.credit_bytes {
                 break Poll::Pending;
             }
             // A feed that is behind gives way to the others.
-            if share.bytes >= bytes_max as u64 || batch.bytes >= MESSAGE_BYTES {
-                feed.is_paused = steps.is_late();
-                match feed.is_paused {
-                    true => self.paused.push_back(number),
-                    false => cx.waker().wake_by_ref(),
-                }
+            if share.bytes >= steps.batch_bytes() as u64 || batch.bytes >= MESSAGE_BYTES {
+                cx.waker().wake_by_ref();
                 break Poll::Pending;
             }
             let Poll::Ready(step) = steps.poll_step(cx) else { break Poll::Pending };
@@ -214,9 +173,6 @@ impl Outbox {
             };
             batch.add_step(&mut share, place);
         };
-        if steps.is_late() {
-            self.pace.note_sent(share.bytes as usize);
-        }
         batch.add_share(share, feed);
         self.end(number, ready!(ending));
         Poll::Ready(())
