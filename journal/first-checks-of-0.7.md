@@ -16,7 +16,7 @@ They tested while fixes were still landing, so most results are of a commit shor
 | With `returning=1`, Node's `.get()` gave receipts for 12 lost sales of 644 under kills | No: it threw | A known issue. With the manual's loop, none of 632 was lost. |
 | `erase` refuses sound indexes whose triggers stamp a time or choose ids | No | Open. Its advice is mended, and `--trust-index` passes them. |
 | `erase` cannot tell that `VACUUM` was skipped | Yes | Open. It reminds of that step. |
-| [Late feeds starve on a machine that stays full](spare-cores.md#what-is-left) | Less so | A known issue |
+| [Late feeds starve on a machine that stays full](spare-cores.md#what-is-left) | Less so | That design is taken out |
 
 ## What held
 

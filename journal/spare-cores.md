@@ -1,5 +1,9 @@
 # Late feeds get only spare cores
 
+**This design is not in the product.** Its last form showed no gain in the stampede at the peak, and left late feeds silent for longer than 0.6.
+It also had the node close slow subscribers in frames: `slow_subscribers_in_frames_are_all_served` failed in seven runs of seven, which we did not trace.
+[The patch](patches/spare-cores.patch) applies to e5940b4c, and has the change to heartbeats too. The bounded queue stays, and has not run the stampede by itself.
+
 ## The problem
 
 When 6,000 subscribers return at the peak, sales wait for seconds. A study by a model traced that to the wait for a core: in the first second, some 60 threads of the nodes stood in the run queues, and each loop waited longer than it ran.
