@@ -77,7 +77,7 @@ A panic in a story skips the audit, and is reported together with every other vi
 **Since 36699c58,** `cut_off` and `power_loss` meet their limits on all 24 seeds, with 50-59 reads a second, so they are no longer expected to fail. We did not trace which change did that, and one seed has no room at all: 55 against 55.
 
 **In 0.7** unrelated changes shifted the schedules, and seed 3 of both came to miss, with 60 and 62 reads against 55. The limits and seeds stayed, and we traced that seed's reads.
-Of about 660 in the eleven seconds, 318 were slots at the takeover, 134 were segments' heads, and 92 were merges that happened to fall due just then.
+Of about 660 in the eleven seconds, 318 were slots at the takeover, 134 were segments' heads, and 92 looked like merges that had fallen due just then.
 
 | change | `power_loss`, seed 3 | `cut_off`, seed 3 | over 24 seeds |
 |---|---|---|---|
@@ -87,7 +87,10 @@ Of about 660 in the eleven seconds, 318 were slots at the takeover, 134 were seg
 
 At first the takeover's read of heads used those copies too. It then overlooked a segment that was gone, which `a_feed_from_a_copy_that_outlived_its_shard_ends_with_the_damage` caught.
 
-The second costs a takeover one more round trip for each 416 slots past the first 624.
+**We had the cause wrong.** With spare cores taken out, seed 3 of `cut_off` missed again, with 58, and its trace had the same pairs of reads. They were no merges. A sweep checks each of the dead sequencer's unlisted segments, and read its header and then its leaf.
+So the first row's gain came mostly from another schedule, which other changes had brought meanwhile. A sweep now reads 4 KiB at once, which holds most leaves. What the change to merges gains by itself is not known.
+
+The second change costs a takeover one more round trip for each 416 slots past the first 624.
 Another design sent eight scouts ahead of each round, to bound the next. It gave 44-51 reads on all 48 runs without the first change, but has more rules: [the patch](../patches/skim-with-scouts.patch) applies to 212a87a9.
 
 `a_lane_that_loses_all_five_heirs_is_soon_taken` stopped showing its known miss on its one seed, whose longest wait fell to 2.9 s. The bug is still there: 3 of 24 cases on four seeds take 3.5 to 4.1 s. It now runs those four, with the same limit.

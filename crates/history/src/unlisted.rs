@@ -23,6 +23,9 @@ pub const MIXED_TIMES: &str = "so the bucket mixes objects of different times";
 /// yet. The commits in those were left out on purpose.
 pub const NOT_RECOVERED: &str = "not-recovered";
 
+/// A frame's size is in its header. Most leaves are smaller than this, and so need no second request.
+const FIRST_READ_BYTES: u32 = 4096;
+
 /// The highest LSN that each volume is known to have.
 #[derive(Clone, Debug, Default)]
 pub struct Reach(BTreeMap<VolumeName, Lsn>);
@@ -205,8 +208,14 @@ impl History {
             let bytes = self.store().get_range(&object.key(), at.range()).await?;
             Result::Ok((at, bytes.ok_or_else(|| object.missing())?))
         };
-        let (_, header) = read(frame::HEADER_BYTES as u32).await?;
-        read(frame::size(&header).unwrap_or_default()).await
+        let (_, start) = read(FIRST_READ_BYTES).await?;
+        let header = &start[..start.len().min(frame::HEADER_BYTES)];
+        match frame::size(header).unwrap_or_default() {
+            size @ 1.. if size as usize <= start.len() => {
+                Ok((before.next(size), start.slice(..size as usize)))
+            }
+            size => read(size).await,
+        }
     }
 }
 
