@@ -127,3 +127,25 @@ So the combination gets the better of the two everywhere but on sorted baskets. 
 - Reads inside a trigger count as told if the statement has `RETURNING`, and so do those of FTS5's own statements. Those idioms run at the serial rate, 18 a second.
 - Claims and pins are bounded, but do not count as a node's memory for SQL.
 - Commits in the order each wait for the one before to be sent, and a sale took 3-4 ms of a debug build's CPU. Neither has been measured on a quiet machine.
+
+## On a release build
+
+`benches/transactions` with `--seconds 5`, on da21a0c4 and 32 quiet cores of an AMD EPYC, three runs each. Rows have 40 tills unless they say otherwise. No audit was wrong, and no poller missed a row.
+
+| workload | sales a second | p99, ms | the nodes' CPU a sale, ms |
+|---|---|---|---|
+| A on the default URL, in 0.6 | 15; 15; 14 | 2,778; 2,684; 2,944 | 11 to 13 |
+| A on the default URL | 15; 15; 16 | 2,841; 2,839; 2,683 | 11 to 13 |
+| A batch, in 0.6 | 755; 748; 744 | 85; 89; 88 | 0.58 to 0.66 |
+| A batch | 785; 772; 752 | 85; 84; 87 | 0.60 to 0.67 |
+| A | 564; 553; 598 | 110; 129; 110 | 2.3 to 2.7 |
+| C | 557; 528; 554 | 117; 129; 114 | 2.6 to 2.9 |
+| A, 150 tills | 1,615; 1,748; 1,615 | 877; 273; 805 | 2.6 to 2.8 |
+| A, 64 tills that are 10 ms away | 175; 259; 209 | 2,955; 2,248; 3,169 | 3.2 to 3.7 |
+| B | 69; 56; 56 | 894; 877; 1,082 | 6.1 to 6.6 |
+| B, deferred | 95; 75; 92 | 2,556; 2,910; 3,173 | 5.4 to 5.9 |
+| B, deferred, from 10 ms | 45; 27; 27 | 4,463; 6,319; 5,161 | 8.2 to 9.4 |
+| Rows that rarely collide | 720; 714; 690 | 91; 92; 90 | 0.9 to 1.0 |
+| One of 20 counters | 216; 237; 234 | 578; 630; 590 | 1.3 to 1.4 |
+
+Only deferred transactions failed, two to eight in a run, with `SQLITE_BUSY`. The CPU of A and of batches includes that of the two pollers. The waits of seconds with distant tills have not been traced.

@@ -140,3 +140,8 @@ The file is a JSON object with an entry for each URL, which has that bucket's `A
 - All lanes change hands at the same moment after a change of the setting.
 - No test on real processes replaces one bucket, erases, or starts on a copy. The simulator does the first two, and a test of the crate tells a copy.
 - The manual needs the assumption about clocks, and the new words for promise 5.
+
+## On a release build
+
+`fencepost bench --scale 0.5 --warmup 15 --seconds 10 --log-buckets 3 --log-latency 3-8`, on 32 quiet cores of an AMD EPYC, made 30,000 commits a second in three runs.
+Their p50 was 10.7, 10.5 and 10.4 ms, and their p99 24.2, 14.8 and 14.6 ms. No sale failed, and no answer was wrong. The first run's p99 has not been traced.
