@@ -10,6 +10,7 @@ from . import _commit, _saver, _session, _sqlite_file
 from ._errors import Error, Invalid, NoSuchVolume, OutcomeUnknown, Unreachable, from_failure
 from ._feed import DETAILS, Detail, Feed, Trouble
 from ._nodes import Node, Nodes
+from ._settings import listed, resolve
 from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._values import (
@@ -29,17 +30,9 @@ from ._values import (
 )
 from .v1 import fencepost_pb2 as pb
 
-_DEFAULT_NODE = "http://127.0.0.1:7400"
 _LIST_LIMIT = 1000
 
 T = TypeVar("T")
-
-
-def _listed(items: str | Iterable[str]) -> list[str]:
-    """A string may hold several, with commas between."""
-    if isinstance(items, str):
-        return [item.strip() for item in items.split(",") if item.strip()]
-    return list(items)
 
 
 class Client:
@@ -62,16 +55,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout: float = 30.0,
     ) -> None:
-        if nodes is None:
-            nodes = os.environ.get("FENCEPOST_NODE", "").strip() or _DEFAULT_NODE
-        urls = [url.strip() for url in _listed(nodes) if url.strip()]
-        if not urls:
-            raise Invalid(f"name at least one node, such as {_DEFAULT_NODE}")
-        token = (token or os.environ.get("FENCEPOST_TOKEN", "")).strip()
-        if not (token.isascii() and token.isprintable()):
-            raise Invalid("the token has a line break or another stray character in it")
-        ca_file = ca_file or os.environ.get("FENCEPOST_CA_FILE", "").strip()
-        authorities = Path(ca_file).read_bytes() if ca_file else None
+        urls, token, authorities = resolve(nodes, token, ca_file, Invalid)
         self._nodes = Nodes([Node(url, token, authorities) for url in urls], timeout)
 
     def close(self) -> None:
@@ -289,9 +273,9 @@ class Client:
         If one of several volumes has rows that cannot be read, it waits and `on_trouble` is called.
         Without that the error is raised, and the feed can be read on for the other volumes.
         """
-        if isinstance(tables, str) and not _listed(tables):
+        if isinstance(tables, str) and not listed(tables):
             raise Invalid(f"tables names no table; got {tables!r}")
-        tables, row_filter = _listed(tables), None
+        tables, row_filter = listed(tables), None
         if rows or tables or snapshot or interleave or restate:
             row_filter = pb.RowFilter(
                 tables=tables,

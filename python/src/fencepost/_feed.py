@@ -24,7 +24,8 @@ from ._errors import (
     Unreachable,
     from_failure,
 )
-from ._nodes import Node, Nodes, Patience, log
+from ._nodes import Node, Nodes, log
+from ._patience import Patience
 from ._saver import Lease, Saver, save_cursors
 from ._stream import Stream
 from ._values import Cursor, Event, cursor_messages, event_of

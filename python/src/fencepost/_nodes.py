@@ -1,8 +1,6 @@
 """Connections to nodes, and the one policy for trying again on another."""
 
 import logging
-import random
-import re
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
@@ -24,19 +22,18 @@ from ._errors import (
     Unreachable,
     from_status,
 )
+from ._patience import Patience
+from ._settings import address_of
 from ._stream import Stream
 from ._values import MESSAGE_PAGES_MAX, PAGE_BYTES
 from .v1 import fencepost_pb2 as pb
 
-_URL = re.compile(r"((?P<scheme>https?)://)?(?P<host>[\w.-]+|\[[\da-f:.]+\])(:(?P<port>\d+))?/*")
 # A node answers within 10 s, whatever has failed behind it.
 _ANSWER_TIME_MAX_S = 12.0
 # Only a node whose work goes on takes longer than this to say that it has no result.
 _REQUEST_TIME_MAX_S = 8.0
 # One message may take longer on a slow link. So each silence doubles the next limit, for this long.
 _SLOW_LINK_S = 600.0
-_BACKOFF_S = 0.01
-_BACKOFF_MAX_S = 1.0
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_http_proxy", 0),
@@ -81,14 +78,10 @@ def _encode(message: Message) -> bytes:
 def _open_channel(
     url: str, authorities: bytes | None, options: list[tuple[str, int]]
 ) -> grpc.Channel:
-    found = _URL.fullmatch(url.lower())
-    if not found:
-        raise Invalid(f"a node is named http://HOST:PORT or https://HOST:PORT; got {url!r}")
-    host, port = found["host"], found["port"]
-    if found["scheme"] != "https":
-        return grpc.insecure_channel(f"{host}:{port or 80}", options)
-    credentials = grpc.ssl_channel_credentials(authorities)
-    return grpc.secure_channel(f"{host}:{port or 443}", credentials, options)
+    is_secure, address = address_of(url, Invalid)
+    if not is_secure:
+        return grpc.insecure_channel(address, options)
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(authorities), options)
 
 
 class Node:
@@ -197,28 +190,6 @@ class Node:
         except grpc.RpcError as status:
             return not isinstance(from_status(self.url, status), Unreachable)
         return True
-
-
-class Patience:
-    """Backs off between failures, until `timeout_s` have passed since the first."""
-
-    def __init__(self, timeout_s: float) -> None:
-        self._timeout_s = timeout_s
-        self._first_failure: float | None = None
-        self._backoff_s = _BACKOFF_S
-
-    def check(self, error: Exception) -> None:
-        """Raises `error` if the time is up."""
-        now = time.monotonic()
-        if self._first_failure is None:
-            self._first_failure = now
-        if now - self._first_failure >= self._timeout_s:
-            raise error
-
-    def wait(self, error: Exception) -> None:
-        self.check(error)
-        time.sleep(random.uniform(self._backoff_s / 2, self._backoff_s))
-        self._backoff_s = min(_BACKOFF_MAX_S, self._backoff_s * 2)
 
 
 class Nodes:

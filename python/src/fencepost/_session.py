@@ -12,7 +12,8 @@ from typing import Any, TypeVar
 
 from ._commit import MESSAGE_BYTES_MAX, plain
 from ._errors import INTERRUPTS, Conflict, Error, Invalid, OutcomeUnknown, Unreachable, from_failure
-from ._nodes import Node, Nodes, Patience
+from ._nodes import Node, Nodes
+from ._patience import Patience
 from ._transaction import Transaction
 from ._values import MESSAGE_PAGES_MAX, Committed, in_messages
 from .v1 import fencepost_pb2 as pb

@@ -18,7 +18,7 @@ CONTROLS = ("BEGIN", "COMMIT", "END", "ROLLBACK", "SAVEPOINT", "RELEASE")
 
 def verb(sql: str) -> str:
     """The first keyword, after any `WITH name(columns) AS (query), ...`."""
-    tokens = _tokens(sql)
+    tokens = tokens_of(sql)
     last, depth = next(tokens, ""), 0
     if last != "WITH":
         return last
@@ -30,11 +30,11 @@ def verb(sql: str) -> str:
 
 
 def drops_table(sql: str) -> bool:
-    return list(islice(_tokens(sql), 2)) == ["DROP", "TABLE"]
+    return list(islice(tokens_of(sql), 2)) == ["DROP", "TABLE"]
 
 
 def ends_transaction(sql: str) -> bool:
-    first, *rest = list(islice(_tokens(sql), 4)) or [""]
+    first, *rest = list(islice(tokens_of(sql), 4)) or [""]
     return first in ("COMMIT", "END") or (first == "ROLLBACK" and "TO" not in rest)
 
 
@@ -46,12 +46,12 @@ def last_name(sql: str) -> str:
 
 def foreign_keys_setting(pragma: str) -> str:
     """What follows the name in a `PRAGMA foreign_keys`, such as `= OFF`. Empty for any other."""
-    words = list(_tokens(pragma))[1:]
+    words = list(tokens_of(pragma))[1:]
     name, *rest = (words[2:] if words[1:2] == ["."] else words) or [""]
     return " ".join(rest) if name.strip("'\"`[]") == "FOREIGN_KEYS" else ""
 
 
-def _tokens(sql: str) -> Iterator[str]:
+def tokens_of(sql: str) -> Iterator[str]:
     return (match[1].upper() for match in _TOKEN.finditer(sql) if match[1])
 
 
