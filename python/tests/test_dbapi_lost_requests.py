@@ -1,0 +1,224 @@
+"""The DB-API driver behind a relay that loses or delays one chosen request or answer."""
+
+import json
+import pickle
+import signal
+import threading
+from contextlib import closing, suppress
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from fencepost import dbapi
+
+COUNT = "SELECT count FROM stock"
+SELL = "UPDATE stock SET count = count - 1"
+SALE = "INSERT INTO sale VALUES (NULL) RETURNING id"
+BOTH = "SELECT count, (SELECT count(*) FROM sale) FROM stock"
+
+
+class Relay(ThreadingHTTPServer):
+    """Each fault is a name and a word. It hits the next request that has the word."""
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.port, self.url = port, f"http://127.0.0.1:{self.server_port}"
+        self.faults, self.seen, self.held, self.is_down = [], [], [], False
+
+    def forward(self, path, body):
+        with closing(HTTPConnection("127.0.0.1", self.port)) as node:
+            node.request("POST", path, body)
+            answer = node.getresponse()
+            return answer.status, answer.headers.get("Fencepost-Lsn"), answer.read()
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        relay, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
+        steps = json.loads(body)["requests"][0]["batch"]["steps"]
+        relay.seen.append([step["stmt"]["sql"] for step in steps])
+        is_hit = relay.faults and relay.faults[0][1].encode() in body
+        fault = relay.faults.pop(0)[0] if is_hit else ""
+        if relay.is_down or "request" in fault:
+            relay.held.append((self.path, body))
+            relay.is_down |= "then down" in fault
+            return
+        if "bad baton" in fault:
+            body = body.replace(b'"baton":"', b'"baton":"AAAA')
+        status, lsn, text = relay.forward(self.path, body)
+        relay.is_down |= "then down" in fault
+        if "interrupt" in fault:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            self.rfile.read(1)
+        if "answer" in fault:
+            return
+        if "page" in fault:
+            status, text = 502, b"<h1>Bad Gateway</h1>"
+        with suppress(OSError):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(text)))
+            self.send_header("Fencepost-Lsn", lsn or "")
+            self.end_headers()
+            self.wfile.write(text[: len(text) // 2] if "half" in fault else text)
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def relay(cluster):
+    with Relay(cluster.nodes[0].port) as relay:
+        threading.Thread(target=relay.serve_forever, args=[0.01]).start()
+        yield relay
+        relay.shutdown()
+
+
+@pytest.fixture
+def saved(cluster, volume, sql_path):
+    with closing(dbapi.connect(volume, cluster.urls[0], autocommit=True)) as other:
+        with other:
+            other.execute("CREATE TABLE stock AS SELECT 10 count")
+            other.execute("CREATE TABLE sale(id INTEGER PRIMARY KEY)")
+        yield lambda sql=BOTH: other.execute(sql).fetchone()
+
+
+@pytest.fixture
+def db(relay, volume, saved):
+    with closing(dbapi.connect(volume, relay.url)) as db:
+        yield db
+
+
+def impatient(relay, volume):
+    return closing(dbapi.connect(volume, relay.url, timeout=0))
+
+
+def test_begin_and_the_id_ride_with_the_first_statement(db, relay):
+    for _ in range(2):
+        relay.seen.clear()
+        with db:
+            db.execute(SELL)
+    assert relay.seen == [["BEGIN IMMEDIATE", "SELECT fencepost_id(?)", SELL], ["COMMIT"]]
+
+
+@pytest.mark.parametrize("fault", ["request", "answer", "page", "half"])
+@pytest.mark.parametrize("word", [COUNT, SELL, "COMMIT"])
+@pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
+def test_a_sale_is_saved_once_whatever_is_lost(db, relay, saved, fault, word, mode):
+    relay.faults = [(fault, word)]
+    db.begin(mode)
+    assert db.execute(COUNT).fetchone() == (10,)
+    assert db.execute(SELL).rowcount == 1
+    db.commit()
+    assert not relay.faults
+    for late in relay.held:
+        relay.forward(*late)
+    assert (saved(), db.lsn) == ((9, 0), 2)
+
+
+def test_settling_survives_the_loss_of_its_own_answers(db, relay, saved):
+    db.execute(SELL)
+    relay.faults = [("answer", "COMMIT"), ("answer", "COMMIT"), ("answer", "ROLLBACK")]
+    db.commit()
+    assert (saved(), db.lsn, relay.faults) == ((9, 0), 2, [])
+
+
+def test_a_lone_write_keeps_its_results(db, relay, saved):
+    db.autocommit, relay.faults = True, [("answer", SALE), ("answer", "COMMIT")]
+    assert db.execute(SALE).fetchall() == [(1,)]
+    assert (saved(), relay.faults) == ((10, 1), [])
+
+
+def test_a_deferred_transaction_has_its_id_after_a_savepoint_is_undone(db, relay, saved):
+    db.begin("DEFERRED")
+    for sql in "SAVEPOINT s", SALE, "ROLLBACK TO s", "RELEASE s", SELL:
+        db.execute(sql)
+    relay.faults = [("answer", "COMMIT")]
+    db.commit()
+    assert saved() == (9, 0)
+
+
+def test_a_replay_keeps_what_a_failed_statement_told(db, relay, saved):
+    db.execute(SALE)
+    with pytest.raises(dbapi.IntegrityError):
+        db.execute("INSERT INTO sale VALUES (1)")
+    db.execute(SELL)
+    relay.faults = [("request", COUNT)]
+    assert db.execute(COUNT).fetchone() == (9,)
+    db.commit()
+    assert saved() == (9, 1)
+
+
+def test_a_replay_with_other_results_fails_until_rollback(db, relay, saved):
+    db.begin("DEFERRED")
+    db.execute(COUNT)
+    saved(SELL)
+    relay.faults = [("request", SALE)]
+    for call in lambda: db.execute(SALE), lambda: db.execute(SELL), db.commit, db.commit:
+        with pytest.raises(dbapi.RolledBack):
+            call()
+    assert saved() == (9, 0)
+
+
+def test_a_transaction_too_large_to_replay_fails_whole(db, relay, saved):
+    db.execute(SALE)
+    db.execute("SELECT zeroblob(4000000)")
+    db.execute(SALE)
+    relay.faults = [("answer", SELL)]
+    for call in lambda: db.execute(SELL), db.commit:
+        with pytest.raises(dbapi.RolledBack):
+            call()
+    assert saved() == (10, 0)
+
+
+def test_an_outcome_that_no_node_can_tell_is_settled_later(relay, saved, volume):
+    with impatient(relay, volume) as db:
+        db.execute(SELL)
+        relay.faults = [("answer, then down", "COMMIT")]
+        for _ in range(2):
+            with pytest.raises(dbapi.OutcomeUnknown) as caught:
+                db.commit()
+    unknown = caught.value
+    assert not isinstance(unknown, dbapi.OperationalError)
+    assert pickle.loads(pickle.dumps(unknown)).id == unknown.id
+    with pytest.raises(dbapi.OutcomeUnknown):
+        unknown.settle()
+    relay.is_down = False
+    assert (unknown.settle(), unknown.settle(), saved()) == (2, 2, (9, 0))
+
+
+def test_a_commit_that_is_called_unsaved_cannot_arrive_late(relay, saved, volume):
+    with impatient(relay, volume) as db:
+        db.begin("DEFERRED")
+        db.execute(COUNT)
+        db.execute(SALE)
+        relay.faults = [("request, then down", "COMMIT")]
+        with pytest.raises(dbapi.OutcomeUnknown) as caught:
+            db.commit()
+    path, body = relay.held[0]
+    relay.forward(path, body.replace(b"COMMIT", b"ROLLBACK"))
+    relay.is_down = False
+    with pytest.raises(dbapi.RolledBack):
+        caught.value.settle()
+    relay.forward(path, body)
+    assert saved() == (10, 0)
+
+
+@pytest.mark.parametrize(
+    ("word", "kind", "after"),
+    [(SALE, dbapi.RolledBack, (10, 0)), ("COMMIT", dbapi.OutcomeUnknown, (9, 1))],
+)
+def test_an_interrupt_saves_no_half_and_hides_no_commit(db, relay, saved, word, kind, after):
+    relay.faults = [("interrupt", word)]
+    with pytest.raises(KeyboardInterrupt):
+        db.execute(SELL), db.execute(SALE), db.commit()
+    with pytest.raises(kind):
+        db.commit()
+    db.rollback()
+    assert db.execute(BOTH).fetchone() == saved() == after
+
+
+def test_foreign_keys_stay_off_when_a_baton_is_no_longer_valid(db, relay):
+    db.execute("PRAGMA foreign_keys = OFF")
+    relay.faults = [("bad baton", "PRAGMA")]
+    assert (db.execute("PRAGMA foreign_keys").fetchone(), relay.faults) == ((0,), [])
