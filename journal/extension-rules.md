@@ -29,22 +29,31 @@ The review's rule ended the refusal at `BEGIN`. A volume does not hear a deferre
 A driver's rollback cannot end it, as Python's and better-sqlite3's send nothing once SQLite has rolled back. So there is `PRAGMA fencepost_resume`, which the Python package runs for its users.
 
 We did not take `BEGIN IMMEDIATE` as a sign of a program that needs no such guard. That would spare Django, but it is a guess at a driver, and such programs can go on after an error too.
-Nor does `PRAGMA fencepost_confirm` end the refusal, because the recipe for Node runs it after every failure.
+Nor does `PRAGMA fencepost_confirm` end the refusal, because the recipe for Node in 0.6 runs it after every failure.
 
-The price falls on a program that gives a failed transaction up, and then writes alone. Django's recipe has a new line for it.
+The price falls on a program that gives a failed transaction up, and then writes alone. Django's rollback resumes, through the recipe's `factory`.
 `test_other_modes_may_write_alone_after_a_lost_commit` and `test_the_program_may_leave_the_mode` showed the old freedom, and now show the refusal and its ends. About ten other tests wrote alone after a failed transaction, and now begin one or resume first. One is the listed failure case that the next write works after a conflict: it does, in a transaction.
 The till of `tests/independent` resumes after each rollback, as the manual now says. Its checks are unchanged.
 The test of two loads inside the audit hook went with that hook.
 
-## A lone write with `RETURNING` needs an opt-in
+## A lone write with `RETURNING` is refused
 
 Such a write commits in the reset after its rows, and [drivers drop that code](bugs/returning-gives-a-receipt-for-a-lost-sale.md). 0.6 threw an exception through V8, which helped neither Python nor `.iterate()` on Node 24.
-SQLite calls no VFS between the last change and the first row, so the commit cannot come earlier. The write lock is now refused, unless the URI has `returning=1`.
+SQLite calls no VFS between the last change and the first row, so the commit cannot come earlier. The write lock is now refused. So it is under `PRAGMA count_changes`, which gives a row at the same point.
 
-`fencepost.connect` sets it, since it fetches all such rows first. So do the recipes for Django, which reads to the end, and for Node, whose loop asks for the error. Each Django project must add it, or every lone `create()` fails.
+| option | result |
+|---|---|
+| `returning=1` in the URI, for programs that read such rows to their end | Built first. An independent check used it without the manual's loop, and got receipts for 12 lost sales of 644. |
+| The same permit as a pragma, which the loop itself runs | It is harder to misuse, and still a promise that the extension cannot check. |
+| Django without `RETURNING`, by its feature flag | `bulk_create` would set no keys, in silence. |
+| **No permit: whoever wants such a write wraps it in a transaction** | Chosen. The commit is then a `COMMIT`, whose error no driver drops. |
 
-The outside script `node_returning_get_loses_sale` demands receipts from a bare `.get()` with no opt-in, and so rules this remedy out: its tills now get only errors.
-`test_get_gives_no_receipt_for_a_lost_sale` takes its place, with and without the recipe. The two expected failures are now tests of the refusal.
+`fencepost.Connection` wraps it, and takes all rows before that `COMMIT`. Django gets it as its `factory`, which also replaces the receiver that its recipe had. The recipe for Node has lost its loop.
+A transaction that commits would end the refusal of lone writes after a failure, so the package first asks whether that is in force. The wrapping adds no request. A lone `executemany` with `RETURNING` is now saved whole or not at all.
+
+The outside script `node_returning_get_loses_sale` demands receipts from a bare `.get()`, and so rules this remedy out: its tills now get only errors.
+`test_each_receipt_is_of_a_saved_sale` takes its place, with the script's nine tills and twelve kills. Its tills begin with a bare `.get()`, take `returning=1` if the extension offers it, and move to a transaction once they are refused.
+With that option still there, it found 11 receipts of lost sales. Tests that used the option now write in a transaction, or beside an open blob, which is the one way left to have a commit come at a reset.
 
 ## `serialize` without the stack
 

@@ -13,7 +13,7 @@ They tested while fixes were still landing, so most results are of a commit shor
 | Another thread's write was lost when `transact` ran again | No | Refused |
 | [The rule for `RETURNING` refused other writes](bugs/returning-rule-refuses-other-writes.md) | No | Fixed |
 | Turso's `compat` driver swaps values whose names are numbers | Yes | `$1` is refused. `?1` is a known issue. |
-| With `returning=1`, Node's `.get()` gave receipts for 12 lost sales of 644 under kills | No: it threw | A known issue. With the manual's loop, none of 632 was lost. |
+| With `returning=1`, Node's `.get()` gave receipts for 12 lost sales of 644 under kills | No: it threw | Fixed: [the option is gone](extension-rules.md#a-lone-write-with-returning-is-refused). |
 | `erase` refuses sound indexes whose triggers stamp a time or choose ids | No | Open. Its advice is mended, and `--trust-index` passes them. |
 | `erase` cannot tell that `VACUUM` was skipped | Yes | Open. It reminds of that step. |
 | [Late feeds starve on a machine that stays full](spare-cores.md#what-is-left) | Less so | That design is taken out |

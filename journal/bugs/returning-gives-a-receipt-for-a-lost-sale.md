@@ -35,4 +35,4 @@ On a local file whose commit meets a busy lock, Python and Node 20 and 24 all gi
 
 ## In 0.7: refused
 
-The extension no longer calls V8. A lone write with `RETURNING` [needs an opt-in](../extension-rules.md#a-lone-write-with-returning-needs-an-opt-in), which closes the open cases too.
+The extension no longer calls V8. A lone write with `RETURNING` [is refused](../extension-rules.md#a-lone-write-with-returning-is-refused), which closes the open cases too. The tests are now `test_no_call_gives_a_receipt_for_a_lost_sale` and `test_each_receipt_is_of_a_saved_sale`.

@@ -16,7 +16,7 @@ ITEMS = [["lost"]] + [["lost", "tea"], ["tea", "lost"]] * (sys.version_info < (3
 @pytest.fixture
 def connect(extension, cluster, volume):
     """A connection whose turns are easily lost."""
-    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01, returning=1)
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
     return lambda **more: closing(fencepost.Connection(uri, uri=True, **more))
 
 
@@ -39,8 +39,71 @@ def test_executemany_with_returning_raises_a_failed_commit(connect, overtake, it
         db.create_function("sell", 1, lambda item: (item == "lost" and overtake()) or item)
         with pytest.raises(sqlite3.OperationalError):
             db.executemany("INSERT INTO sales VALUES (sell(?)) RETURNING item", zip(items))
-        sold = items[: items.index("lost")]
-        assert db.execute("SELECT item FROM sales").fetchall() == list(zip(sold))
+        assert db.execute("SELECT item FROM sales").fetchall() == []
+
+
+SALE = "INSERT INTO sales VALUES (sell())"
+LONE_SALES = {
+    "execute": lambda db: db.execute(f"{SALE} RETURNING item"),
+    "script": lambda db: db.executescript(f"{SALE} RETURNING item"),
+    "counted": lambda db: db.execute("PRAGMA count_changes = ON").execute(SALE),
+    "counted script": lambda db: db.execute("PRAGMA count_changes = ON").executescript(SALE),
+}
+
+
+@pytest.mark.parametrize("way", LONE_SALES)
+def test_a_lone_write_that_gives_rows_is_saved_or_raises(connect, overtake, way):
+    with connect(isolation_level=None) as db, connect() as other:
+        db.create_function("sell", 0, overtake)
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            LONE_SALES[way](db)
+        db.create_function("sell", 0, lambda: "tea")
+        unread = LONE_SALES[way](db)
+        assert other.execute("SELECT item FROM sales").fetchall() == [("tea",)]
+        assert unread.fetchall() == {"execute": [("tea",)], "counted": [(1,)]}.get(way, [])
+
+
+@pytest.mark.parametrize("way", LONE_SALES)
+def test_it_is_refused_after_a_failed_transaction(connect, overtake, way):
+    with connect(isolation_level=None) as db:
+        db.create_function("sell", 0, overtake)
+        db.execute("BEGIN").execute(SALE)
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            db.execute("COMMIT")
+        db.create_function("sell", 0, lambda: "half")
+        for _ in range(2):
+            with pytest.raises(sqlite3.OperationalError, match="failure has ended a transaction"):
+                LONE_SALES[way](db)
+        assert db.execute("SELECT item FROM sales").fetchall() == []
+
+
+def test_django_gives_no_id_of_a_lost_row_and_goes_on(connect, overtake, cluster, volume):
+    django = pytest.importorskip("django")
+    from django.conf import settings
+    from django.db import OperationalError
+    from django.db.utils import ConnectionHandler
+
+    if not settings.configured:
+        settings.configure()
+        django.setup()
+    database = {
+        "ENGINE": "django.db.backends.sqlite3",
+        "NAME": fencepost.sqlite_uri(volume, cluster.urls, turn=0.01),
+        "OPTIONS": {"transaction_mode": "IMMEDIATE", "factory": fencepost.Connection},
+    }
+    sale = "INSERT INTO sales VALUES (coalesce(%s, overtake())) RETURNING rowid"
+    with closing(ConnectionHandler({"default": database})["default"]) as db, db.cursor() as cursor:
+        db.connection.create_function("overtake", 0, overtake)
+        with pytest.raises(OperationalError, match="locked"):
+            cursor.execute(sale, [None])
+        db.set_autocommit(False, force_begin_transaction_with_broken_autocommit=True)
+        cursor.execute(sale, [None]).fetchall()
+        with pytest.raises(OperationalError, match="locked"):
+            db.commit()
+        db.rollback()
+        assert cursor.execute(sale, ["tea"]).fetchone() == (1,)
+        with connect() as other:
+            assert other.execute("SELECT item FROM sales").fetchall() == [("tea",)]
 
 
 def test_otherwise_its_last_row_is_saved_as_it_returns(connect, overtake):
@@ -71,7 +134,7 @@ def test_commit_raises_the_failure_of_a_blob_that_was_dropped(connect, overtake)
 
 
 def plain(cluster, volume):
-    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01, returning=1)
+    uri = fencepost.sqlite_uri(volume, cluster.urls, turn=0.01)
     return closing(sqlite3.connect(uri, uri=True, isolation_level=None))
 
 

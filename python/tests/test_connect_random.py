@@ -221,7 +221,7 @@ class Program:
 @pytest.mark.parametrize("level", ["IMMEDIATE", "DEFERRED", "EXCLUSIVE", None])
 def test_no_write_and_no_update_is_lost(extension, cluster, volume, tmp_path, level, target, seed):
     def uris(name, mode):
-        own = fencepost.sqlite_uri(f"{volume}-{name}", cluster.urls, mode=mode, returning=1)
+        own = fencepost.sqlite_uri(f"{volume}-{name}", cluster.urls, mode=mode)
         return own, f"file:{tmp_path / name}?mode={mode}"
 
     with ExitStack() as stack:

@@ -114,9 +114,13 @@ def test_sales_mix_with_the_extension(till, stream, binary, cluster, volume):
         return [stream(node).one(sale) for _ in range(60)]
 
     def through_extension(node):
-        uri = f"file:{volume}?vfs=fencepost&node={cluster.urls[node]}&returning=1"
-        with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
-            return [db.execute(sale).fetchall()[0][0] for _ in range(60)]
+        uri = f"file:{volume}?vfs=fencepost&node={cluster.urls[node]}"
+        with closing(sqlite3.connect(uri, uri=True)) as db:
+            return [sell_on(db) for _ in range(60)]
+
+    def sell_on(db):
+        with db:
+            return db.execute(sale).fetchall()[0][0]
 
     with ThreadPoolExecutor(9) as pool:
         ways = [over_http, over_http, through_extension]

@@ -30,11 +30,6 @@ pub struct Options {
     /// fail, so a program could act on a commit that is then lost. Turn it on for one that acts only
     /// after COMMIT or `PRAGMA fencepost_confirm`. See journal/unsaved-commits.md.
     pub shows_unsaved: bool,
-    /// Whether a write with `RETURNING` may run outside a transaction. It is off because such a write
-    /// commits after its rows, and a driver that stops early drops the commit's error. Turn it on for
-    /// a program that reads them to their end, or then runs `PRAGMA fencepost_confirm`. See
-    /// journal/extension-rules.md.
-    pub allows_returning: bool,
 }
 
 impl Options {
@@ -71,7 +66,6 @@ impl Options {
             page_cache: given.setting("page_cache")?.unwrap_or(PAGE_CACHE_DEFAULT),
             turn: given.setting("turn")?.map_or(TURN_DEFAULT, |Seconds(time)| time),
             shows_unsaved: given.take("unsaved")?.is_some_and(|Switch(is_on)| is_on),
-            allows_returning: given.take("returning")?.is_some_and(|Switch(is_on)| is_on),
         };
         given.refuse_others()?;
         Ok(options)
@@ -101,7 +95,7 @@ impl Parameters {
         self.0.into_keys().find(|key| !harmless(key)).map_or(Ok(()), |key| {
             Err(Fault::refused(format!(
                 "a volume has no parameter {key:?}; it takes node, lsn, time, token, ca_file, \
-                 timeout, turn, unsaved, returning, page_cache and mode"
+                 timeout, turn, unsaved, page_cache and mode"
             )))
         })
     }

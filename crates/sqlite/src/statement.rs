@@ -58,13 +58,11 @@ pub fn kind(sql: &str) -> Kind {
     }
 }
 
-/// Whether it changes rows, and has the word `RETURNING`.
-pub fn may_have_returning(sql: &str) -> bool {
+pub fn changes_rows(sql: &str) -> bool {
     let verbs = ["insert", "replace", "update", "delete", "with"];
     tokens(sql)
         .find(|word| *word != ";")
         .is_some_and(|verb| verbs.iter().any(|it| verb.eq_ignore_ascii_case(it)))
-        && tokens(sql).any(|word| word.eq_ignore_ascii_case("returning"))
 }
 
 /// Whether SQL in any encoding has what looks like a call of `changes` or `total_changes`.

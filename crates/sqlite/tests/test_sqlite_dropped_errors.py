@@ -17,13 +17,20 @@ from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea
 @pytest.fixture
 def overtaken(connect, shop):
     """A connection whose function `overtake` makes it lose its turn."""
-    db = connect(1, turn=0.01, returning=1)
+    db = connect(1, turn=0.01)
     db.create_function("overtake", 0, lambda: in_another_thread(sell, shop))
     return db
 
 
-def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, capfd):
-    sale = overtaken.execute("INSERT INTO stock VALUES ('a', overtake()), ('b', 1) RETURNING item")
+def sale_that_outlives_a_blob(db, shop):
+    """It found the write lock held, so it was not refused. Its end now commits."""
+    with db.blobopen("stock", "count", add_label(shop)):
+        sale = db.execute("INSERT INTO stock VALUES ('a', overtake()), ('b', 1) RETURNING item")
+    return sale
+
+
+def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, shop, capfd):
+    sale = sale_that_outlives_a_blob(overtaken, shop)
     assert sale.fetchone() == ("a",)
     sale.close()
     assert "after it had returned rows" in capfd.readouterr().err
@@ -40,11 +47,11 @@ def test_a_commit_that_fails_at_a_reset_fails_the_next_statement(overtaken, capf
         "DELETE FROM stock RETURNING 1",
     ],
 )
-def test_by_default_no_lone_write_gives_rows_before_its_commit(connect, shop, write):
+def test_no_lone_write_gives_rows_before_its_commit(connect, shop, write):
     db = connect(1)
     with fails("SQLITE_ERROR"):
         db.execute(write)
-    assert "returning=1" in one(db, "SELECT fencepost_error()")
+    assert "between BEGIN and COMMIT" in one(db, "SELECT fencepost_error()")
     assert one(db, "SELECT fencepost_head()") == 1
     sell(db)
     db.execute("BEGIN")
@@ -53,9 +60,19 @@ def test_by_default_no_lone_write_gives_rows_before_its_commit(connect, shop, wr
     assert one(db, "SELECT fencepost_head()") == 3
 
 
-def test_a_commit_whose_failure_was_reported_fails_nothing_more(overtaken):
+def test_no_setting_allows_one(connect, shop):
+    with fails("SQLITE_CANTOPEN"):
+        connect(returning=1)
+    shop.execute("PRAGMA count_changes = ON")
+    with fails("SQLITE_ERROR"):
+        shop.execute("UPDATE stock SET count = 9")
+    assert tea(shop) == 10
+
+
+def test_a_commit_whose_failure_was_reported_fails_nothing_more(overtaken, shop):
+    sale = sale_that_outlives_a_blob(overtaken, shop)
     with fails("SQLITE_BUSY_SNAPSHOT"):
-        overtaken.execute("INSERT INTO stock VALUES ('a', overtake()) RETURNING item").fetchall()
+        sale.fetchall()
     assert tea(overtaken) == 9
 
 
@@ -212,6 +229,4 @@ print(volumes.tea(sqlite3.connect({uri(volume, cluster.urls[0])!r}, uri=True)))
 def test_a_lone_write_without_returning_passes_although_it_has_a_column(shop):
     """SQLite gives such a statement a column for its check of the table's rows."""
     shop.execute("ALTER TABLE stock ADD returning_stock INTEGER CHECK (returning_stock > 0)")
-    shop.execute("PRAGMA count_changes = ON")
-    assert shop.execute("UPDATE stock SET count = 9").fetchall() == [(1,)]
-    assert tea(shop) == 9
+    assert one(shop, "SELECT count(*) FROM pragma_table_info('stock')") == 3

@@ -1,6 +1,5 @@
 """better-sqlite3, which has habits of its own and a recent SQLite."""
 
-import re
 import subprocess
 from pathlib import Path
 
@@ -33,47 +32,25 @@ def node(extension, binary, cluster, volume, shop, tmp_path):
     return node
 
 
-def manuals_guard():
-    manual = (ROOT / "docs/frameworks.md").read_text()
-    return re.search(r"^const statements = .*?^}$", manual, re.DOTALL | re.MULTILINE)[0]
+SALE = """
+db.function("overtake", sellElsewhere);
+const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
+"""
+CALLS = ["sale.get()", "sale.run()", "sale.all()", "for (const row of sale.iterate()) break"]
 
 
-# Without the manual's recipe, a lone write with RETURNING is refused.
-RECIPES = [(manuals_guard, 1, "SQLITE_BUSY_SNAPSHOT"), (str, 0, "SQLITE_ERROR")]
-
-
-@pytest.mark.parametrize(("guard", "returning", "code"), RECIPES)
-@pytest.mark.parametrize("call", ["get", "run"])
-def test_get_gives_no_receipt_for_a_lost_sale(node, shop, guard, returning, code, call):
-    sale = f"""
-    db.function("overtake", sellElsewhere);
-    const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
-    try {{ console.log(sale.{call}()); }} catch (error) {{ console.log(error.code); }}
-    """
-    told = node(guard() + sale, turn=0.01, returning=returning)
-    assert (told, one(shop, "SELECT count(*) FROM stock")) == (code, 1)
-
-
-@pytest.mark.parametrize("call", ["sale.all()", "[...sale.iterate()]"])
-def test_a_lost_sale_that_is_run_to_its_end_throws_once(node, call):
+@pytest.mark.parametrize("call", CALLS)
+@pytest.mark.parametrize(
+    ("form", "code"),
+    [("%s", "SQLITE_ERROR"), ("db.transaction(() => { %s }).immediate()", "SQLITE_BUSY_SNAPSHOT")],
+)
+def test_no_call_gives_a_receipt_for_a_lost_sale(node, shop, form, code, call):
     program = f"""
-    db.function("overtake", sellElsewhere);
-    const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
-    try {{ {call}; }} catch (error) {{ console.log(error.code); }}
+    try {{ {form % call}; }} catch (error) {{ console.log(error.code); }}
     console.log(db.prepare("SELECT count(*) FROM stock").pluck().get());
     """
-    assert node(program, turn=0.01, returning=1).split() == ["SQLITE_BUSY_SNAPSHOT", "1"]
-
-
-@pytest.mark.parametrize(("guard", "returning", "code"), RECIPES)
-def test_a_lost_sale_whose_rows_are_left_early_throws(node, guard, returning, code):
-    program = """
-    db.function("overtake", sellElsewhere);
-    const sale = db.prepare("INSERT INTO stock VALUES ('jam', overtake()) RETURNING item");
-    try { for (const row of sale.iterate()) break; } catch (error) { console.log(error.code); }
-    try { db.exec("SELECT * FROM stock"); } catch (error) { console.log(error.code); }
-    """
-    assert node(guard() + program, turn=0.01, returning=returning).split() == [code]
+    assert node(SALE + program, turn=0.01).split() == [code, "1"]
+    assert one(shop, "SELECT count(*) FROM stock") == 1
 
 
 @pytest.mark.parametrize("end", ["", "db.close()", "rows = null; gc(); gc()"])
@@ -81,13 +58,14 @@ def test_a_lost_sale_whose_rows_are_abandoned_crashes_nothing(node, end):
     program = f"""
     require("v8").setFlagsFromString("--expose-gc");
     const gc = require("vm").runInNewContext("gc");
+    db.exec("BEGIN");
     let rows = db.prepare("INSERT INTO stock VALUES ('jam', 1) RETURNING item").iterate();
     rows.next();
     sellElsewhere();
     try {{ {end} }} catch {{}}
     console.log("alive");
     """
-    assert node(program, turn=0.01, returning=1) == "alive"
+    assert node(program, turn=0.01) == "alive"
 
 
 FILE = """

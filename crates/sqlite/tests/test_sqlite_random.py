@@ -51,6 +51,11 @@ def statement(rng, empty):
 
 
 def outcome(db, sql, values):
+    if "RETURNING" in sql and not db.in_transaction:
+        with db:
+            db.execute("BEGIN")
+            answer, _ = outcome(db, sql, values)
+        return answer, db.in_transaction
     try:
         return db.execute(sql, values).fetchall(), db.in_transaction
     except sqlite3.Error as error:
@@ -64,7 +69,7 @@ def test_random_sql_matches_a_local_file(connect, cluster, volume, tmp_path, see
     # Each connection's caches go stale while the others write. Those on one node share their pages.
     nodes, cache = [0, 1, 2 if seed < 5 else 0], ["1MiB", "256MiB"][seed % 2]
     pairs = [
-        (connect(node, page_cache=cache, returning=1), sqlite3.connect(path, isolation_level=None))
+        (connect(node, page_cache=cache), sqlite3.connect(path, isolation_level=None))
         for node in nodes
     ]
     for pair, cache_pages in zip(pairs, [2000, 2000, 8], strict=True):

@@ -56,7 +56,7 @@ def test_a_thread_does_not_wait_for_itself(connect, shop):
 
 
 def test_a_statement_that_outlasts_its_turn_runs_again_and_applies_once(connect, shop):
-    slow, seen = connect(1, turn=0.2, returning=1), []
+    slow, seen = connect(1, turn=0.2), []
 
     def overtaken(count):
         seen.append(count)
@@ -69,8 +69,10 @@ def test_a_statement_that_outlasts_its_turn_runs_again_and_applies_once(connect,
     assert (seen, tea(shop)) == ([10, 9], 18)
 
     seen.clear()
+    slow.execute("BEGIN")
+    slow.execute("UPDATE stock SET count = overtaken(count) RETURNING count").fetchall()
     with fails("SQLITE_BUSY_SNAPSHOT"):
-        slow.execute("UPDATE stock SET count = overtaken(count) RETURNING count").fetchall()
+        slow.execute("COMMIT")
     assert (seen, tea(slow)) == ([18], 17)
 
 

@@ -5,6 +5,7 @@ A signal's handler may raise at the start or the end of any call. So a setting i
 """
 
 import functools
+import itertools
 import re
 import sqlite3
 import threading
@@ -14,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from ._statements import ASKS, CHANGES_ROWS, CHANGES_SCHEMA, CONTROLS, assigns, quoted, verb
 
+SERIALS = itertools.count()
 _EFFECTS = "fencepost_effects"
 _TEMP = 1
 _ERROR = 1
@@ -159,6 +161,24 @@ class Asking(sqlite3.Connection):
 
     def _ask(self, sql: str, parameters: Any = ()) -> list[Any]:
         return self._past_authorizer(functools.partial(self._in_bytes, sql, parameters))
+
+    def _run_pragma(self, name: str) -> None:
+        if self._is_interrupted(f"PRAGMA {name}"):
+            # The pragma acts as it is parsed, and the parser heeds an interrupt only at a space.
+            # The number keeps Python from using a statement that it has parsed before.
+            self._is_interrupted(f'PRAGMA"{name}"({next(SERIALS)});')
+
+    def _is_interrupted(self, pragma: str) -> bool:
+        """Runs it. The extension interrupts open cursors whose commits are lost."""
+        try:
+            self._ask(pragma)
+        except sqlite3.OperationalError as error:
+            if str(error) != "interrupted":
+                raise
+            return True
+        except sqlite3.DatabaseError:
+            pass  # The connection is closed, or is another thread's.
+        return False
 
     def _past_authorizer(self, work: Callable[[], T]) -> T:
         """For statements that the program's authorizer does not know of."""

@@ -19,6 +19,7 @@ class Blob:
 
     def close(self) -> None:
         self._blob.close()
+        self._db._written_blobs.discard(self)
         if not self._db.in_transaction:
             self._db._confirm()
 

@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import inspect
-import itertools
 import re
 import sqlite3
 import sys
@@ -12,7 +11,7 @@ from contextlib import closing, suppress
 from typing import Any, Literal, TypeVar, cast
 from weakref import WeakSet
 
-from ._asking import Statement
+from ._asking import SERIALS, Statement
 from ._blobs import Blob, ReadBlob
 from ._blocks import Block, Blocks, Exit
 from ._cursors import Cursor, guarded
@@ -34,9 +33,8 @@ _BEGIN_UNSAVED = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved"
 _COMMIT_FAILURES = ("disk I/O error", "database is locked", "database or disk is full")
 _COMMITS = ("COMMIT", "END", "RELEASE")
 _NEED_TRANSACTION = (*ASKS, *CHANGES_ROWS, "SAVEPOINT")
-_SERIALS = itertools.count()
-# No script makes a temporary table without this word.
-_TEMP = re.compile(r"\btemp(orary)?\b", re.I)
+# Without one of these words, no script makes a temporary table or has a write give rows.
+_NEEDS_CARE = re.compile(r"\b(temp(orary)?|returning|count_changes)\b", re.I)
 _TRIES = 10
 
 T = TypeVar("T")
@@ -397,7 +395,7 @@ class Connection(Guard):
             raise _not_again(self._failed_commit)
 
     def _start_script(self, script: str) -> bool:
-        """Commits, if `executescript` would. Returns whether it has reads to check or remember."""
+        """Commits, if `executescript` would. Returns whether to run it statement by statement."""
         self._blocks.check_early_end()
         if getattr(self, "autocommit", None) is False:
             self._resume()
@@ -411,7 +409,7 @@ class Connection(Guard):
             self._end_reads(goes_on=True)
         self._has_written = True
         self._catch_up()
-        return bool(self._pending() or _TEMP.search(script))
+        return bool(self._pending() or _NEEDS_CARE.search(script) or self._counts_rows())
 
     def _run_checked(self, script: str) -> None:
         """Like `executescript`, this commits each statement that is outside a transaction."""
@@ -485,6 +483,10 @@ class Connection(Guard):
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=self._is_in_block)
 
+    def _gives_rows(self, statement: Statement) -> bool:
+        # Beside such a blob no write is lone: the blob's `close` commits it, and raises a failure.
+        return not self._written_blobs and super()._gives_rows(statement)
+
     def _join_block(self, statement: Statement) -> None:
         """After `commit` or `rollback` in a block, its next statement begins a transaction."""
         if not statement.asks:
@@ -503,13 +505,9 @@ class Connection(Guard):
         if str(error) in _BARE_MESSAGES:
             with suppress(sqlite3.Error):
                 # The answer is fixed as the pragma is parsed, so each needs a text of its own.
-                for (reason,) in self._ask(f"PRAGMA fencepost_error({next(_SERIALS)})"):
+                for (reason,) in self._ask(f"PRAGMA fencepost_error({next(SERIALS)})"):
                     if reason:
                         error.args = (f"{error} (the volume's last failure: {reason.decode()})",)
-
-    def _allow_lone_writes(self) -> None:
-        """Tells the extension that the program has given up any transaction that has failed."""
-        self._run_pragma("fencepost_resume")
 
     def _confirm_rows(self) -> None:
         """Waits for what another thread's block sees, as its end tells the caller nothing."""
@@ -519,24 +517,6 @@ class Connection(Guard):
     def _confirm(self) -> None:
         """Raises a failure that SQLite or `sqlite3` has dropped."""
         self._run_pragma("fencepost_confirm")
-
-    def _run_pragma(self, name: str) -> None:
-        if self._is_interrupted(f"PRAGMA {name}"):
-            # The pragma acts as it is parsed, and the parser heeds an interrupt only at a space.
-            # The number keeps Python from using a statement that it has parsed before.
-            self._is_interrupted(f'PRAGMA"{name}"({next(_SERIALS)});')
-
-    def _is_interrupted(self, pragma: str) -> bool:
-        """Runs it. The extension interrupts open cursors whose commits are lost."""
-        try:
-            self._ask(pragma)
-        except sqlite3.OperationalError as error:
-            if str(error) != "interrupted":
-                raise
-            return True
-        except sqlite3.DatabaseError:
-            pass  # The connection is closed, or is another thread's.
-        return False
 
 
 def _aborted(message: str) -> sqlite3.OperationalError:

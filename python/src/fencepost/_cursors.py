@@ -30,17 +30,9 @@ class Statements(sqlite3.Cursor):
         statement = Statement(db, sql, may_change=True)
         run = functools.partial(super().executemany, sql, *more, **named)
 
-        def work() -> Any:
-            result = db._apply(statement, run)
-            if self.description is not None and not db.in_transaction:
-                # Before 3.12, Python has reset the statement, and dropped that error.
-                db._confirm()
-                self._commit_rows()
-            return result
-
         # It is never tried again, as its first rows may have been written.
         with db._lock:
-            return db._call(work, statement)
+            return db._call(lambda: db._apply(statement, self._whole(statement, run)), statement)
 
     def executescript(self, script: str, /) -> Any:
         db, run = self._start()._db, super().executescript
@@ -62,15 +54,13 @@ class Statements(sqlite3.Cursor):
         if rows._query:
             rows._facts = db._before_query(statement)
         try:
-            result = run() if rows._query else db._apply(statement, run)
-            if self.description is None:
+            result = run() if rows._query else db._apply(statement, self._whole(statement, run))
+            if self.description is None or (statement.changes_rows and not db.in_transaction):
                 return result
             db._unfinished.add(rows)
             db._confirm_rows()
-            if statement.changes_rows and db.in_transaction:
+            if statement.changes_rows:
                 rows._facts = db._read(statement)
-            elif statement.changes_rows:
-                self._commit_rows()
             return result
         except BaseException:
             # A traceback keeps the cursor, and would keep its snapshot.
@@ -79,12 +69,25 @@ class Statements(sqlite3.Cursor):
                     self._end_query()
             raise
 
-    def _commit_rows(self) -> None:
-        """A lone write commits after its last row, and `close` would drop that error."""
+    def _whole(self, statement: Statement, run: Callable[[], Any]) -> Callable[[], Any]:
+        """A lone write can commit only after its last row, so this sets all of them aside."""
         rows = cast(Rows, self)
-        rows._set_aside()
-        if rows._failure:
-            raise rows._failure
+        if (
+            not statement.changes_rows
+            or rows._db.in_transaction
+            or not rows._db._commits_by_itself()
+        ):
+            return run
+
+        def run_whole() -> Any:
+            result = run()
+            if self.description is not None:
+                rows._set_aside()
+                if rows._failure:
+                    raise rows._failure
+            return result
+
+        return run_whole
 
     def _start(self) -> Rows:
         """Ends the cursor's last query, whose snapshot the checks would otherwise see."""

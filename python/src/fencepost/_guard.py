@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from weakref import WeakSet
 
 from ._asking import Asking, Statement
-from ._statements import drops_table, quoted
+from ._statements import drops_table, has_returning, quoted
 
 if TYPE_CHECKING:
     from ._blobs import ReadBlob
@@ -103,6 +103,8 @@ class Guard(Asking):
             return run()
         before = set(self._unchecked), set(self._defined_on)
         try:
+            if (in_script or self._commits_by_itself()) and self._gives_rows(statement):
+                return self._write_alone(statement, run)
             if statement.defines or in_script:
                 return self._write_alone(statement, run) if self._pending() else run()
             if self._commits_by_itself():
@@ -153,7 +155,14 @@ class Guard(Asking):
             raise
 
     def _write_alone(self, statement: Statement, run: Callable[[], T]) -> T:
-        """Puts a statement that would commit by itself in one transaction with its check."""
+        """Puts a statement that would commit by itself in one transaction with its check.
+
+        `run` must take all its rows. As for any lone write, an earlier transaction's failure
+        refuses it, and its own failure refuses nothing.
+        """
+        is_to_volume = bool(statement.effects.writes)
+        if is_to_volume:
+            self._run_pragma("fencepost_check_lone_write")
         try:
             # It may write to an attached file, which a write lock on the volume would forbid.
             self._ask("BEGIN")
@@ -175,7 +184,21 @@ class Guard(Asking):
         except BaseException:
             if self.in_transaction:
                 self._ask("ROLLBACK")
+            if is_to_volume:
+                self._allow_lone_writes()
             raise
+
+    def _gives_rows(self, statement: Statement) -> bool:
+        """The extension refuses such a write outside a transaction."""
+        has_rows = statement.changes_rows and (has_returning(statement.sql) or self._counts_rows())
+        return has_rows and bool(statement.effects.writes)
+
+    def _counts_rows(self) -> bool:
+        return self._ask("PRAGMA count_changes") == [(1,)]
+
+    def _allow_lone_writes(self) -> None:
+        """Tells the extension that the program has given up any transaction that has failed."""
+        self._run_pragma("fencepost_resume")
 
     def _with_current_schema(self, statement: Statement) -> Statement:
         """The open transaction then keeps to that schema."""

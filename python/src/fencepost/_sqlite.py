@@ -71,8 +71,6 @@ def connect(
     A `with` block may read commits that are not in the bucket yet, since its end waits for them.
     Other transactions wait first, unless `unsaved` is true. If it is false, blocks wait first too.
     """
-    # The connection reads a lone write's rows to their end before it gives any.
-    parameters.setdefault("returning", True)
     db = sqlite3.connect(
         sqlite_uri(volume, nodes, unsaved=unsaved, **parameters),
         uri=True,

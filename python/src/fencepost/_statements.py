@@ -38,6 +38,10 @@ def ends_transaction(sql: str) -> bool:
     return first in ("COMMIT", "END") or (first == "ROLLBACK" and "TO" not in rest)
 
 
+def has_returning(sql: str) -> bool:
+    return "returning" in sql.lower() and "RETURNING" in _tokens(sql)
+
+
 def last_name(sql: str) -> str:
     """Without its quotes."""
     name: str = [word for word in _TOKEN.findall(sql) if word][-1]

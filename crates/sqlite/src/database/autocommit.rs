@@ -38,12 +38,20 @@ impl Database {
         if connection.is_running(Kind::Commit) {
             self.resume();
         } else if !connection.is_running(Kind::Begin) && !connection.is_running(Kind::Vacuum) {
-            return Err(Fault::refused(
-                "a failure has ended a transaction, and this write could be the rest of it; run \
-                 the transaction again from BEGIN, or PRAGMA fencepost_resume if you give it up",
-            ));
+            return self.check_lone_write();
         }
         Ok(())
+    }
+
+    /// The Python package asks before it puts a lone write in a transaction of its own.
+    pub fn check_lone_write(&self) -> Result<()> {
+        if !self.has_lost_transaction() {
+            return Ok(());
+        }
+        Err(Fault::refused(
+            "a failure has ended a transaction, and this write could be the rest of it; run the \
+             transaction again from BEGIN, or PRAGMA fencepost_resume if you give it up",
+        ))
     }
 
     /// SQLite rolls back if a commit fails, and may if a statement fails with one of these codes.

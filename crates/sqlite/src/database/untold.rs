@@ -54,21 +54,16 @@ impl Database {
         self.keep_untold(what, fault);
     }
 
-    /// Refuses the write lock to a lone statement that would return rows before it commits.
+    /// Refuses the write lock to a lone statement that would return rows before it commits. No
+    /// setting allows one, since nothing here can tell whether the program will read them all.
     pub(super) fn check_returning(&self) -> Result<()> {
-        let connection = &self.connection;
-        let is_allowed = |volume: &Self| volume.remote.options.allows_returning;
-        if connection.is_in_transaction()
-            || !connection.runs_returning()
-            || is_allowed(self)
-            || connection.other_volumes().any(|other| is_allowed(other))
-        {
+        if self.connection.is_in_transaction() || !self.connection.runs_returning() {
             return Ok(());
         }
         Err(Fault::refused(
-            "a lone write with RETURNING gives its rows before it commits, and some drivers hide \
-             that the commit failed; put it between BEGIN and COMMIT, or add returning=1 to the \
-             URI if your program always reads such rows to their end",
+            "a lone write with RETURNING, or under PRAGMA count_changes, gives its rows before it \
+             commits, and some drivers hide that the commit failed; put it between BEGIN and \
+             COMMIT, or in Python and Django use factory=fencepost.Connection, which does that",
         ))
     }
 

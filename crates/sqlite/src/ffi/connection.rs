@@ -108,11 +108,11 @@ impl Connection {
         self.running().find(|statement| writes(*statement) && has_columns(*statement)).map(progress)
     }
 
-    /// Whether such a statement has yet to give its first row. Other writes can have columns too.
+    /// Whether such a statement has yet to give its first row. `ALTER TABLE` can have columns too.
     pub fn runs_returning(&self) -> bool {
         self.running().any(|it| {
             let is_at_row = unsafe { (api().sqlite3_data_count)(it) } > 0;
-            writes(it) && has_columns(it) && !is_at_row && may_have_returning(it)
+            writes(it) && has_columns(it) && !is_at_row && changes_rows(it)
         })
     }
 
@@ -321,9 +321,9 @@ fn progress(statement: *mut sys::sqlite3_stmt) -> Progress {
     Progress(statement, steps)
 }
 
-fn may_have_returning(statement: *mut sys::sqlite3_stmt) -> bool {
+fn changes_rows(statement: *mut sys::sqlite3_stmt) -> bool {
     let sql = unsafe { text((api().sqlite3_sql)(statement)) };
-    sql.is_some_and(|sql| statement::may_have_returning(&sql))
+    sql.is_some_and(|sql| statement::changes_rows(&sql))
 }
 
 fn kind(statement: *mut sys::sqlite3_stmt) -> Kind {

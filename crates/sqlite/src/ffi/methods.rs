@@ -163,6 +163,9 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
                 file::<Database>(handle).resume();
                 Ok(Some("ok"))
             }
+            ("fencepost_check_lone_write", _) => {
+                file::<Database>(handle).check_lone_write().map(|()| Some("ok"))
+            }
             ("fencepost_confirm", _) => confirm(file(handle)).map(|()| Some("ok")),
             ("page_count", _) => file::<Database>(handle).prepare_page_count().map(|()| None),
             ("integrity_check" | "quick_check", _) if api().checks_virtual_tables() => {
