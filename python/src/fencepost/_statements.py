@@ -39,7 +39,7 @@ def ends_transaction(sql: str) -> bool:
 
 
 def has_returning(sql: str) -> bool:
-    return "returning" in sql.lower() and "RETURNING" in _tokens(sql)
+    return "returning" in sql.lower() and "RETURNING" in tokens_of(sql)
 
 
 def last_name(sql: str) -> str:
