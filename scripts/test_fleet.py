@@ -4,6 +4,7 @@ import json
 import lzma
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -86,6 +87,16 @@ def test_a_spare_hub_loses_power_and_every_answer_is_still_checked(fleet):
     assert [second["second"] for second in seconds] == list("01234")
     for title in "saved", "F-saved", "max-unc", "writes", "lanes":
         assert any(second[title] != "0" for second in seconds), text
+    breakdown = fleet.report("--breakdown")
+    rows = {
+        cells[0]: cells[1:] for line in breakdown.splitlines() if (cells := re.split("  +", line))
+    }
+    assert (
+        float(rows["the middle tenth"][4])
+        > 2
+        < float(rows["a commit at its sequencer, for the store"][1])
+    )
+    assert {"loading", "audit", "hubs, the idlest 90%"} <= rows.keys(), breakdown
     saved = fleet.folder / "results/1/power"
     assert b"fencepost_members" in lzma.decompress((saved / "node-1.0.metrics.xz").read_bytes())
     assert not any(is_running(pid) for machine in MACHINES for pid in fleet.pids(machine))

@@ -11,7 +11,7 @@ from dataclasses import fields
 from pathlib import Path
 from typing import Any
 
-from . import FleetError, report
+from . import FleetError, breakdown, report
 from .barrier import POLL_GAP_S
 from .layout import Layout, Settings
 from .machine import RUNNER, Machine, Place
@@ -118,6 +118,7 @@ def parser() -> argparse.ArgumentParser:
     merge.add_argument("name", nargs="?", help="which run [the last]")
     merge.add_argument("--every-second", action="store_true", help="joins no usual seconds")
     merge.add_argument("--json", action="store_true", help="prints the benchmark's merged figures")
+    merge.add_argument("--breakdown", action="store_true", help="shows where the time went")
     add_binary(merge)
     return whole
 
@@ -230,5 +231,8 @@ def restart(args: argparse.Namespace) -> int:
 def show(args: argparse.Namespace) -> int:
     found = report.Run.find(args.folder, args.name, args.binary)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    print(found.json() if args.json else found.text(args.every_second))
+    if args.breakdown:
+        print(breakdown.text(found))
+    else:
+        print(found.json() if args.json else found.text(args.every_second))
     return int(not found.is_clean)

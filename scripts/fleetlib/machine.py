@@ -42,6 +42,8 @@ class Usage:
     born: str
     """With the pid, it names one process, though pids are used again."""
     cpu_s: float
+    kernel_s: float
+    """The part of `cpu_s` that was in the kernel."""
     rss_bytes: int
 
     @classmethod
@@ -52,8 +54,14 @@ class Usage:
             return None
         if fields[0] == "Z":
             return None
-        cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-        return cls(pid, fields[19], cpu_s, int(fields[21]) * os.sysconf("SC_PAGE_SIZE"))
+        own_s, kernel_s = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in fields[11:13])
+        return cls(
+            pid,
+            fields[19],
+            own_s + kernel_s,
+            kernel_s,
+            int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
+        )
 
 
 class Programs:

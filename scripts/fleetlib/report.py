@@ -2,12 +2,11 @@
 
 import json
 import lzma
-import math
 import statistics
 import subprocess
 import tempfile
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -16,6 +15,7 @@ from . import FleetError, timeline
 from .barrier import Facts
 from .layout import Settings
 from .results import SUMMARY
+from .tables import show, table
 
 BUSIEST_SHOWN = 3
 COMPLAINTS_SHOWN = 8
@@ -43,23 +43,6 @@ USE = {
     "steal": ("steal_ms", 1000),
     "MiB": ("rss_mib", 1),
 }
-
-
-def show(value: str | float | None) -> str:
-    if isinstance(value, str):
-        return value
-    if value is None or math.isinf(value):
-        return "inf"
-    digits = 0 if value >= 100 or value == int(value) else 1 if value >= 10 else 2
-    return f"{value:,.{digits}f}"
-
-
-def table(rows: Iterable[Sequence[str | float | None]]) -> Iterator[str]:
-    cells = [[show(value) for value in row] for row in rows]
-    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
-    for first, *rest in cells:
-        others = (cell.rjust(width) for cell, width in zip(rest, widths[1:], strict=True))
-        yield "  ".join([first.ljust(widths[0]), *others]).rstrip()
 
 
 def merge(folders: list[Path], binary: str) -> tuple[Facts, str]:

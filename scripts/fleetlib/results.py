@@ -37,6 +37,7 @@ def save(machine: Machine, facts: Facts, failure: str | None) -> None:
         "began": (machine.folder / "run.json").stat().st_mtime,
         "seed": facts.get("seed"),
         "start": facts.get("start"),
+        "steps": machine.noted("steps"),
         "failure": failure,
         "ended_early": [name for name in servers if not programs.usage(name)],
         "samples": samples.read_text().split("\n")[:-1] if samples.exists() else [],

@@ -123,10 +123,14 @@ class Runner:
         """Says that this machine has finished a step, and waits for the others."""
         link = self.link
         assert link
+        self.note_end(step)
         link.finish(step, **facts)
         self.wait(lambda: link.passed >= step, f"the step {step.name.lower()}")
         self.facts |= link.facts
         self.machine.note("facts", self.facts)
+
+    def note_end(self, step: Step) -> None:
+        self.machine.note("steps", self.machine.noted("steps") | {step.name.lower(): time.time()})
 
     def wait(self, is_done: Callable[[], bool], what: str) -> None:
         assert self.link
@@ -158,6 +162,7 @@ class Runner:
         has_told = False
         while link and link.passed < Step.AUDIT and not link.is_closed:
             if not has_told and not any(map(programs.usage, parts)):
+                self.note_end(Step.AUDIT)
                 link.finish(Step.AUDIT)
                 has_told = True
             self.check_time()

@@ -10,6 +10,7 @@ mod load;
 mod measured;
 mod network;
 mod options;
+mod phases;
 mod report;
 mod rig;
 mod scenario;

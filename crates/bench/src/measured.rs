@@ -13,6 +13,7 @@ use crate::clock::{self, Micros};
 use crate::latencies::Latencies;
 use crate::load::Sample;
 use crate::network::Traffic;
+use crate::phases::Phases;
 use crate::rig::Rig;
 use crate::seconds::{Group, Seconds};
 use crate::traffic::{Heat, Part, Volume};
@@ -45,6 +46,7 @@ pub struct Measured {
     /// Of the sales that were due in the timed part, by kind, and of other calls.
     pub waits: BTreeMap<String, Latencies>,
     pub each_second: Seconds,
+    pub phases: Phases,
     /// The volume with the highest p99: of all, and of the hot ones.
     pub worst: BTreeMap<String, (String, Latencies)>,
     /// Acknowledgements that came in the timed part, whenever their sales were due.
@@ -132,6 +134,7 @@ impl Measured {
             shards_moved: None,
             waits: BTreeMap::new(),
             each_second: Seconds::new(length),
+            phases: Phases::default(),
             worst: BTreeMap::new(),
             commits: 0,
             attempts: 0,
@@ -180,6 +183,7 @@ impl Measured {
         let due = || samples.iter().filter(|sample| timed.contains(&sample.due));
         for sample in due() {
             self.each_second.add_wait(group(sample), sample.due - timed.start, sample.wait);
+            self.phases.add(volume.heat, sample);
         }
         let lateness = self.waits("generator_lateness");
         due().for_each(|sample| lateness.add(sample.lateness.into()));
@@ -273,6 +277,7 @@ impl Measured {
         self.shards_moved = self.shards_moved.max(part.shards_moved);
         part.waits.iter().for_each(|(kind, waits)| self.waits(kind).absorb(waits));
         self.each_second.absorb(&part.each_second);
+        self.phases.absorb(&part.phases);
         part.worst.iter().for_each(|(list, (volume, waits))| self.rank(list, volume, waits));
         self.commits += part.commits;
         self.attempts += part.attempts;
@@ -344,6 +349,7 @@ impl Measured {
             report.put(format!("{list}_sales"), waits.count());
             report.percentiles(list, waits);
         }
+        self.phases.report(nodes, report);
         self.each_second.report(report);
         self.report_minutes(report);
         report.figure(

@@ -82,6 +82,7 @@ impl Engine {
             twins,
             lateness,
             ticks,
+            commit_waits: Default::default(),
         });
         let lanes = Lanes::new(env.clone());
         let replicas = Replicas::start(env.clone(), routes.clone());
@@ -321,6 +322,7 @@ impl Service for Engine {
             disk_cache_bytes: self.pages.disk_bytes(),
             page_cache_bytes: self.replicas.budget.used_bytes(),
             takeovers: self.lanes.takeovers(),
+            commit_waits: *self.env.commit_waits.lock(),
         }
     }
 }

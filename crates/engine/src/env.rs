@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fencepost_bucket::{Host, Store};
 use fencepost_history::History;
+use fencepost_sequencer::CommitWaits;
 use fencepost_service::Network;
+use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 
 use crate::transport::{Detector, Path, mailbox::Mailboxes};
@@ -29,6 +31,8 @@ pub struct Env {
     pub twins: Twins,
     pub lateness: Lateness,
     pub ticks: Ticks,
+    /// In all lanes that have run here.
+    pub commit_waits: Mutex<CommitWaits>,
 }
 
 impl Env {

@@ -24,7 +24,7 @@ mod turns;
 mod volume;
 mod volumes;
 
-pub use fencepost_wire::{Demand, Load, requests::*};
+pub use fencepost_wire::{CommitWaits, Demand, Load, requests::*};
 pub use freshness::{CLOCK_RATIO_MAX, LEASE, Serial};
 pub use group_commit::LANE_PUTS_DEFAULT;
 pub use homes::HOME_LAPSE;

@@ -9,8 +9,8 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use fencepost_core::VolumeCommit;
-use fencepost_wire::Batch;
 use fencepost_wire::overlap::{REACH, is_stored};
+use fencepost_wire::{Batch, CommitWaits};
 
 use crate::{Serial, group_commit::GroupCommit, plan::median};
 
@@ -68,6 +68,8 @@ struct Flying {
     sent_after: Serial,
     batch: Arc<Batch>,
     weight_bytes: usize,
+    /// How long its commits waited for the slot, added up.
+    waited: Duration,
     /// The first batch that the slot holds.
     first: u64,
     stored: bool,
@@ -77,6 +79,10 @@ struct Flying {
 pub(crate) struct Pipeline {
     open: Vec<VolumeCommit>,
     open_bytes: usize,
+    /// The sum of the times at which the open slot's commits came.
+    open_arrivals: Duration,
+    /// Since they were last taken.
+    pub waits: CommitWaits,
     /// The slots from `durable` on that have been started.
     flying: VecDeque<Flying>,
     flying_bytes: usize,
@@ -103,7 +109,8 @@ pub(crate) struct Pipeline {
 
 impl Pipeline {
     /// Adds a commit to the open slot, and returns that slot's number.
-    pub fn push(&mut self, commit: VolumeCommit) -> u64 {
+    pub fn push(&mut self, now: Duration, commit: VolumeCommit) -> u64 {
+        self.open_arrivals += now;
         self.open_bytes += commit.1.weight_bytes();
         self.open.push(commit);
         self.next_slot()
@@ -177,9 +184,12 @@ impl Pipeline {
         let is_late = self.late_at().is_some_and(|late_at| late_at <= now);
         let carried = if is_late { self.flying.len() } else { self.fitting() };
         let slot = self.next_slot();
+        let waited =
+            (now * self.open.len() as u32).saturating_sub(mem::take(&mut self.open_arrivals));
         let batch = Arc::new(Batch::new(mem::take(&mut self.open)));
         let (weight_bytes, first) = (mem::take(&mut self.open_bytes), slot - carried as u64);
-        let flying = Flying { sent_at: now, sent_after, batch, weight_bytes, first, stored: false };
+        let flying =
+            Flying { sent_at: now, sent_after, batch, weight_bytes, waited, first, stored: false };
         self.flying.push_back(flying);
         self.flying_bytes += weight_bytes;
         self.unanswered = self.unanswered << 1 | 1;
@@ -244,7 +254,7 @@ impl Pipeline {
     }
 
     /// The next batch, once it and all before it are known to be in slots of ours.
-    pub fn pop_durable(&mut self) -> Option<Arc<Batch>> {
+    pub fn pop_durable(&mut self, now: Duration) -> Option<Arc<Batch>> {
         let flying = |slot: u64| self.flying.get((slot - self.durable) as usize);
         let own = |slot| flying(slot).filter(|slot| slot.stored).map(|slot| slot.first);
         if !is_stored(self.durable, REACH, own) {
@@ -253,6 +263,12 @@ impl Pipeline {
         let popped = self.flying.pop_front()?;
         self.durable += 1;
         self.flying_bytes -= popped.weight_bytes;
+        let commits = popped.batch.commits().len() as u32;
+        self.waits.absorb(CommitWaits {
+            commits: commits.into(),
+            for_slot: popped.waited,
+            for_store: now.saturating_sub(popped.sent_at) * commits,
+        });
         // No successor had shut this batch out when it was first sent.
         self.proven_at = self.proven_at.max(Some(popped.sent_at));
         self.proven_after = self.proven_after.max(popped.sent_after);

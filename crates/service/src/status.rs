@@ -1,6 +1,7 @@
 //! The cluster as one node sees it.
 
 use fencepost_core::{Shard, VolumeName};
+use fencepost_wire::CommitWaits;
 pub use fencepost_wire::peers::Member;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,9 @@ pub struct Status {
     pub disk_cache_bytes: u64,
     /// Lanes that this node has taken since it started.
     pub takeovers: u64,
+    /// In the lanes that it has run since then. Only the metrics show them.
+    #[serde(skip)]
+    pub commit_waits: CommitWaits,
 }
 
 /// One lane.

@@ -27,6 +27,6 @@ mod versions;
 
 pub use batch::Batch;
 pub use epoch::{Epoch, Position};
-pub use load::{Activity, Demand, Load};
+pub use load::{Activity, CommitWaits, Demand, Load};
 pub use terms::{Gate, Terms};
 pub use versions::Versions;

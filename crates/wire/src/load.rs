@@ -1,9 +1,31 @@
 //! How busy a lane is, as it tells the planner.
 
+use std::time::Duration;
+
 use fencepost_core::{Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::Added;
+
+/// How long the commits that a sequencer has made durable waited there, added up.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CommitWaits {
+    /// How many commits these are.
+    pub commits: u64,
+    /// Until their slots started.
+    pub for_slot: Duration,
+    /// From then until they were durable.
+    pub for_store: Duration,
+}
+
+impl CommitWaits {
+    /// Adds those of other commits.
+    pub fn absorb(&mut self, other: Self) {
+        self.commits += other.commits;
+        self.for_slot += other.for_slot;
+        self.for_store += other.for_store;
+    }
+}
 
 /// A lane's recent load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

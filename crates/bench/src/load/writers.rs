@@ -39,6 +39,8 @@ pub struct Sample {
     pub at_till: Micros,
     /// Until the generator started it.
     pub lateness: u32,
+    /// From the till's start until it sent its first commit, and its last. Both are 0 if unknown.
+    pub sent: [u32; 2],
     pub node: u16,
     pub attempts: u16,
     pub pages_written: u8,
@@ -56,11 +58,13 @@ struct Sold {
     attempts: u32,
     /// How long its till took, if the till timed it.
     took: Option<Micros>,
+    /// As in a [`Sample`].
+    sent: [Micros; 2],
 }
 
 impl Sold {
     fn untimed(attempts: u32) -> Self {
-        Self { attempts, took: None }
+        Self { attempts, took: None, sent: [0; 2] }
     }
 }
 
@@ -185,11 +189,13 @@ impl Writers {
         }
         self.recent.lock().add(wait);
         let attempts = result.as_ref().map_or(0, |sold| sold.attempts);
+        let sent = result.as_ref().map_or([0; 2], |sold| sold.sent);
         self.samples[arrival.volume].lock().push(Sample {
             due,
             wait,
             at_till,
             lateness: lateness.try_into().unwrap_or(u32::MAX),
+            sent: sent.map(|sent| sent.try_into().unwrap_or(u32::MAX)),
             node: arrival.node as u16,
             attempts: attempts.try_into().unwrap_or(u16::MAX),
             pages_written,
@@ -241,8 +247,10 @@ impl Writers {
             return Err("receipt_lost");
         };
         let took = Some(receipt.took);
+        let ends = [receipt.attempts.first(), receipt.attempts.last()];
+        let sent = ends.map(|attempt| attempt.map_or(0, |(sent, ..)| *sent));
         let attempts = receipt.file(ledger, began).map_err(|error| error.code())?;
-        Ok(Sold { attempts, took })
+        Ok(Sold { attempts, took, sent })
     }
 
     /// Runs a sale over HTTP, after a conflict in a turn. It moves to the next node whenever one fails.

@@ -84,6 +84,7 @@ impl Running {
                     self.with(|core| {
                         core.sequencer.put_took(took);
                         core.sequencer.slot_stored(slot);
+                        self.env.commit_waits.lock().absorb(core.sequencer.take_waits());
                     });
                     self.stored.notify_waiters();
                 });

@@ -126,6 +126,7 @@ impl Meters {
         sheet.add_store(readings);
         sheet.add_node(readings);
         sheet.add_lanes(&readings.cluster);
+        sheet.add_commit_waits(&readings.cluster);
         sheet.add_lag(readings);
         fencepost_sql::meters::register(&mut sheet.0);
         let mut text = String::new();
@@ -187,6 +188,15 @@ impl Sheet {
         add("lane_uncompacted_bytes", "Memory in commits yet to be compacted", |l| {
             l.uncompacted_bytes
         });
+    }
+
+    fn add_commit_waits(&mut self, Status { commit_waits: waits, .. }: &Status) {
+        self.counter("sequenced_commits", "Commits that lanes here made durable", waits.commits);
+        let family = Family::<Label, Counter<f64>>::default();
+        for (cause, time) in [("slot", waits.for_slot), ("store", waits.for_store)] {
+            family.get_or_create(&[("for", cause.into())]).inc_by(time.as_secs_f64());
+        }
+        self.0.register("sequenced_wait_seconds", "How long those waited here", family);
     }
 
     fn add_lag(&mut self, readings: &Readings) {

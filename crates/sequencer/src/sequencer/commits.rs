@@ -141,7 +141,7 @@ impl Sequencer {
         if self.takes_stamps.contains(&asker.link) {
             volume.loans.note_proposer(lsn, asker.link, asker.number);
         }
-        let slots_needed = self.pipeline.push((name, commit)) + 1;
+        let slots_needed = self.pipeline.push(self.now, (name, commit)) + 1;
         volume.slots_needed = slots_needed;
         self.defer(asker, slots_needed, Deferred::Saved(lsn));
     }

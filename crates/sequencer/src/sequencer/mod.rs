@@ -20,6 +20,7 @@ use std::{num::NonZeroU32, sync::Arc, time::Duration};
 use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
 use fencepost_wire::segments::ShardHistory;
 
+use crate::CommitWaits;
 use crate::FanOut;
 use crate::effort::Effort;
 use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
@@ -237,10 +238,15 @@ impl Sequencer {
     /// The slot is in the bucket with our bytes.
     pub fn slot_stored(&mut self, slot: u64) {
         self.pipeline.slot_stored(slot);
-        while let Some(batch) = self.pipeline.pop_durable() {
+        while let Some(batch) = self.pipeline.pop_durable(self.now) {
             batch.commits().iter().for_each(|commit| self.publish_counted(commit));
         }
         self.release_deferred();
+    }
+
+    /// The waits of the commits that have become durable since the last call.
+    pub fn take_waits(&mut self) -> CommitWaits {
+        std::mem::take(&mut self.pipeline.waits)
     }
 
     /// A slot's put took this long.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Timestamp, Write};
-use fencepost_sequencer::{Put, Question};
+use fencepost_sequencer::{CommitWaits, Put, Question};
 
 use crate::rig::*;
 
@@ -17,6 +17,21 @@ fn sell(rig: &mut Rig, page: u32) -> u64 {
 fn carried(rig: &mut Rig) -> usize {
     rig.wait(Duration::from_millis(20));
     rig.sequencer.poll_put().expect("commits are waiting").batches.len() - 1
+}
+
+#[test]
+fn a_commits_wait_is_counted_once_as_that_for_its_slot_and_that_for_the_store() {
+    let (mut rig, ms) = (Rig::new(), Duration::from_millis);
+    rig.sequencer.take_waits();
+    for page in 0..2 {
+        sell(&mut rig, page);
+        rig.wait(ms(20));
+    }
+    let slot = rig.sequencer.poll_put().expect("commits are waiting").slot;
+    rig.wait(ms(50));
+    rig.sequencer.slot_stored(slot);
+    let waits = CommitWaits { commits: 2, for_slot: ms(40 + 20), for_store: ms(2 * 50) };
+    assert_eq!([(); 2].map(|()| rig.sequencer.take_waits()), [waits, CommitWaits::default()]);
 }
 
 #[test]
