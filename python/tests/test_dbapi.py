@@ -263,3 +263,12 @@ def test_tokens_and_tls(guarded, monkeypatch):
     ]:
         with pytest.raises(dbapi.OperationalError, match=words):
             run(SELL, **options)
+
+
+def test_a_statement_that_is_too_long_fails_without_a_replay(db):
+    db.execute(SELL)
+    with pytest.raises(dbapi.OperationalError, match="may take 5 s") as caught:
+        db.execute(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT max(i) FROM n"
+        )
+    assert not isinstance(caught.value, dbapi.RolledBack)

@@ -55,6 +55,8 @@ class Handler(BaseHTTPRequestHandler):
             return
         if "page" in fault:
             status, text = 502, b"<h1>Bad Gateway</h1>"
+        if "out of time" in fault:
+            status, text = 413, b'{"error":"too_large","code":"SQLITE_INTERRUPT","message":""}'
         with suppress(OSError):
             self.send_response(status)
             self.send_header("Content-Length", str(len(text)))
@@ -147,6 +149,16 @@ def test_a_replay_keeps_what_a_failed_statement_told(db, relay, saved):
     assert db.execute(COUNT).fetchone() == (9,)
     db.commit()
     assert saved() == (9, 1)
+
+
+def test_a_transaction_whose_time_ends_during_a_brief_request_goes_on(
+    db, relay, saved, monkeypatch
+):
+    monkeypatch.setattr("fencepost.dbapi._transaction._BRIEF_S", 60)
+    relay.faults = [("out of time", SELL)]
+    with db:
+        db.execute(SALE), db.execute(SELL)
+    assert (saved(), relay.faults) == ((9, 1), [])
 
 
 def test_a_replay_with_other_results_fails_until_rollback(db, relay, saved):

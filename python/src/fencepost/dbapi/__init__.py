@@ -22,6 +22,8 @@ from ._errors import (
 apilevel = "2.0"
 threadsafety = 1
 paramstyle = "qmark"
+# Frameworks ask `sqlite3` for this. Every node has at least this version of SQLite.
+sqlite_version_info = (3, 53, 0)
 
 connect = Connection
 
@@ -88,5 +90,6 @@ __all__ = [
     "apilevel",
     "connect",
     "paramstyle",
+    "sqlite_version_info",
     "threadsafety",
 ]

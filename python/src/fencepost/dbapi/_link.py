@@ -41,6 +41,7 @@ class Refusal(Exception):
     lsn = 0
     # Whether the node gave no baton with which to go on.
     ends_stream = False
+    took_s = 0.0
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
@@ -128,9 +129,11 @@ class Link:
             b'"%b"' % baton.encode() if baton else b"null",
             b",".join(steps),
         )
+        sent_at = time.monotonic()
         try:
             return self._exchange(body)
         except Refusal as refusal:
+            refusal.took_s = time.monotonic() - sent_at
             # The volume may have been put back to before that LSN.
             self._known.lsn_seen_at = -float("inf")
             if refusal.code in _OF_A_NODE:

@@ -23,6 +23,8 @@ MODES = ("IMMEDIATE", "DEFERRED", "READONLY")
 _BEGIN = {mode: statement(f"BEGIN {mode}") for mode in MODES}
 # A transaction with more in its requests and answers is not kept, and so fails with its node.
 _TRANSCRIPT_BYTES_MAX = 4 << 20
+# A request that ran out of time within this was not itself too long.
+_BRIEF_S = 1.0
 _INTERRUPTED = RolledBack("a call was interrupted, and nothing was saved")
 _TOLD = ("cols", "rows", "affected_row_count", "last_insert_rowid", "code", "message")
 
@@ -131,7 +133,9 @@ class Transaction:
     def _recover(self, refusal: Refusal, patience: Patience) -> None:
         """Waits until the transaction may be replayed, or ends it."""
         self._baton, self._id, self._has_sent_id = None, None, False
-        if not refusal.is_transient:
+        # A node ends a long transaction with STREAM_EXPIRED, or with this if a request is running.
+        is_expired = refusal.code == "SQLITE_INTERRUPT" and refusal.took_s < _BRIEF_S
+        if not (refusal.is_transient or is_expired):
             is_reader = refusal.code == "FORBIDDEN" and self._mode == "IMMEDIATE"
             hint = "; with a token that only reads, use the mode READONLY" * is_reader
             raise self._fail(error_of(refusal.code, f"{refusal}{hint}")) from None
