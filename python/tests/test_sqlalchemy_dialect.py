@@ -1,0 +1,66 @@
+"""What SQLAlchemy's own suite does not try: URLs, modes, and commits that fail."""
+
+from pathlib import Path
+
+import pytest
+import tomllib
+from sqlalchemy import create_engine, exc, text
+from sqlalchemy.dialects import registry
+
+PROJECT = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())["project"]
+for name, target in PROJECT["entry-points"]["sqlalchemy.dialects"].items():
+    registry.register(name, *target.split(":"))
+
+COUNT = text("SELECT count(*) FROM line")
+
+
+@pytest.fixture
+def engine(cluster, volume, sql_path):
+    engine = create_engine(f"fencepost://127.0.0.1:{cluster.nodes[0].port}/{volume}", pool_size=1)
+    with engine.begin() as db:
+        db.exec_driver_sql("CREATE TABLE item(id INTEGER PRIMARY KEY)")
+        db.exec_driver_sql("CREATE TABLE line(item REFERENCES item DEFERRABLE INITIALLY DEFERRED)")
+    yield engine
+    engine.dispose()
+
+
+def test_a_failed_commit_leaves_nothing_for_the_pools_next_user(engine):
+    with engine.connect() as db:
+        db.exec_driver_sql("INSERT INTO line VALUES (7)")
+        with pytest.raises(exc.IntegrityError):
+            db.commit()
+    with engine.begin() as db:
+        db.exec_driver_sql("INSERT INTO item VALUES (7)")
+        assert db.scalar(COUNT) == 0
+
+
+def test_a_mode_lasts_until_its_connection_goes_back_to_the_pool(engine):
+    reports = engine.execution_options(fencepost_mode="READONLY")
+    with reports.begin() as db, pytest.raises(exc.OperationalError, match="READONLY"):
+        db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
+    with engine.begin() as db:
+        db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
+    with reports.begin() as db:
+        assert db.scalar(COUNT) == 1
+
+
+def test_a_url_has_the_nodes_the_token_and_the_authority(guarded):
+    first, second = (f"127.0.0.1:{node.port}" for node in guarded.nodes)
+    guarded.run("sql", "shop", "CREATE TABLE line(item)")
+    reader, ca_file = guarded.run("token", "--all").strip(), guarded.env["FENCEPOST_CA_FILE"]
+    guarded.nodes[0].stop()
+    query = f"node={second}&ca_file={ca_file}&mode=READONLY"
+    engine = create_engine(f"fencepost+https://:{reader}@{first}/shop?{query}", pool_pre_ping=True)
+    for _ in range(2):
+        with engine.connect() as db:
+            assert db.scalar(COUNT) == 0
+    engine.dispose()
+
+
+@pytest.mark.parametrize(
+    ("url", "words"),
+    [("fencepost:///shop?nodes=a", "may only have"), ("fencepost://token@a/shop", ":TOKEN@")],
+)
+def test_a_slip_in_a_url_is_named(url, words):
+    with pytest.raises(exc.ArgumentError, match=words):
+        create_engine(url)
