@@ -71,7 +71,7 @@ export async function startPostgres(programs, connections) {
     if (postgres.exitCode !== null) throw new Error("PostgreSQL did not start");
     await sleep(100);
   }
-  const proxy = await listen(delayingProxy(reserved.port));
+  const proxy = await listen(delayingProxy(reserved.port, RECEIVER_DELAY_MS));
   const receiving = [...at(proxy.port), "--directory=.", "--synchronous"];
   const receiver = spawn(`${programs}/pg_receivewal`, receiving, as);
   return {
@@ -86,19 +86,19 @@ export async function startPostgres(programs, connections) {
   };
 }
 
-/** @param {number} port */
-function delayingProxy(port) {
+/** @param {number} port @param {number} delayMs Each way. */
+export function delayingProxy(port, delayMs) {
   return net.createServer({ noDelay: true }, (near) => {
     const far = net.connect({ host: "127.0.0.1", port, noDelay: true });
     for (const [from, to] of [[near, far], [far, near]]) {
-      from.on("data", (data) => setTimeout(() => to.write(data), RECEIVER_DELAY_MS));
+      from.on("data", (data) => setTimeout(() => to.write(data), delayMs));
       from.on("close", () => to.destroy()).on("error", () => {});
     }
   });
 }
 
 /** @param {net.Server} server */
-async function listen(server) {
+export async function listen(server) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   return { server, port: /** @type {net.AddressInfo} */ (server.address()).port };
 }

@@ -1,0 +1,187 @@
+"""The Django backend's SQL gives what Python gives, also where Django's own tests do not look."""
+
+import os
+import random
+import statistics
+import time
+from datetime import date, datetime, timedelta, timezone
+from zoneinfo import ZoneInfo, available_timezones
+
+import django
+import pytest
+from django.conf import settings
+from django.core.exceptions import ImproperlyConfigured
+from django.db import IntegrityError, NotSupportedError, connection, models, transaction
+from django.db.models import F, Max, StdDev, Value, Variance, Window, functions
+from django.db.utils import ConnectionHandler
+
+settings.configure(DATABASES={"default": {"ENGINE": "fencepost.django"}}, USE_TZ=True)
+django.setup()
+
+UTC = timezone.utc
+# `DJANGO_ZONES=all` takes some minutes.
+ZONES = ["Europe/London", "Australia/Lord_Howe", "Asia/Gaza", "Pacific/Apia", "Etc/GMT-9"]
+if os.environ.get("DJANGO_ZONES") == "all":
+    ZONES = sorted(available_timezones())
+
+
+class Event(models.Model):
+    id = models.AutoField(primary_key=True)
+    at = models.DateTimeField(null=True)
+    span = models.DurationField(null=True)
+    number = models.BigIntegerField(null=True)
+    text = models.TextField(null=True)
+    parent = models.ForeignKey("self", models.CASCADE, null=True)
+
+    class Meta:
+        app_label = "shop"
+
+
+@pytest.fixture(autouse=True)
+def shop(cluster, volume):
+    connection.settings_dict.update(NAME=volume, HOST=cluster.urls)
+    set_stored_zone(None)
+    with connection.schema_editor() as editor:
+        editor.create_model(Event)
+    yield
+    connection.close()
+
+
+def set_stored_zone(name):
+    connection.settings_dict["TIME_ZONE"] = name
+    for cached in "timezone", "timezone_name":
+        vars(connection._connections["default"]).pop(cached, None)
+
+
+def column(*expressions):
+    return list(Event.objects.order_by("id").values_list(*expressions, flat=len(expressions) == 1))
+
+
+def moments(zone, draw):
+    """Those beside each change of clocks in some years, and others from any year."""
+    found = []
+    for year in *draw.sample(range(1840, 2100), 25), 1941, 2011, 2027, 2099, 2100, 2101, 2400, 9998:
+        days = [datetime(year, 1, 1, tzinfo=UTC) + timedelta(days) for days in range(366)]
+        for early in days:
+            late, old = early + timedelta(1), early.astimezone(zone).utcoffset()
+            if late.astimezone(zone).utcoffset() != old:
+                while late - early > timedelta(microseconds=1):
+                    middle = early + (late - early) / 2
+                    is_old = middle.astimezone(zone).utcoffset() == old
+                    early, late = (middle, late) if is_old else (early, middle)
+                found += [early, late]
+    first = datetime(2, 1, 1, tzinfo=UTC)
+    return found + [first + timedelta(days=draw.uniform(0, 3_650_000)) for _ in range(200)]
+
+
+@pytest.mark.parametrize(
+    ("name", "stored_in"), [*((it, None) for it in ZONES), ("Europe/London", "America/New_York")]
+)
+def test_parts_of_a_moment_in_a_zone(name, stored_in):
+    zone, stored = ZoneInfo(name), ZoneInfo(stored_in or "UTC")
+    set_stored_zone(stored_in)
+    given = [it.astimezone(stored).replace(fold=0) for it in moments(zone, random.Random(name))]
+    Event.objects.bulk_create(Event(at=it) for it in given)
+    parts = "year", "iso_year", "quarter", "week", "week_day", "iso_week_day", "hour"
+    got = column(
+        functions.TruncDate("at", tzinfo=zone),
+        functions.TruncTime("at", tzinfo=zone),
+        *(functions.Trunc("at", it, models.DateField(), tzinfo=zone) for it in ("week", "quarter")),
+        *(functions.Extract("at", part, tzinfo=zone) for part in parts),
+    )
+    for row, at in zip(got, (it.astimezone(zone) for it in given), strict=True):
+        iso_year, week, weekday = at.isocalendar()
+        monday, quarter = at.date() - timedelta(weekday - 1), (at.month + 2) // 3
+        starts = monday, date(at.year, 3 * quarter - 2, 1)
+        numbers = at.year, iso_year, quarter, week, weekday % 7 + 1, weekday, at.hour
+        assert row == (at.date(), at.time(), *starts, *numbers)
+
+
+def test_arithmetic_keeps_microseconds():
+    draw, middle = random.Random(1), datetime(1970, 1, 1, tzinfo=UTC)
+
+    def span():
+        digits = draw.choice([1, 6, 11, 16])
+        return timedelta(microseconds=draw.randint(-(10**digits), 10**digits))
+
+    pairs = [(middle + span(), span()) for _ in range(300)] + [(middle, timedelta(1))]
+    Event.objects.bulk_create([*(Event(at=at, span=by) for at, by in pairs), Event()])
+    got = column(F("at") + F("span"), F("at") - F("span") - F("span"), F("at") - middle)
+    assert got == [*((at + by, at - 2 * by, at - middle) for at, by in pairs), (None,) * 3]
+    at, by = pairs[-1]
+    assert Event.objects.filter(at=Value(at + by) - F("span")).count() >= 1
+    latest = Event.objects.aggregate(it=Max("at") + timedelta(1))["it"]
+    assert latest == max(at for at, _ in pairs) + timedelta(1)
+
+
+def test_a_spread_keeps_its_digits_beside_a_large_mean():
+    numbers = [10**12 + n for n in (1, 2, 4, 9)]
+    Event.objects.bulk_create([*(Event(number=n) for n in numbers), Event()])
+    got = Event.objects.aggregate(a=StdDev("number"), b=Variance("number", sample=True))
+    assert got == pytest.approx(
+        {"a": statistics.pstdev(numbers), "b": statistics.variance(numbers)}
+    )
+
+
+def test_functions_of_texts_and_bits():
+    Event.objects.bulk_create([Event(text="né🍵", number=5), Event(text="", number=0), Event()])
+    got = column(
+        functions.LPad("text", F("number"), Value("00x")),
+        functions.RPad("text", 2, Value("-")),
+        functions.Repeat("text", F("number")),
+        functions.Reverse("text"),
+        F("number").bitxor(-(2**63)),
+    )
+    assert got == [
+        ("00né🍵", "né", "né🍵" * 5, "🍵én", 5 - 2**63),
+        ("", "--", "", "", -(2**63)),
+        (None,) * 5,
+    ]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        lambda: Event.objects.filter(text__iregex="a"),
+        lambda: Event.objects.values_list(functions.SHA256("text")),
+        lambda: Event.objects.values_list(Window(StdDev("number"))),
+    ],
+)
+def test_what_a_node_cannot_do_says_so(query):
+    with pytest.raises(NotSupportedError, match="with the extension"):
+        list(query())
+
+
+def test_a_failed_migration_is_undone_and_leaves_foreign_keys_on():
+    with pytest.raises(IntegrityError), connection.schema_editor():
+        Event.objects.create(parent_id=99)
+    assert not connection.in_atomic_block
+    with pytest.raises(IntegrityError):
+        Event.objects.create(parent_id=99)
+    assert Event.objects.count() == 0
+
+
+def test_a_test_case_may_outlast_a_nodes_limit_for_a_transaction(sql_path):
+    connection.close()
+    end, count = time.monotonic() + 6, 0
+    with transaction.atomic():
+        while time.monotonic() < end:
+            count += 1
+            assert Event.objects.create().id == Event.objects.count() == count
+            time.sleep(0.05)
+    assert Event.objects.count() == count
+
+
+@pytest.mark.parametrize(
+    ("slip", "words"),
+    [
+        ({"NAME": "/data/db.sqlite3"}, "volume's name"),
+        ({"OPTIONS": {"init_command": ""}}, "may only have"),
+        ({"OPTIONS": {"transaction_mode": "fast"}}, "IMMEDIATE"),
+        ({"PORT": 7400}, "no HOST"),
+    ],
+)
+def test_a_slip_in_the_settings_is_named(slip, words):
+    handler = ConnectionHandler({"default": {"ENGINE": "fencepost.django", "NAME": "a", **slip}})
+    with pytest.raises(ImproperlyConfigured, match=words):
+        handler["default"].connect()
