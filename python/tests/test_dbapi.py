@@ -5,6 +5,8 @@ import enum
 import os
 import pickle
 import struct
+import subprocess
+import sys
 from contextlib import closing
 from decimal import Decimal
 
@@ -54,7 +56,7 @@ def test_other_types_become_sqlites(db):
     given = [True, size.M, name.A, Decimal("0.10"), moment, moment.date(), memoryview(b"abc")[::2]]
     expected = (1, 2, "a", "0.10", "2027-01-05 09:30:00.000017", "2027-01-05", b"ac")
     assert db.execute("SELECT ?, ?, ?, ?, ?, ?, ?", given).fetchone() == expected
-    assert db.execute("SELECT :b, :a", {"a": 1, "b": 2}).fetchone() == (2, 1)
+    assert db.execute("SELECT :b, :a", {"a": 1, "b": 2, "c": 3}).fetchone() == (2, 1)
 
 
 @pytest.mark.parametrize(
@@ -200,6 +202,8 @@ def test_the_past_and_readonly_refuse_writes(db, cluster, volume):
     now = datetime.datetime.now(datetime.timezone(datetime.timedelta(hours=2)))
     for options, count in ({"at": 1}, 10), ({"at": now}, 9), ({"mode": "readonly"}, 9):
         with closing(dbapi.connect(volume, cluster.urls, **options)) as reader:
+            with pytest.raises(dbapi.OperationalError, match="READONLY"):
+                reader.execute("VACUUM")
             assert reader.execute(STOCK).fetchall() == [("tea", count)]
             with pytest.raises(dbapi.OperationalError):
                 reader.execute(SELL)
@@ -233,6 +237,7 @@ def test_a_forked_process_has_its_own_socket_and_not_the_transaction(db, saved):
     [
         ({"volume": "shop/7"}, "name has"),
         ({"nodes": "http://127.0.0.1:1/v1/volumes/shop/sql/"}, "HOST:PORT"),
+        ({"nodes": "127.0.0.1:74000"}, "HOST:PORT"),
         ({"nodes": []}, "at least one"),
         ({"mode": "fast"}, "IMMEDIATE"),
         ({"token": "a\nb"}, "line break"),
@@ -272,3 +277,14 @@ def test_a_statement_that_is_too_long_fails_without_a_replay(db):
             "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT max(i) FROM n"
         )
     assert not isinstance(caught.value, dbapi.RolledBack)
+
+
+def test_it_needs_neither_sqlite3_nor_grpc(cluster, volume):
+    program = """if True:
+        import sys
+        sys.modules.update(sqlite3=None, grpc=None)
+        from fencepost import dbapi
+        print(dbapi.connect(*sys.argv[1:]).execute("SELECT 7").fetchall())
+    """
+    command = [sys.executable, "-c", program, volume, cluster.urls[0]]
+    assert subprocess.check_output(command, text=True) == "[(7,)]\n"

@@ -55,6 +55,8 @@ class Handler(BaseHTTPRequestHandler):
             return
         if "page" in fault:
             status, text = 502, b"<h1>Bad Gateway</h1>"
+        if "twice" in fault:
+            status, text = 503, b'{"error":"unavailable","code":"UNAVAILABLE","message":""}'
         if "out of time" in fault:
             status, text = 413, b'{"error":"too_large","code":"SQLITE_INTERRUPT","message":""}'
         with suppress(OSError):
@@ -103,7 +105,7 @@ def test_begin_and_the_id_ride_with_the_first_statement(db, relay):
     assert relay.seen == [["BEGIN IMMEDIATE", "SELECT fencepost_id(?)", SELL], ["COMMIT"]]
 
 
-@pytest.mark.parametrize("fault", ["request", "answer", "page", "half"])
+@pytest.mark.parametrize("fault", ["request", "answer", "page", "half", "twice"])
 @pytest.mark.parametrize("word", [COUNT, SELL, "COMMIT"])
 @pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
 def test_a_sale_is_saved_once_whatever_is_lost(db, relay, saved, fault, word, mode):

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 import fencepost
+import fencepost._nodes
 
 BYTES_A_SECOND = 100_000
 # They take 7 s, and pings have 4.

@@ -1,72 +1,19 @@
 """Client for Fencepost, a transactional, versioned page store. Start with `connect`."""
 
-from ._client import Client
-from ._connection import Connection
-from ._errors import (
-    Conflict,
-    Damaged,
-    Diverged,
-    Error,
-    Expired,
-    FeedGap,
-    Forbidden,
-    Invalid,
-    MalformedDatabase,
-    NoSuchLsn,
-    NoSuchPage,
-    NoSuchVolume,
-    NotADatabase,
-    OutcomeUnknown,
-    Overloaded,
-    TooLarge,
-    Unauthenticated,
-    Unavailable,
-)
-from ._feed import Detail, Feed, Trouble
-from ._rows import Row, SchemaChange, Value
-from ._snapshot import Snapshot
-from ._sqlite import connect, extension_path, sqlite_uri
-from ._transaction import Transaction
-from ._values import PAGE_BYTES, PAGES_MAX, Committed, Cursor, Event, Position, State, Write
+from importlib import import_module
+from typing import TYPE_CHECKING
 
-__all__ = [
-    "PAGES_MAX",
-    "PAGE_BYTES",
-    "Client",
-    "Committed",
-    "Conflict",
-    "Connection",
-    "Cursor",
-    "Damaged",
-    "Detail",
-    "Diverged",
-    "Error",
-    "Event",
-    "Expired",
-    "Feed",
-    "FeedGap",
-    "Forbidden",
-    "Invalid",
-    "MalformedDatabase",
-    "NoSuchLsn",
-    "NoSuchPage",
-    "NoSuchVolume",
-    "NotADatabase",
-    "OutcomeUnknown",
-    "Overloaded",
-    "Position",
-    "Row",
-    "SchemaChange",
-    "Snapshot",
-    "State",
-    "TooLarge",
-    "Transaction",
-    "Trouble",
-    "Unauthenticated",
-    "Unavailable",
-    "Value",
-    "Write",
-    "connect",
-    "extension_path",
-    "sqlite_uri",
-]
+if TYPE_CHECKING:
+    from ._api import *  # noqa: F403
+else:
+
+    def __getattr__(name: str) -> object:
+        """The names load at their first use, as `fencepost.dbapi` needs neither gRPC nor SQLite."""
+        if name != "dbapi" and (name == "__all__" or not name.startswith("_")):
+            api = import_module("._api", __name__)
+            if hasattr(api, name):
+                return globals().setdefault(name, getattr(api, name))
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+
+    def __dir__() -> list[str]:
+        return __getattr__("__all__")

@@ -38,7 +38,7 @@ def resolve(
 def address_of(url: str, invalid: type[Exception]) -> tuple[bool, str]:
     """Whether the node speaks TLS, and its HOST:PORT."""
     found = _URL.fullmatch(url.lower())
-    if not found:
+    if not found or int(found["port"] or 0) > 65535:
         raise invalid(f"a node is named http://HOST:PORT or https://HOST:PORT; got {url!r}")
     is_secure = found["scheme"] == "https"
     return is_secure, f"{found['host']}:{found['port'] or (443 if is_secure else 80)}"

@@ -1,7 +1,6 @@
 """The little of SQL's grammar that the connection needs: where a statement ends, and its verb."""
 
 import re
-import sqlite3
 from collections.abc import Iterator
 from itertools import islice
 
@@ -68,6 +67,9 @@ def quoted(text: str, mark: str = '"') -> str:
 
 
 def split(script: str) -> Iterator[str]:
+    # The DB-API driver uses the rest of this module, and must work without `sqlite3`.
+    import sqlite3
+
     start = 0
     for semicolon in _SEMICOLON.finditer(script):
         if semicolon[1] and sqlite3.complete_statement(

@@ -96,7 +96,7 @@ class Connection:
         with self._lock:
             self._check_open()
             if self._transaction:
-                raise OperationalError("cannot start a transaction within a transaction")
+                raise OperationalError("a transaction is open already; commit or roll back first")
             self._transaction = Transaction(self._stream, _checked(mode or self.mode))
 
     def commit(self) -> None:
@@ -194,6 +194,8 @@ class Connection:
         return outcomes
 
     def _run_outside(self, kind: Kind, statements: list[bytes]) -> list[Outcome]:
+        if kind is Kind.VACUUM and self.mode == "READONLY":
+            raise OperationalError("VACUUM writes, and the mode is READONLY", "SQLITE_READONLY")
         if kind in (Kind.VACUUM, Kind.SETS_FOREIGN_KEYS) or (
             kind is Kind.QUERY and self._autocommit
         ):

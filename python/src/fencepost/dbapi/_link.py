@@ -19,6 +19,7 @@ from ._values import Outcome, rows_of, statement
 # A node answers within 10 s, whatever has failed behind it.
 _SILENCE_MAX_S = 12.0
 _CONNECT_TIME_MAX_S = 3.0
+_PIECE_BYTES = 64 << 10
 # A node that has failed is not chosen again for this long, unless the others fail too.
 _SHUN_S = 30.0
 # A node looks for an id among the commits after its LSN. It remembers those of about a minute at
@@ -155,6 +156,8 @@ class Link:
             # A proxy that finds fault with the request would do so again.
             refusal.is_transient = not 300 <= status < 500 or status in (408, 429)
             raise refusal from None
+        if (last := outcomes[-1]).get("code") in ("STREAM_EXPIRED", "OUTCOME_UNKNOWN"):
+            raise Refusal(last["code"], last["message"])
         if lsn:
             self._known.lsn, self._known.lsn_seen_at = int(lsn), time.monotonic()
         if home != self._addresses[self._known.node] and home in self._addresses:
@@ -169,7 +172,11 @@ class Link:
         http, self._http = self._http, None
         try:
             http = http if http and http.sock else self._connect()
-            http.request("POST", self._path, body, self._headers)
+            # The limit on silence holds for each piece, so a slow link can carry a large request.
+            pieces = (body[at : at + _PIECE_BYTES] for at in range(0, len(body), _PIECE_BYTES))
+            http.request(
+                "POST", self._path, pieces, {**self._headers, "Content-Length": str(len(body))}
+            )
             response = http.getresponse()
             text = response.read()
             self._http = http

@@ -58,6 +58,8 @@ class Transaction:
                 answer = self._send(statements, -1)
                 break
             except Refusal as refusal:
+                # No COMMIT has been sent under it, and its LSN may be what the node refuses.
+                self._id = None
                 self._recover(refusal, patience)
         # A query can write too, as `optimize` does in a full-text table.
         self._has_written |= bool(answer.outcomes[-1].get("rows_written"))
@@ -85,6 +87,9 @@ class Transaction:
                 self._resume()
                 return self._commit()
             except Refusal as refusal:
+                # A proxy may have sent the COMMIT twice, so the replay keeps the id.
+                if refusal.code == "ALREADY_SAVED":
+                    return refusal.lsn
                 self._recover(refusal, patience)
 
     def roll_back(self) -> None:
@@ -132,7 +137,7 @@ class Transaction:
 
     def _recover(self, refusal: Refusal, patience: Patience) -> None:
         """Waits until the transaction may be replayed, or ends it."""
-        self._baton, self._id, self._has_sent_id = None, None, False
+        self._baton, self._has_sent_id = None, False
         # A node ends a long transaction with STREAM_EXPIRED, or with this if a request is running.
         is_expired = refusal.code == "SQLITE_INTERRUPT" and refusal.took_s < _BRIEF_S
         if not (refusal.is_transient or is_expired):

@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import re
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
@@ -14,6 +15,8 @@ Parameters = Sequence[Any] | Mapping[str, Any]
 Row = tuple[Any, ...]
 # A statement's result as the node sent it, or its error, which has a `code`.
 Outcome = dict[str, Any]
+
+_NAME = re.compile(r"[:@$]([\w$]+)")
 
 
 def _integer(value: int) -> str:
@@ -62,7 +65,9 @@ def statement(sql: str, parameters: Parameters = ()) -> bytes:
     if isinstance(parameters, (tuple, list)) or _is_sequence(parameters):
         values = f'"args":[{",".join(map(_encoded, parameters))}]'
     elif isinstance(parameters, Mapping):
-        named = (f'{{"name":{quoted(k)},"value":{_encoded(v)}}}' for k, v in parameters.items())
+        # As in `sqlite3`, the mapping may have more than the statement needs.
+        names = {name for name in _NAME.findall(sql) if name in parameters}
+        named = (f'{{"name":{quoted(it)},"value":{_encoded(parameters[it])}}}' for it in names)
         values = f'"named_args":[{",".join(named)}]'
     else:
         raise ProgrammingError("give the parameters as a tuple, a list or a dict")

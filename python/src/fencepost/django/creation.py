@@ -5,7 +5,7 @@ from typing import Any
 
 from django.db.backends.base.creation import BaseDatabaseCreation
 
-from .. import Client, NoSuchVolume
+import fencepost
 
 
 class DatabaseCreation(BaseDatabaseCreation):
@@ -36,10 +36,12 @@ class DatabaseCreation(BaseDatabaseCreation):
         with self._client() as client:
             try:
                 client.head(name)
-            except NoSuchVolume:
+            except fencepost.NoSuchVolume:
                 return False
         return True
 
-    def _client(self) -> Client:
+    def _client(self) -> "fencepost.Client":
         settings: dict[str, Any] = self.connection.get_connection_params()
-        return Client(settings["nodes"], token=settings["token"], ca_file=settings.get("ca_file"))
+        return fencepost.Client(
+            settings["nodes"], token=settings["token"], ca_file=settings.get("ca_file")
+        )
