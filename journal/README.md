@@ -99,6 +99,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Unsaved commits: shown only to those who can be told](unsaved-commits.md)
 - [SQLite: what a VFS is not told](sqlite-edges.md)
 - [Two SQLites on one volume: a list of what they agree on](two-sqlites.md), and [one rule for their conversions](one-rule-for-conversions.md)
+- [One `exp` on every node](portable-mathematics.md)
 - [Refusing indexes on rounded values](bugs/rounded-index-differs-between-sqlites.md). **Replaced** by the entry above.
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)

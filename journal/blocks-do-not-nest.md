@@ -17,7 +17,7 @@ To guess, the connection kept a weak reference to each `__exit__`, read its call
 `transact(function)` is the same block with both ends in one call, so no generator or signal can leave it open. It runs the function again after a lost turn. Three refusals keep that safe:
 
 - The function may not end the transaction, or a second run would repeat what the first had committed.
-- The connection may have no earlier writes, which a second run would lack.
+- The connection may have no earlier writes or transaction of the program's, which a second run would lack.
 - Reads from before the call still count in each run, and their refusal is not tried again. A plain loop would have forgotten them at its first rollback, and written the stale value.
 
 ## What it costs
@@ -28,7 +28,7 @@ A signal's handler can raise before the first line of `__exit__`. With a timer t
 We first took out the weak reference that had ended such a block, and left it open. But with `isolation_level=None`, later lone writes then joined it and looked saved, which 0.6 did not allow.
 So the reference is back, without its callback or its look at the caller's frame. The connection's next call finds that the statement is over, rolls the block back, and raises.
 
-Lone writes still join a block in which a generator waits, and only its end or `close` says that they were not saved. No refusal tells such a write from the block's own.
+A lone write beside a generator that waits in a block [is refused](bugs/write-joins-anothers-block.md).
 
 ## Tests
 

@@ -14,8 +14,8 @@ They tested while fixes were still landing, so most results are of a commit shor
 | [The rule for `RETURNING` refused other writes](bugs/returning-rule-refuses-other-writes.md) | No | Fixed |
 | Turso's `compat` driver swaps values whose names are numbers | Yes | `$1` is refused. `?1` is a known issue. |
 | With `returning=1`, Node's `.get()` gave receipts for 12 lost sales of 644 under kills | No: it threw | Fixed: [the option is gone](extension-rules.md#a-lone-write-with-returning-is-refused). |
-| `erase` refuses sound indexes whose triggers stamp a time or choose ids | No | Open. Its advice is mended, and `--trust-index` passes them. |
-| `erase` cannot tell that `VACUUM` was skipped | Yes | Open. It reminds of that step. |
+| `erase` refuses sound indexes whose triggers stamp a time or choose ids | No | [Fixed](bugs/erase-without-vacuum.md) |
+| `erase` cannot tell that `VACUUM` was skipped | Yes | [Fixed](bugs/erase-without-vacuum.md), unless another ran within the hour |
 | [Late feeds starve on a machine that stays full](spare-cores.md#what-is-left) | Less so | That design is taken out |
 
 ## What held

@@ -167,7 +167,7 @@ def test_erase_waits_for_a_silent_node_until_it_answers_or_is_named_as_gone(star
         waiting = next(line for line in erase.stderr if "have not confirmed" in line)
         assert f"memory: 127.0.0.1:{paused.port};" in waiting
         paused.resume()
-        assert "since its last VACUUM" in erase.stderr.read()
+        assert "after its last VACUUM" in erase.stderr.read()
     assert erase.returncode == 0
     for node in hub, paused:
         with pytest.raises(HTTPError, match="410"):

@@ -46,7 +46,7 @@ def cluster(start_cluster):
 def named(cluster, *options):
     """What it says of each index. If it names none, it has begun to erase."""
     try:
-        printed = cluster.run("erase", "shop", "--wait", "1s", *options)
+        printed = cluster.run("erase", "shop", "--wait", "1s", "--without-vacuum", *options)
     except AssertionError as error:
         printed = str(error)
     lines = dict(re.findall(r'^ *In shop, the index "([^"]*)" (.*)', printed, re.MULTILINE))
@@ -120,9 +120,84 @@ def test_it_compares_the_oldest_state_that_stays(cluster):
     assert named(cluster) == {}
 
 
-def test_it_does_not_advise_to_delete_rows_that_may_be_sound(cluster):
-    stamp = "INSERT INTO {0}(rowid, email, at) VALUES (new.id, new.email, random())"
-    cluster.run("sql", "shop", CUSTOMERS + indexed("search", "fts5(email, at)", stamp, DELETE))
+STAMP = "INSERT INTO {0}(rowid, email, at) VALUES (new.id, new.email, %s)"
+PLACE = "INSERT INTO {0}(a, b, whose) VALUES (new.x, new.x, new.id)"
+UNPLACE = "DELETE FROM {0} WHERE whose = old.id"
+STAMPED = {
+    "timed": ("fts5(email, at)", STAMP % "strftime('%H%M%f', 'now')", DELETE),
+    "drawn": ("fts4(email, at)", STAMP % "CAST(abs(random()) AS TEXT)", DELETE),
+    "bare": ("fts5(email, at, content='', contentless_delete=1)", STAMP % "random()", DELETE),
+    "unnamed": ("rtree(id, a, b, +whose)", PLACE, UNPLACE),
+    "null": (
+        "rtree(id, a, b, +whose, +at)",
+        "INSERT INTO {0} SELECT NULL, new.x, new.x, new.id, julianday()",
+        UNPLACE,
+    ),
+}
+
+
+def test_it_passes_over_stamps_and_new_ids_but_no_replaced_row(cluster):
+    def sql(script):
+        return cluster.run("sql", "shop", script)
+
+    sql(CUSTOMERS + "".join(indexed(name, *rest) for name, rest in STAMPED.items()))
+    sql("""INSERT INTO customers VALUES (1, 'gone', 1, 1), (2, 'bob', 2, 1), (3, 'xyzzq', 2, 1);
+        DELETE FROM customers WHERE id = 1""")
+    assert named(cluster) == {}
+    sql("REPLACE INTO customers VALUES (5, 'xyzzq', 5, 1); DELETE FROM customers WHERE id = 5")
+    assert set(named(cluster)) == set(STAMPED)
+
+
+@pytest.mark.parametrize("value", ["new.x || random()", "(SELECT x || random() FROM customers)"])
+def test_a_column_with_a_stamp_and_data_is_still_compared(cluster, value):
+    index = indexed("search", "fts5(email, at)", STAMP % value, DELETE)
+    cluster.run("sql", "shop", CUSTOMERS + index)
     cluster.run("sql", "shop", "INSERT INTO customers VALUES (1, 'ann', 1, 1)")
     advice = named(cluster)["search"]
-    assert "what was to be erased, delete that" in advice and "stamp the time" in advice
+    assert "what was to be erased, delete that" in advice and "--trust-index" in advice
+
+
+def asks_for_vacuum(cluster, *options):
+    try:
+        printed = cluster.run("erase", "shop", "--wait", "1s", *options)
+    except AssertionError as error:
+        printed = str(error)
+    assert re.search("no VACUUM has run|still has old states|has no state|Waiting", printed), (
+        printed
+    )
+    return "nothing was erased" in printed
+
+
+@pytest.mark.parametrize(
+    "shop",
+    [
+        "INSERT INTO customers VALUES (1, 'xyzzq', 1, 1), (2, 'bob', 2, 1)",
+        "INSERT INTO customers VALUES (1, 'ann', printf('%.30000c', 'x') || 'xyzzq', 1)",
+        indexed("search", *INDEXES["own5"]) + "INSERT INTO customers VALUES (1, 'xyzzq', 1, 1)",
+    ],
+    ids=["in a page", "in a free page", "in an index"],
+)
+def test_it_refuses_a_shop_whose_vacuum_was_left_out(cluster, tmp_path, shop):
+    with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
+        db.executescript(f"PRAGMA secure_delete = OFF; {CUSTOMERS} {shop}")
+        db.executescript("DELETE FROM customers WHERE id = 1")
+    cluster.run("import", "shop", path)
+    cluster.run("sql", "shop", "CREATE TABLE sales(n)")
+    cluster.run("export", "shop", path)
+    assert b"xyzzq" in path.read_bytes()
+    assert asks_for_vacuum(cluster)
+
+    cluster.run("sql", "shop", "VACUUM")
+    # Later commits leave traces of their own.
+    for step in "INSERT INTO sales SELECT randomblob(9000)", "CREATE TABLE more(n)":
+        cluster.run("sql", "shop", step)
+    cluster.run("sql", "shop", "DELETE FROM sales")
+    assert asks_for_vacuum(cluster, "--lsn", "2")
+    assert not asks_for_vacuum(cluster)
+
+
+def test_a_shop_without_traces_needs_no_vacuum(cluster):
+    rows = "(1, 'a', 1, 1), (2, 'b', 2, 1), (3, 'c', 3, 1)"
+    cluster.run("sql", "shop", f"{CUSTOMERS} INSERT INTO customers VALUES {rows}")
+    cluster.run("sql", "shop", "DELETE FROM customers WHERE id > 1")
+    assert not asks_for_vacuum(cluster)

@@ -46,7 +46,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             .map_err(|error| format!("{} does not fit this SQLite: {error}", path.display()))?;
     }
     let whole = format!(
-        "#include \"prelude.h\"\n{source}\n#include \"additions.c\"\n#include \"observer.c\"\n"
+        "#include \"prelude.h\"\n{source}\n#include \"additions.c\"\n#include \"observer.c\"\n\
+         #include \"mathematics.c\"\n"
     );
     let patched = PathBuf::from(env::var("OUT_DIR")?).join("sqlite3.c");
     fs::write(&patched, whole)?;
@@ -54,6 +55,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for option in OPTIONS {
         build.define(option, "1");
     }
+    // Where a processor can multiply and add in one step, the compiler would round only once.
+    build.define("FENCEPOST_MATHEMATICS", "1").flag("-ffp-contract=off");
     build.include("c").file(patched).warnings(false).link_lib_modifier("+whole-archive");
     Ok(build.try_compile("fencepost_sqlite3")?)
 }

@@ -197,6 +197,8 @@ Stored bytes and messages outlive the build that wrote them, so list what all ve
 - [One LSN gave different takings on two nodes, through `localtime`](localtime-of-the-machine.md)
 - [An erased customer stayed in a full-text index](replaced-row-stays-in-an-index.md)
 - [The shell's new rule for rebuilds left a table empty](rebuild-rule-empties-a-table.md)
+- [A script that copied rows, paused and deleted them lost the pause's sales](paused-move-loses-sales.md)
+- [A lone write was undone with a block that it was no part of](write-joins-anothers-block.md)
 - [After `commit()` in a block, each later statement was saved alone](block-goes-on-without-a-transaction.md)
 - [The rule for `RETURNING` refused writes that had none](returning-rule-refuses-other-writes.md)
 
@@ -259,6 +261,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A way back that keeps all dates warns no consumer (partly open)](way-back-with-dates-is-unnoticed.md)
 - [`erase` dropped history although a fork was sure to keep the row](erase-drops-history-in-vain.md)
 - [An erased row stayed in an R-tree](erased-row-stays-in-an-r-tree.md)
+- [`erase` succeeded without a `VACUUM`, and refused sound indexes](erase-without-vacuum.md)
 - [A late put of an abandoned recovery damaged the next one's cluster](late-put-of-an-abandoned-recovery.md)
 - [A recovery that was killed near its end needed a new prefix](nearly-finished-recovery-needs-a-new-prefix.md)
 - [A recovery that woke marked the live cluster as a copy](woken-recovery-marks-a-live-cluster.md)

@@ -28,13 +28,12 @@ A machine that is paused together with its clock, across a whole change of the z
 | The time, and random numbers | They are not meant to be the same twice. |
 | Indexes, generated columns and so the rows' decoder | SQLite refuses `localtime` in them. |
 | Memory and time | They decide whether a statement is refused, and never its result. |
-| **The mathematical functions** | **They differ, and that is open.** |
+| **The mathematical functions** | **They differed.** |
 
 glibc picks its routines by the processor. We computed each function of 200,000 numbers from 0.01 to 20, once as usual and once with `GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4`.
 The results differed 147 times for `exp`, 143 for `sinh`, 122 for `sin`, 119 for `cos`, 45 for `atan`, under 6 for `log`, `log10` and `tan`, and never for `sqrt`.
 
-Building one implementation into the nodes would end that. But it would change some results on every machine, and a stored index on `exp(x)` would then no longer match its rows.
-So it needs a migration that finds and rebuilds those indexes, which has not been written.
+Nodes now have [one implementation](../portable-mathematics.md).
 
 ## The finder's script
 

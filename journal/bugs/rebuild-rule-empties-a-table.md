@@ -6,4 +6,4 @@
 - **Cause:** The rule put the copy and the `DROP` in one request, which a node refuses as a mix of a sale and a migration. And a copy stopped counting at a `DROP`, whether or not that was kept.
 - **Fix:** A copy from a table whose name the script has made up need not share the request of its `DROP`. A rollback makes the copies of its transaction's dropped tables count again.
 - **Tests:** `test_a_table_that_was_set_aside_is_filled_again_after_a_pause` and `test_a_drop_that_was_rolled_back_ends_no_copy`.
-- **What is left, as in 0.6:** A script that pauses between taking a table's name away and making it anew fails with the rows under the other name. One that copies, pauses and then empties the table by `DELETE` loses the pause's sales. A transaction around the script cures both.
+- **What is left, as in 0.6:** A script that pauses between taking a table's name away and making it anew fails with the rows under the other name. A transaction around the script cures that. A `DELETE` after a pause [is now refused](paused-move-loses-sales.md).

@@ -266,6 +266,27 @@ def test_the_function_of_transact_cannot_end_its_transaction(connect, end):
     assert sides(connect()) == []
 
 
+@pytest.mark.parametrize("level", ["IMMEDIATE", None])
+@pytest.mark.parametrize("begin", ["SAVEPOINT outer", "BEGIN"])
+def test_transact_takes_over_no_transaction(connect, level, begin):
+    """Its `RELEASE` would save half a sale, and a second run would forget the earlier reads."""
+
+    def sell(db):
+        book(db, "debit")
+        db.execute("RELEASE outer")
+        raise KeyError
+
+    db = connect()
+    db.isolation_level = level
+    db.execute(begin)
+    with pytest.raises(sqlite3.ProgrammingError, match="commit or roll back first"):
+        db.transact(sell)
+    db.rollback()
+    with pytest.raises(sqlite3.OperationalError, match="no such savepoint"):
+        db.transact(sell)
+    assert sides(connect()) == []
+
+
 def test_transact_refuses_a_generator_and_writes_from_before_it(connect):
     db = connect()
     with pytest.raises(TypeError, match="plain function"):

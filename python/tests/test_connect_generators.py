@@ -4,7 +4,8 @@ import asyncio
 import random
 import sqlite3
 import sys
-from contextlib import closing, contextmanager, nullcontext, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, asynccontextmanager, closing, contextmanager, suppress
 
 import pytest
 
@@ -22,9 +23,14 @@ def saved(extension, cluster, volume):
         yield lambda: [item for (item,) in db.execute("SELECT item FROM orders")]
 
 
+# In these modes a write waits for `commit`, and in the others it is saved at once.
+waits = pytest.mark.parametrize("db", MODES[0::2], ids=str, indirect=True)
+at_once = pytest.mark.parametrize("db", MODES[1::2], ids=str, indirect=True)
+
+
 @pytest.fixture(params=MODES, ids=str)
 def db(request, saved, cluster, volume):
-    with closing(fencepost.connect(volume, cluster.urls)) as db:
+    with closing(fencepost.connect(volume, cluster.urls, check_same_thread=False)) as db:
         for setting in request.param.items():
             setattr(db, *setting)
         yield db
@@ -104,6 +110,7 @@ def test_and_a_block_inside_a_wrappers(db, saved):
     assert saved() == []
 
 
+@waits
 def test_a_break_undoes_nothing_in_silence(db, saved):
     write(db, next(items := stock(db)))
     with rolled_back():
@@ -114,6 +121,7 @@ def test_a_break_undoes_nothing_in_silence(db, saved):
     assert saved() == [3]
 
 
+@waits
 def test_nor_does_the_end_of_an_async_generator(db, saved):
     async def items():
         with db:
@@ -140,6 +148,7 @@ def test_with_writes_of_its_own_it_saves_nothing_and_says_so(db, saved, then):
     assert saved() == []
 
 
+@waits
 def test_a_script_hides_no_write(db, saved):
     next(items := stock(db))
     begin = "" if hasattr(db, "autocommit") and db.autocommit in (True, False) else "BEGIN;"
@@ -150,16 +159,74 @@ def test_a_script_hides_no_write(db, saved):
         db.commit()
 
 
-def test_close_says_that_a_waiting_generator_has_kept_lone_writes_unsaved(db):
-    write(db, next(items := stock(db)))
-    # In the other modes, the program has not committed that write.
-    is_lone = db.isolation_level is None or getattr(db, "autocommit", None) is True
-    with rolled_back() if is_lone else nullcontext():
+def outside():
+    return pytest.raises(sqlite3.ProgrammingError, match="outside the `with` block")
+
+
+@at_once
+@pytest.mark.parametrize("end", ENDS)
+@pytest.mark.parametrize("way", ["execute", "executescript"])
+def test_a_lone_write_is_refused_while_a_generator_waits(db, saved, way, end):
+    next(items := stock(db))
+    with outside():
+        getattr(db, way)("INSERT INTO orders VALUES (1)")
+    assert db.execute("SELECT count(*) FROM stock").fetchall() == [(3,)]
+    ENDS[end](items)
+    write(db, 2)
+    assert saved() == [2]
+
+
+@at_once
+def test_so_is_that_of_another_thread(db, saved):
+    with db, ThreadPoolExecutor(1) as pool, outside():
+        pool.submit(write, db, 1).result()
+    assert saved() == []
+
+
+@at_once
+def test_and_one_beside_an_async_generator(db, saved):
+    async def items():
+        with db:
+            yield 1
+
+    async def main():
+        async for item in items():
+            with outside():
+                write(db, item)
+
+    asyncio.run(main())
+    assert saved() == []
+
+
+@at_once
+def test_a_wrapper_is_part_of_the_statement_that_uses_it(db, saved):
+    @asynccontextmanager
+    async def wrapper():
+        with contextmanager(transfer)(db):
+            yield
+
+    async def main():
+        async with wrapper():
+            await asyncio.sleep(0)
+            write(db, "fee")
+
+    asyncio.run(main())
+    with ExitStack() as stack:
+        stack.enter_context(db)
+        write(db, "tip")
+    assert saved() == ["debit", "fee", "credit", "tip"]
+
+
+@at_once
+def test_close_says_that_a_waiting_generator_has_kept_its_writes_unsaved(db):
+    next(steps := transfer(db))
+    with rolled_back():
         db.close()
     with suppress(sqlite3.ProgrammingError):
-        items.close()
+        steps.close()
 
 
+@waits
 def test_an_error_that_is_thrown_into_it_undoes_its_block(db, saved):
     """As a framework does with a fixture or a dependency."""
     write(db, next(items := stock(db)))
@@ -169,6 +236,7 @@ def test_an_error_that_is_thrown_into_it_undoes_its_block(db, saved):
 
 
 @pytest.mark.parametrize("then", ["commit", "__enter__"])
+@waits
 def test_the_error_that_says_rolled_back_leaves_no_later_write_pending(db, saved, then):
     write(db, next(items := stock(db)))
     with rolled_back():
@@ -200,7 +268,10 @@ def play(db, chance, name):
 
     def block():
         with db:
-            yield
+            while True:
+                if (row := (yield)) is None:
+                    return
+                write(db, row)
 
     waiting, well = [], set()
     for step in range(name, name + 12):
@@ -211,7 +282,12 @@ def play(db, chance, name):
                 next(steps := block())
                 waiting.append((steps, set()))
             elif act == "write":
-                write(db, step)
+                # Where a write waits for `commit`, the loop's own is part of the block.
+                is_lone = db.isolation_level is None or getattr(db, "autocommit", None) is True
+                if is_lone and step % 2:
+                    waiting[place][0].send(step)
+                else:
+                    write(db, step)
                 waiting[place][1].add(step)
             else:
                 steps, rows = waiting.pop(place)

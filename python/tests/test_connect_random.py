@@ -7,7 +7,7 @@ wherever the manual says that is safe. So a lost update lowers `sold`.
 import random
 import sqlite3
 from collections import Counter
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -90,12 +90,23 @@ class Program:
         self.sales, self.outcomes = Counter(), Counter()
         self.held = None
         self.may_be_refused = False
+        self.steps_left = 0
+        # Once the open block is to end, the arguments of its `__exit__`.
+        self.ending = None
+
+    def run(self):
+        while self.steps_left and not self.ending:
+            self.steps_left -= 1
+            self.step()
 
     def step(self):
         steps = [self.sell, self.read, self.open, self.fetch, self.write, self.write_back] * 2
         steps += [self.control, self.end, self.enter, self.leave, self.leave, self.start_afresh]
         step = self.random.choice(steps)
         step()
+        self.check()
+
+    def check(self):
         assert self.db.in_transaction == self.model.in_transaction
         ours, theirs = map(contents, self.rivals[self.target])
         assert ours == theirs
@@ -103,7 +114,9 @@ class Program:
 
     def both(self, what, action, *, is_script=False):
         had_transaction = self.db.in_transaction
-        result = outcome(action, self.db)
+        return self.compare(what, action, had_transaction, outcome(action, self.db), is_script)
+
+    def compare(self, what, action, had_transaction, result, is_script=False):
         print(what, "->", result)
         if result.startswith("database is locked"):
             assert self.may_be_refused
@@ -197,16 +210,36 @@ class Program:
             self.held = None
 
     def enter(self):
-        if self.both("with", lambda db: db.__enter__()) == "done":
-            self.depth += 1
+        """The next steps run inside a real `with` statement."""
+        had_transaction, is_nested = self.db.in_transaction, self.depth
+
+        def block(db):
+            nonlocal had_transaction
+            with suppress(KeyError), db:
+                self.compare("with", File.__enter__, had_transaction, "done")
+                self.depth = 1
+                self.check()
+                try:
+                    self.run()
+                except (sqlite3.Error, KeyError) as error:
+                    raise AssertionError("this is no outcome of the block") from error
+                self.ending = self.ending or (None, None, None)
+                self.depth, had_transaction = 0, db.in_transaction
+                if self.ending[0]:
+                    raise KeyError
+
+        result = outcome(block, self.db)
+        if is_nested or not self.ending:
+            return self.compare("with", File.__enter__, had_transaction, result)
+        error, self.ending = self.ending, None
+        what = f"end of with, {error[0]}"
+        self.compare(what, lambda db: db.__exit__(*error), had_transaction, result)
+        self.held = None
 
     def leave(self):
         if self.depth:
-            self.depth -= 1
-            error = self.random.choice([(None, None, None)] * 3 + [(KeyError, KeyError(), None)])
-            self.both(f"end of with, {error[0]}", lambda db: db.__exit__(*error))
-            if not self.depth:
-                self.held = None
+            endings = [(None, None, None)] * 3 + [(KeyError, KeyError(), None)]
+            self.ending = self.random.choice(endings)
 
     def start_afresh(self):
         while self.cursors:
@@ -245,7 +278,10 @@ def test_no_write_and_no_update_is_lost(extension, cluster, volume, tmp_path, le
             pair[side].execute("PRAGMA other.synchronous = OFF")
             pair[side].execute("PRAGMA foreign_keys = ON")
         program = Program(f"{level} {target} {seed}", *pair, rivals, target)
-        for _ in range(500):
-            program.step()
-        program.leave()
-        assert program.outcomes.keys() >= {"done", "refused", "FOREIGN KEY constraint failed"}
+        wanted = {"done", "refused", "FOREIGN KEY constraint failed", NESTED, UNDONE}
+        for _ in range(10):
+            program.steps_left = 500
+            program.run()
+            if program.outcomes.keys() >= wanted:
+                break
+        assert program.outcomes.keys() >= wanted

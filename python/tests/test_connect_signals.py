@@ -171,12 +171,12 @@ def test_a_wrapper_that_is_cut_short_loses_no_later_sale(connect):
     assert books(connect()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the block's own")
-def test_a_lone_write_is_saved_after_a_block_that_never_ended(connect):
+def test_a_lone_write_is_refused_in_a_block_that_may_never_end(connect):
     db = connect()
     db.isolation_level = None
     db.__enter__()
+    with pytest.raises(sqlite3.ProgrammingError, match="outside the `with` block"):
+        db.execute("UPDATE ledger SET debit = 1, credit = 1")
+    db.__exit__(None, None, None)
     db.execute("UPDATE ledger SET debit = 1, credit = 1")
-    with pytest.raises(sqlite3.OperationalError, match="left unfinished"):
-        db.close()
     assert books(connect()) == 1

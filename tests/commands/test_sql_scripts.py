@@ -150,6 +150,36 @@ def test_nor_in_other_shapes_of_a_rebuild(commands, copy, swap):
     assert code == 1 and "BEGIN" in errors
 
 
+MOVE = "INSERT INTO kept SELECT * FROM prices;"
+
+
+@pytest.mark.parametrize(
+    ("copy", "delete"),
+    [
+        (MOVE, "DELETE FROM prices;"),
+        (MOVE, 'BEGIN; DELETE FROM main."Prices" WHERE cents > 0; COMMIT;'),
+        (MOVE, "WITH n AS (SELECT 0 FROM kept) DELETE FROM prices WHERE cents NOT IN n;"),
+        ("INSERT INTO kept SELECT * FROM v;", "DELETE FROM prices;"),
+        (f"{MOVE} DELETE FROM prices WHERE cents < 0;", "DELETE FROM prices WHERE cents >= 0;"),
+        (MOVE, "INSERT INTO kept SELECT count(*) FROM prices; DELETE FROM prices;"),
+    ],
+    ids=["all", "some", "with", "view", "in two steps", "read again"],
+)
+def test_a_sale_during_a_pause_in_a_move_is_not_lost(commands, copy, delete):
+    commands.values(f"{SHOP}; CREATE TABLE kept(cents); CREATE VIEW v AS SELECT * FROM prices")
+    code, errors = sell_during_a_pause(commands, copy, delete)
+    assert commands.values(CENTS) == [101]
+    assert code == 1 and "no rows are deleted" in errors
+
+
+@pytest.mark.parametrize("end", ["DELETE FROM prices;", "DELETE FROM prices"])
+def test_a_long_script_of_moves_keeps_each_in_one_request(commands, end):
+    commands.values(f"{SHOP}; CREATE TABLE kept(cents)")
+    move = f"{MOVE} DELETE FROM prices; INSERT INTO prices VALUES (1);\n"
+    assert run_file(commands, (move * 9000 + MOVE + end).encode()) == (0, "")
+    assert commands.values("SELECT sum(cents) FROM kept") == [9100]
+
+
 @pytest.mark.parametrize("undone", ["BEGIN; {} ROLLBACK;", "SAVEPOINT a; {} ROLLBACK TO a; END;"])
 def test_a_drop_that_was_rolled_back_ends_no_copy(commands, undone):
     commands.values(SHOP)
@@ -220,8 +250,10 @@ def run_with_pauses(commands, script):
         "<pause> BEGIN; INSERT INTO prices SELECT * FROM old; DROP TABLE old; COMMIT;",
         "INSERT INTO kept VALUES (1); DELETE FROM kept; <pause> DROP TABLE kept;",
         f"{NOTE} <pause> ALTER TABLE kept RENAME n TO m; ALTER TABLE kept ADD vat;",
+        f"BEGIN; {MOVE} <pause> DELETE FROM kept; COMMIT;",
+        f"{MOVE} <pause> DELETE FROM spare WHERE n;",
     ],
-    ids=["one transaction", "twice", "copied last", "no copy", "columns"],
+    ids=["one transaction", "twice", "copied last", "no copy", "columns", "move", "other rows"],
 )
 def test_a_script_may_pause_unless_a_copy_awaits_its_drop(commands, script):
     assert run_with_pauses(commands, script) == (0, "")

@@ -27,9 +27,11 @@ pub mod rtree;
 pub mod samples;
 mod schema;
 pub mod sketch;
+mod stamps;
 mod stored;
 pub mod strays;
 mod table;
+pub mod traces;
 mod uses;
 pub mod words;
 

@@ -6,6 +6,7 @@
 
 use crate::fulltext::inserted;
 use crate::schema::{Entry, Schema};
+use crate::stamps::is_made_up;
 use crate::words::{folded, is, lexemes, list, quoted};
 
 /// Modules that store nothing.
@@ -57,37 +58,63 @@ fn comparison(table: &Entry, entries: &[Entry]) -> Option<Result<Comparison, &'s
     };
     let name = quoted(&table.name);
     let emptied = format!("DROP TABLE main.{name}; {};", table.sql);
-    let firings = String::from_iter(entries.iter().filter_map(|it| firing(it, &table.name)));
+    let columns = arguments.iter().filter(|it| it.get(1) != Some(&"="));
+    let columns = columns.filter_map(|it| it.iter().find(|word| **word != "+"));
+    let columns = Vec::from_iter(columns.map(|word| folded(word)));
+    let (firings, inserts): (String, Vec<_>) =
+        entries.iter().filter_map(|it| firing(it, &table.name)).unzip();
+    let inserts = inserts.concat();
+    let is_stamp = |column: &usize| {
+        let is_id = *column == 0 && module.starts_with("rtree");
+        let by = |insert: &Vec<_>| {
+            inserted(insert).is_some_and(|(_, rest)| is_made_up(rest, &columns, *column, is_id))
+        };
+        !inserts.is_empty() && inserts.iter().all(by)
+    };
+    let stamps = Vec::from_iter((0..columns.len()).filter(is_stamp));
+    let of_words = |refills, remedy| of_words(&name, &module, &columns, &stamps, refills, remedy);
     let by_triggers = (!firings.is_empty()).then(|| format!("{emptied} {firings}"));
     let command = |word| format!("INSERT INTO {name}({name}) VALUES ('{word}')");
     Some(match (&*module, option("content")) {
         ("fts4", Some(_)) if option("languageid").is_some() => Err("it has several languages"),
         ("fts4" | "fts5", Some(content)) if !content.is_empty() => {
             let refills = [command("rebuild")].into_iter().chain(by_triggers).collect();
-            Ok(of_words(&name, &module, refills, format!("run {}", command("rebuild"))))
+            Ok(of_words(refills, format!("run {}", command("rebuild"))))
         }
         ("fts4" | "fts5", Some(_)) => match by_triggers {
-            Some(refill) => {
-                Ok(of_words(&name, &module, vec![refill], "make it anew and fill it".into()))
-            }
+            Some(refill) => Ok(of_words(vec![refill], "make it anew and fill it".into())),
             None => Err("it has no content table, and no trigger fills it"),
         },
         ("fts3" | "fts4" | "fts5" | "geopoly" | "rtree" | "rtree_i32", _) => {
-            Ok(of_rows(&name, by_triggers?))
+            Ok(of_rows(&name, &columns, &stamps, by_triggers?))
         }
         _ if VIEWS.contains(&&*module) || !has_own_tables(table, entries) => return None,
         _ => Err("only its own program has its module"),
     })
 }
 
-/// No word may be in more rows than it is after a refill.
-fn of_words(name: &str, module: &str, refills: Vec<String>, remedy: String) -> Comparison {
+/// No word may be in more rows than it is after a refill. The columns `stamps` are left out.
+fn of_words(
+    name: &str,
+    module: &str,
+    columns: &[String],
+    stamps: &[usize],
+    refills: Vec<String>,
+    remedy: String,
+) -> Comparison {
+    let others = |rows, label: &dyn Fn(usize) -> String| {
+        let labels = String::from_iter(stamps.iter().map(|it| format!(", {}", label(*it))));
+        format!(
+            "term, sum({rows}) AS n FROM fencepost_words
+             WHERE coalesce(col, '') COLLATE NOCASE NOT IN ('*'{labels}) GROUP BY term"
+        )
+    };
     let (vocabulary, counts) = match module {
-        "fts5" => (format!("fts5vocab(main, {name}, row)"), "term, doc AS n FROM fencepost_words"),
-        _ => (
-            format!("fts4aux(main, {name})"),
-            "term, documents AS n FROM fencepost_words WHERE col = '*'",
+        "fts5" => (
+            format!("fts5vocab(main, {name}, col)"),
+            others("doc", &|column| format!("'{}'", columns[column].replace('\'', "''"))),
         ),
+        _ => (format!("fts4aux(main, {name})"), others("documents", &|column| column.to_string())),
     };
     let count_into = |table| {
         format!(
@@ -108,23 +135,29 @@ fn of_words(name: &str, module: &str, refills: Vec<String>, remedy: String) -> C
     }
 }
 
-fn of_rows(name: &str, refill: String) -> Comparison {
+/// Rows that differ only in the columns `stamps` are told apart by their number.
+fn of_rows(name: &str, columns: &[String], stamps: &[usize], refill: String) -> Comparison {
+    let rows = if stamps.is_empty() {
+        format!("SELECT * FROM {name}")
+    } else {
+        let others = columns.iter().enumerate().filter(|(at, _)| !stamps.contains(at));
+        let others = String::from_iter(others.map(|(_, column)| quoted(column) + ", "));
+        format!("SELECT {others}row_number() OVER (PARTITION BY {others}NULL) FROM {name}")
+    };
     Comparison {
         note: format!(
-            "DROP TABLE IF EXISTS temp.fencepost_held;
-             CREATE TEMP TABLE fencepost_held AS SELECT * FROM {name}"
+            "DROP TABLE IF EXISTS temp.fencepost_held; CREATE TEMP TABLE fencepost_held AS {rows}"
         ),
         refills: vec![refill],
-        surplus: format!(
-            "SELECT count(*) FROM (SELECT * FROM fencepost_held EXCEPT SELECT * FROM {name})"
-        ),
+        surplus: format!("SELECT count(*) FROM (SELECT * FROM fencepost_held EXCEPT {rows})"),
         unit: "rows",
         remedy: "search it for what was to be erased, delete that".into(),
     }
 }
 
-/// If `trigger` fills the index as rows are inserted, a script that does so for each row of its table.
-fn firing(trigger: &Entry, index: &str) -> Option<String> {
+/// If `trigger` fills the index as rows are inserted, a script that does so for each row of its table,
+/// and the words of each statement that it runs.
+fn firing<'a>(trigger: &'a Entry, index: &str) -> Option<(String, Vec<Vec<&'a str>>)> {
     let words = (trigger.kind == "trigger").then(|| lexemes(&trigger.sql))?;
     let begin = 1 + words.windows(2).position(|it| it[0] != "." && is(it[1], "BEGIN"))?;
     let (header, body) = (&words[..begin], &words[begin + 1..]);
@@ -134,15 +167,16 @@ fn firing(trigger: &Entry, index: &str) -> Option<String> {
         Some((_, ["(", column, ..])) if is(&folded(column), index) => false,
         target => target.is_some_and(|(table, _)| is(&table, index)),
     };
-    let inserts = body.split(|word| *word == ";").filter(adds_a_row);
-    let inserts = String::from_iter(inserts.map(|statement| statement.join(" ") + ";"));
+    let statements = body.split(|word| *word == ";").filter(adds_a_row);
+    let statements = Vec::from_iter(statements.map(<[_]>::to_vec));
+    let inserts = String::from_iter(statements.iter().map(|statement| statement.join(" ") + ";"));
     let when = header.iter().position(|word| is(word, "WHEN")).unwrap_or(begin);
     let rowids = ROWIDS.iter().filter(|name| {
         words.windows(3).any(|it| is(&folded(it[0]), "new") && is(&folded(it[2]), name))
     });
     let rowids = String::from_iter(rowids.map(|name| format!("{name} AS {name}, ")));
     (!inserts.is_empty()).then(|| {
-        format!(
+        let script = format!(
             "DROP VIEW IF EXISTS temp.fencepost_rows;
              CREATE TEMP VIEW fencepost_rows AS SELECT {rowids}* FROM main.{};
              CREATE TEMP TRIGGER fencepost_fill INSTEAD OF INSERT ON fencepost_rows {}
@@ -150,7 +184,8 @@ fn firing(trigger: &Entry, index: &str) -> Option<String> {
              INSERT INTO fencepost_rows SELECT * FROM fencepost_rows;",
             quoted(&trigger.table),
             header[when..].join(" ")
-        )
+        );
+        (script, statements)
     })
 }
 

@@ -43,11 +43,26 @@ def times(cluster, node):
     return json.loads(done.stdout) if done.returncode == 0 else done.stdout + done.stderr
 
 
+def stamps(cluster, nodes):
+    """By how many hours the default that each node's sale got is ahead of UTC, or its refusal."""
+    times = "local DEFAULT (datetime('now', 'localtime')), utc DEFAULT (datetime('now'))"
+    cluster.run("sql", "stamps", f"CREATE TABLE t(node, {times})")
+    sales = [(f"INSERT INTO t(node) VALUES ({it.port})", "--node", it.url) for it in nodes]
+    refusals = [run(cluster, "sql", "stamps", *sale).stderr for sale in sales]
+    query = "SELECT node, (unixepoch(local) - unixepoch(utc)) / 3600.0 AS hours FROM t"
+    rows = map(json.loads, cluster.run("sql", "stamps", query, "--json").splitlines())
+    hours = {row["node"]: row["hours"] for row in rows}
+    return [hours.get(it.port, refusal) for it, refusal in zip(nodes, refusals, strict=True)]
+
+
 def test_without_the_setting_only_a_node_in_utc_answers(in_three_zones):
     cluster = in_three_zones
     first, *others = (times(cluster, node) for node in cluster.nodes)
     assert first == IN_UTC
     assert all("fencepost time-zone NAME" in refusal for refusal in others), others
+    # A sale may be passed on to another node.
+    for stamp in stamps(cluster, cluster.nodes):
+        assert stamp == 0 or "fencepost time-zone NAME" in stamp, stamp
     mistyped = run(cluster, "time-zone", "Europe/Lodnon")
     assert mistyped.returncode == 1 and "such as Europe/London" in mistyped.stderr
     assert "not set" in cluster.run("time-zone")
@@ -71,6 +86,7 @@ def test_every_node_goes_by_the_setting_and_one_that_missed_it_refuses(in_three_
         assert answer != IN_UTC
         time.sleep(0.2)
     assert answer == IN_NEW_YORK
+    assert stamps(cluster, cluster.nodes) in ([-5] * 3, [-4] * 3)
 
     cluster.run("backup", "--to", "s3://test/backup")
     cluster.store_url = "s3://test/recovered"

@@ -4,6 +4,8 @@
 
 static const char *(*fencepost_local_time)(long long*);
 
+struct Index;
+struct Parse;
 struct sqlite3;
 struct sqlite3_value;
 struct Vdbe;
@@ -23,3 +25,6 @@ static int observeInsert(struct sqlite3*, struct VdbeCursor*, long long, struct 
 static int observeIndexInsert(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int);
 static int observeDelete(struct sqlite3*, struct VdbeCursor*);
 static void observeClear(struct sqlite3*, int, unsigned);
+
+static int restsOnMathematics(struct Index*);
+static void refuseUniqueMathematics(struct Parse*, struct Index*);

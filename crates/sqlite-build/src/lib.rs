@@ -10,6 +10,8 @@
 
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 mod allocator;
+#[allow(unsafe_code, reason = "SQLite's interface is C")]
+mod mathematics;
 mod slice;
 
 use std::cell::RefCell;

@@ -2,16 +2,22 @@
 
 import asyncio
 import functools
+import inspect
+import itertools
 import sqlite3
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from types import CodeType, FrameType
 from typing import Literal
 
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
 _LOOK_EVERY_SECONDS = 0.1
+# What enters a context manager for a `with` statement further out.
+_ENTERS = ("__enter__", "__aenter__", "enter_context", "enter_async_context")
+_YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 
 # `exit` is a weak reference to the `__exit__` that this thread has looked up last.
 _found = threading.local()
@@ -20,6 +26,19 @@ _found = threading.local()
 def _caller() -> tuple[threading.Thread, object]:
     loop = asyncio._get_running_loop()
     return threading.current_thread(), loop and asyncio.current_task(loop)
+
+
+def _stack(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _with_statement(frame: FrameType | None) -> FrameType | None:
+    """Passes over context managers that wrap the connection's, and the generators that they run."""
+    rest = itertools.dropwhile(lambda it: it.f_code.co_flags & _YIELDS, _stack(frame))
+    first = next(rest, None)
+    return _with_statement(first.f_back) if first and first.f_code.co_name in _ENTERS else frame
 
 
 class Block:
@@ -31,13 +50,24 @@ class Block:
         self.running = threading.Lock()
         self.running.acquire()
         self._exit: weakref.ref[object] | None = None
+        # The call that runs its statement. To keep that frame would keep its variables alive.
+        self._call: tuple[int, CodeType] | None = None
 
     @classmethod
-    def of_statement(cls) -> "Block":
+    def of_statement(cls, caller: FrameType | None) -> "Block":
         """The block of the `with` statement that this thread is beginning."""
         block, found = cls(), vars(_found).pop("exit", None)
         block._exit = found if found and found() else None
+        frame = _with_statement(caller)
+        # Otherwise the program has called `__enter__` itself, and may never call `__exit__`.
+        if frame and (block._exit or frame is not caller):
+            block._call = id(frame), frame.f_code
         return block
+
+    def encloses_caller(self) -> bool:
+        """It does not while its generator or task waits, nor in another thread."""
+        calls = ((id(frame), frame.f_code) for frame in _stack(inspect.currentframe()))
+        return self.may_repeat or self._call in calls
 
     def is_left(self) -> bool:
         """Whether its `with` statement is over."""
@@ -106,6 +136,15 @@ class Blocks:
             raise sqlite3.ProgrammingError(
                 "another thread or task is inside `transact` on this connection, which may run its "
                 "transaction again without this write; give each a connection of its own"
+            )
+
+    def check_lone_write(self) -> None:
+        """Raises if a write that looks saved at once would join a block that it is no part of."""
+        if not all(first.encloses_caller() for first in self.line[:1]):
+            raise sqlite3.ProgrammingError(
+                "this write is outside the `with` block that is open on this connection, and would "
+                "be saved only if that ends well; do not `yield` inside a block, and give each "
+                "thread or task a connection of its own"
             )
 
     def check_early_end(self) -> None:

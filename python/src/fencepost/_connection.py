@@ -91,7 +91,7 @@ class Connection(Guard):
                 self._hold()
 
     def __enter__(self) -> "Connection":
-        block = Block.of_statement()
+        block = Block.of_statement(sys._getframe(1))
         try:
             self._enter(block)
         except BaseException:
@@ -172,7 +172,7 @@ class Connection(Guard):
         with self._lock:
             if self._is_in_block and not readonly and not self._was_undone():
                 self._join_block(Statement(self, "UPDATE"))
-            return self._call(open_blob, Statement(self, "SELECT") if readonly else None)
+            return self._call(open_blob, Statement(self, "SELECT" if readonly else ""))
 
     def backup(self, *arguments: Any, name: str = "main", **named: Any) -> None:
         self._before_copy(name)
@@ -260,9 +260,11 @@ class Connection(Guard):
         self._blocks.enter(block)
         with self._lock:
             self._tell()
-            if block.may_repeat and self._has_writes():
+            # With `autocommit=False` one is always open, and the program has not begun it.
+            is_begun = self.in_transaction and getattr(self, "autocommit", None) is not False
+            if block.may_repeat and (is_begun or self._has_writes()):
                 raise sqlite3.ProgrammingError(
-                    "`transact` could not repeat the writes of the transaction that is open; "
+                    "`transact` could not repeat the transaction that is open; "
                     "commit or roll back first"
                 )
             try:
@@ -431,10 +433,12 @@ class Connection(Guard):
 
     def _call(self, work: Callable[[], T], statement: Statement | None = None) -> T:
         """Does whatever may write or end a transaction."""
-        statement = statement or Statement(self, "")
+        is_script, statement = statement is None, statement or Statement(self, "")
         self._refuse_after_left_block()
         if self._was_undone() and not statement.asks:
             raise _undone()
+        if is_script:
+            self._check_lone_write()
         if self._is_in_block and (statement.verb in _NEED_TRANSACTION or statement.defines):
             self._join_block(statement)
         had_transaction = self.in_transaction
@@ -491,8 +495,13 @@ class Connection(Guard):
         """After `commit` or `rollback` in a block, its next statement begins a transaction."""
         if not statement.asks:
             self._blocks.check_write()
+            self._check_lone_write()
         if self._blocks.is_caller() and not self.in_transaction and not self._is_undone:
             self._begin_early()
+
+    def _check_lone_write(self) -> None:
+        if self._is_in_block and self._commits_by_itself():
+            self._blocks.check_lone_write()
 
     def _end_failed_release(self, error: sqlite3.DatabaseError) -> None:
         """If its commit fails, SQLite rolls back, but stays in a transaction that nobody ends."""

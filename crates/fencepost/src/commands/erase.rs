@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::migrate::dry_runs_fork;
 use super::output::{printable, remark, show_setting};
-use super::schemas::find_stale_indexes;
+use super::schemas::find_deleted_rows;
 use super::store_options::{self, StoreOptions};
 use super::upgrade::{Roll, addresses};
 use super::{signals::interruption, values};
@@ -45,6 +45,10 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ERASE_TRUST_INDEX", value_name = "NAME", value_delimiter = ',')]
     trust_index: Vec<String>,
 
+    /// Go on although no VACUUM has cleared the traces of deleted rows.
+    #[arg(long, env = "FENCEPOST_ERASE_WITHOUT_VACUUM")]
+    without_vacuum: bool,
+
     #[command(flatten)]
     roll: Roll,
 }
@@ -64,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
     }
     tokio::select! {
-        checked = refuse_stale_indexes(&store, &states, &args.trust_index, is_late) => checked?,
+        checked = refuse_deleted_rows(&store, &states, &args, is_late) => checked?,
         // The copies of the volumes are then removed.
         () = interruption()? => bail!("interrupted, and nothing was erased"),
     }
@@ -93,8 +97,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     remark(format_args!(
-        "Note: the state that stays has traces of each row that was deleted since its last VACUUM. \
-         If you have left that step out, run it, and then this command again."
+        "Note: the state that stays may have traces of a row that was deleted after its last \
+         VACUUM. If those steps came in that order, run VACUUM and this command again."
     ));
     show_setting(&lines.join("\n"), true)
 }
@@ -108,14 +112,18 @@ fn tell_how_to_resume(volumes: &[VolumeName], states: &Erased) {
     ));
 }
 
-async fn refuse_stale_indexes(
+async fn refuse_deleted_rows(
     store: &Store,
     states: &Erased,
-    trusted: &[String],
+    args: &Args,
     is_late: impl Fn() -> bool,
 ) -> Result<()> {
+    // An erasure that has begun may have dropped its own VACUUM from the history.
+    let begun = patiently(&is_late, async || retention(store).await).await?.erased;
+    let is_new = |it: &&VolumeName| !args.without_vacuum && begun.get(*it) != states.get(*it);
+    let (trusted, need_vacuum) = (&args.trust_index, Vec::from_iter(states.keys().filter(is_new)));
     // Only the bucket's errors may pass, and not those of this machine's disk.
-    let find = async || match find_stale_indexes(store, states, trusted).await {
+    let find = async || match find_deleted_rows(store, states, trusted, &need_vacuum).await {
         Err(error) => error.downcast::<Error>().map_or_else(|other| Ok(Err(other)), Err),
         found => Ok(found),
     };
@@ -123,7 +131,7 @@ async fn refuse_stale_indexes(
     for (volume, findings) in patiently(is_late, find).await?? {
         lines.extend(findings.iter().map(|it| format!("\nIn {volume}, {}.", printable(it))));
     }
-    ensure!(lines.is_empty(), "nothing was erased, as an index may keep a deleted row.{lines}");
+    ensure!(lines.is_empty(), "nothing was erased, as a deleted row may stay.{lines}");
     Ok(())
 }
 

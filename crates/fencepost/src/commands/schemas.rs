@@ -1,5 +1,7 @@
 //! For `fencepost verify` and `erase`: what in the shops' databases needs an operator's attention.
 
+mod vacuums;
+
 use std::collections::{BTreeMap, HashMap};
 use std::{io::Write, sync::Arc};
 
@@ -51,11 +53,13 @@ pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings
     Ok(findings)
 }
 
-/// The indexes that may hold a deleted row in these states, but for those with a `trusted` name.
-pub async fn find_stale_indexes(
+/// What may keep a deleted row in these states: the indexes without a `trusted` name, and in the
+/// volumes that `need_vacuum`, the lack of one.
+pub async fn find_deleted_rows(
     store: &Store,
     states: &BTreeMap<VolumeName, Head>,
     trusted: &[String],
+    need_vacuum: &[&VolumeName],
 ) -> anyhow::Result<Findings> {
     let history = History::new(store.clone(), CACHE_BYTES, None);
     let mut findings = Findings::new();
@@ -68,7 +72,11 @@ pub async fn find_stale_indexes(
             for (name, state) in states {
                 if !findings.contains_key(name) {
                     let volume = shards.state(&history, name, *state).await?;
-                    findings.insert(name.clone(), volume.stale_indexes(trusted).await?);
+                    let mut found = volume.stale_indexes(trusted).await?;
+                    if need_vacuum.contains(&name) && volume.lacks_vacuum().await? {
+                        found.push(vacuums::ADVICE.into());
+                    }
+                    findings.insert(name.clone(), found);
                 }
             }
             anyhow::Ok(())
@@ -190,8 +198,12 @@ impl Volume<'_> {
         tokio::task::spawn_blocking(move || stale_indexes::find(copy.path(), &indexes)).await?
     }
 
+    fn head(&self) -> Head {
+        self.later.last().map_or(self.compacted, |last| last.head)
+    }
+
     fn page_count(&self) -> u32 {
-        self.later.last().map_or(self.compacted, |last| last.head).page_count
+        self.head().page_count
     }
 
     async fn copy(&self) -> anyhow::Result<NamedTempFile> {

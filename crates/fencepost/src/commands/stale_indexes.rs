@@ -21,7 +21,7 @@ pub fn find(copy: &Path, indexes: &[Index]) -> Result<Vec<String>> {
             Ok((Ok(count), Comparison { unit, remedy, .. })) => Some(format!(
                 "the index {name:?} has {unit} that its table does not account for ({count} of \
                  them), as after an INSERT OR REPLACE there; {remedy}, and run VACUUM. If they \
-                 belong there, as when its triggers stamp the time or let it choose ids, pass --trust-index {name:?}"
+                 belong there, as when its program adds rows of its own, pass --trust-index {name:?}"
             )),
             Ok((Err(error), _)) => Some(unchecked(&error)),
             Err(why) => Some(unchecked(why)),

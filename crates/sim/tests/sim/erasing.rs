@@ -518,9 +518,13 @@ fn holds_an_erasure_up_until_it_has_forgotten(lose: fn(&Cluster), regain: fn(&Cl
             regain(cluster);
             assert_eq!(silent_nodes(&mut call).await, [""; 0]);
             let oldest = Lsn(8 + sales);
-            for lsn in 6..oldest.0 {
-                let expired = [(); 3].map(|()| Some(Error::Expired { oldest }));
-                assert_eq!(refusals(cluster, lsn).await, expired, "LSN {lsn}");
+            // A sequencer could yet send it what it has missed.
+            for second in 0..25 {
+                for lsn in 6..oldest.0 {
+                    let expired = [(); 3].map(|()| Some(Error::Expired { oldest }));
+                    assert_eq!(refusals(cluster, lsn).await, expired, "LSN {lsn} at {second} s");
+                }
+                sleep(ms(1000)).await;
             }
             read(cluster, &shop(), oldest.0).await.unwrap();
         });
@@ -567,7 +571,8 @@ fn a_node_that_was_wrongly_named_as_gone_gets_no_erased_commit_and_is_listed_aga
 
         cluster.process(1).resume();
         for _ in 0..250 {
-            assert_eq!(read(cluster, &shop(), 2).await, Err(Error::Expired { oldest: Lsn(4) }));
+            let expired = [(); 3].map(|()| Some(Error::Expired { oldest: Lsn(4) }));
+            assert_eq!(refusals(cluster, 2).await, expired);
             sleep(ms(100)).await;
         }
         assert_eq!(StoredMark::list(&store).await.unwrap().len(), 2);

@@ -10,6 +10,8 @@ use anyhow::{Result, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::{Nesting, alters, table_after};
 
+use super::moves::{Moves, deleted_from};
+
 /// Follows the statements of a script as they are read. They are numbered from 1.
 #[derive(Default)]
 pub struct Rebuilds {
@@ -27,6 +29,7 @@ pub struct Rebuilds {
     given: HashSet<String>,
     /// Whether a table has been defined or dropped in this piece, with no row written since.
     has_defined: bool,
+    moves: Moves,
 }
 
 impl Rebuilds {
@@ -49,6 +52,18 @@ impl Rebuilds {
             let in_use = self.copies.iter().filter(|(source, _)| !self.is_set_aside(source));
             tied = in_use.map(|(_, first)| self.last - first).max().unwrap_or(0);
         }
+        if let Some(table) = deleted_from(sql)
+            && !self.is_set_aside(&Some(table.clone()))
+            && let Some(first) = self.moves.note_delete(sql, table)
+        {
+            ensure!(
+                first > self.sent,
+                "no rows are deleted after rows were copied in an earlier request, as that copy \
+                 lacks the writes since; put both between one BEGIN and COMMIT, or if this is \
+                 another matter, run the rest as a script of its own"
+            );
+            tied = self.last - first;
+        }
         let (writes, table) = (writes_rows(sql), table_after("TABLE", sql));
         if is_drop {
             self.dropped.extend(self.copies.remove_entry(&Some(table.clone().unwrap_or_default())));
@@ -59,8 +74,10 @@ impl Rebuilds {
         } else if (writes || may_start_rebuild(sql)) && count("FROM", sql) > 0 {
             self.copies.entry(only_source(sql)).or_insert(self.last);
             self.given.extend(table.filter(|_| !writes));
+            self.moves.note_copy(sql, self.last);
         } else if starts_with(sql, &["ROLLBACK"]) {
             self.copies.extend(self.dropped.drain(..).rev());
+            self.moves.note_rollback();
         }
         self.has_defined = may_start_rebuild(sql) || (self.has_defined && !writes);
         if !self.nesting.is_open() {
@@ -77,12 +94,14 @@ impl Rebuilds {
 
     /// Whether the statements that are not sent yet may be the start of a rebuild.
     pub fn may_go_on(&self) -> bool {
-        self.has_defined || self.copies.values().any(|at| *at > self.sent)
+        self.has_defined
+            || self.copies.values().any(|at| *at > self.sent)
+            || self.moves.has_begun_after(self.sent)
     }
 
     /// Whether a statement that starts so belongs with those that are not sent yet.
     pub fn would_tie(&self, start: &str) -> bool {
-        self.may_go_on() && alters(start)
+        self.may_go_on() && (alters(start) || starts_with(start, &["DELETE"]))
     }
 
     /// The statements so far are sent.
