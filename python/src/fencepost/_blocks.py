@@ -67,7 +67,7 @@ class Block:
     def encloses_caller(self) -> bool:
         """It does not while its generator or task waits, nor in another thread."""
         calls = ((id(frame), frame.f_code) for frame in _stack(inspect.currentframe()))
-        return self.may_repeat or self._call in calls
+        return self.may_repeat or any(call == self._call for call in calls)
 
     def is_left(self) -> bool:
         """Whether its `with` statement is over."""
