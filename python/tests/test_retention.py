@@ -196,7 +196,7 @@ def test_workers_that_wake_inside_a_large_commit_that_has_expired_drop_it_and_go
         for consumer in *troubles, "pages", "rows":
             client.save_cursors(consumer, {"shop": 3})
         node.stop()
-        erase = [binary, "erase", "shop", "--store", cluster.store_url]
+        erase = [binary, "erase", "shop", "--without-vacuum", "--store", cluster.store_url]
         erasing = subprocess.Popen(erase, env=cluster.env, stderr=subprocess.PIPE)
         stack.enter_context(erasing)
         stack.callback(erasing.kill)
