@@ -74,14 +74,16 @@ async function measure(name, server) {
   await db.script(`BEGIN; ${tables} COMMIT;`);
 
   const go = await startTills(name, server.urls);
-  const [startsAt, cpuBefore] = [Date.now() + WARM_UP_MS, server.cpuSeconds()];
+  const startsAt = Date.now() + WARM_UP_MS;
+  const secondsAt = (/** @type {number} */ at) => sleep(at - Date.now()).then(server.seconds);
   const selling = go(startsAt);
-  const [results, stalled, ...missed] = await Promise.all([
+  const [results, before, after, stalled, ...missed] = await Promise.all([
     selling,
+    secondsAt(startsAt),
+    secondsAt(startsAt + options.seconds * 1000),
     options.stall ? stall(office, startsAt) : undefined,
-    ...(workload.polled ?? []).map((table) => poll(db, table, selling)),
+    ...((options.unpolled ? [] : workload.polled) ?? []).map((table) => poll(db, table, selling)),
   ]);
-  const cpuSeconds = (server.cpuSeconds() ?? NaN) - (cpuBefore ?? NaN);
 
   const told = results.flatMap((it) => it.told);
   const wrong = Object.entries(await workload.audit(db, told)).filter(([, count]) => count !== 0);
@@ -91,13 +93,15 @@ async function measure(name, server) {
   /** @type {Record<string, number>} */
   const failed = {};
   for (const code of results.flatMap((it) => it.errors)) failed[code] = (failed[code] ?? 0) + 1;
+  const each = (/** @type {number} */ ms) => Number((ms / timesMs.length).toFixed(2));
+  const spent = Object.entries(after).map(([name, seconds]) => [name, each(1000 * (seconds - (before[name] ?? 0)))]);
   return {
     workload: name,
     per_s: Math.round(timesMs.length / options.seconds),
     p50_ms: quantile(0.5),
     p99_ms: quantile(0.99),
     longest_ms: quantile(1),
-    node_cpu_us: Math.round((cpuSeconds * 1e6) / told.length),
+    each_ms: { all: each(timesMs.reduce((sum, ms) => sum + ms, 0)), ...Object.fromEntries(spent) },
     saved: told.length,
     failed,
     stalled,

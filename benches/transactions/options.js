@@ -7,6 +7,7 @@ const USAGE = `Times interactive transactions from many tills on one shop, and a
   node benches/transactions/main.js [OPTION]... WORKLOAD...
 
 Each workload runs on a new server, and prints one line of JSON. Without any, this lists them.
+Its each_ms has one transaction's mean time, the nodes' CPU for it, its runs of SQL, and its waits.
 
   --binary PATH    The fencepost program, whose three nodes it starts [target/release/fencepost]
   --latency MS-MS  The time of a request to their bucket [20-80]
@@ -19,6 +20,7 @@ Each workload runs on a new server, and prints one line of JSON. Without any, th
   --deferred       Plain BEGIN, and not BEGIN IMMEDIATE
   --unsorted       Baskets are in any order, so locks on their rows can deadlock
   --stall S        One more session writes a row, and then is silent for so long
+  --unpolled       No program polls for new ids, so the nodes' CPU is that of the tills alone
   --seconds S      How long to measure, after 2 s of warming up [10]
   --processes N    Among which the tills are divided [4]`;
 
@@ -40,6 +42,7 @@ export function parseOptions(args) {
       rtt: { type: "string", default: "0" },
       deferred: { type: "boolean", default: false },
       unsorted: { type: "boolean", default: false },
+      unpolled: { type: "boolean", default: false },
       stall: { type: "string", default: "0" },
       seconds: { type: "string", default: "10" },
       processes: { type: "string", default: "4" },

@@ -15,6 +15,6 @@ const proxied = async (/** @type {number} */ port) =>
 const far = options.rtt ? await Promise.all(near.map(proxied)) : near;
 console.log(JSON.stringify({ near, far }));
 
-for await (const _ of createInterface(process.stdin)) console.log(server.cpuSeconds() ?? 0);
+for await (const _ of createInterface(process.stdin)) console.log((await server.seconds()).cpu ?? 0);
 await server.stop();
 process.exit();

@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 /**
  * @typedef {object} Server
  * @property {string[]} urls The shop's. The first one that is used becomes its home.
- * @property {() => number | undefined} cpuSeconds What its nodes have used so far.
+ * @property {() => Promise<Record<string, number>>} seconds Where its nodes' time has gone so far.
  * @property {() => Promise<unknown>} stop
  */
 
@@ -34,7 +34,7 @@ export async function startFencepost({ binary, latency, suffix }) {
   if (nodes.length === 0) throw new Error(`${binary} started no nodes`);
   return {
     urls: nodes.map((node) => `${node.url}/v1/volumes/shop/sql/${suffix}`),
-    cpuSeconds: () => nodes.reduce((sum, node) => sum + cpuSecondsOf(node.pid), 0),
+    seconds: () => secondsOf(nodes),
     stop: () => stop(dev, "SIGTERM"),
   };
 }
@@ -76,7 +76,7 @@ export async function startPostgres(programs, connections) {
   const receiver = spawn(`${programs}/pg_receivewal`, receiving, as);
   return {
     urls: [`postgres://postgres@127.0.0.1:${reserved.port}/postgres`],
-    cpuSeconds: () => undefined,
+    seconds: async () => ({}),
     async stop() {
       await stop(receiver, "SIGKILL");
       await stop(postgres, "SIGQUIT");
@@ -106,6 +106,21 @@ export async function listen(server) {
 /** @param {import("node:child_process").ChildProcess} child @param {NodeJS.Signals} signal */
 async function stop(child, signal) {
   if (child.kill(signal)) await once(child, "exit");
+}
+
+/**
+ * Their CPU, the runs of SQL, and the waits for the turn and for each need of a concurrent transaction.
+ * @param {{url: string, pid: string}[]} nodes
+ */
+async function secondsOf(nodes) {
+  /** @type {Record<string, number>} */
+  const seconds = { cpu: nodes.reduce((sum, node) => sum + cpuSecondsOf(node.pid), 0) };
+  for (const { url } of nodes) {
+    const metrics = await (await fetch(`${url}/metrics`)).text();
+    const sums = metrics.matchAll(/^fencepost_sql_(run|turn|wait)\w*_seconds_sum(?:\{for="(\w+)"\})? (\S+)$/gm);
+    for (const [, name, need = name, sum] of sums) seconds[need] = (seconds[need] ?? 0) + Number(sum);
+  }
+  return seconds;
 }
 
 /** @param {string} pid */

@@ -21,7 +21,9 @@ type Generation = FxHashMap<Item, (u64, Lsn)>;
 
 impl Changes {
     pub fn note(&mut self, claims: &Claims, saved: Lsn) {
-        for (item, claim) in claims.iter().filter(|(_, claim)| claim.write != 0) {
+        for (item, claim) in
+            claims.iter().filter(|(item, claim)| claim.write != 0 && item.is_stored())
+        {
             if self.newer.len() >= GENERATION_ITEMS_MAX {
                 let dropped = std::mem::replace(&mut self.older, std::mem::take(&mut self.newer));
                 self.forgotten = dropped.values().map(|it| it.1).fold(self.forgotten, Lsn::max);
@@ -33,7 +35,7 @@ impl Changes {
 
     /// Whether anything that `claims` read may have changed after `snapshot`.
     pub fn outdate(&self, claims: &Claims, snapshot: Lsn) -> bool {
-        claims.iter().filter(|(item, claim)| claim.read != 0 && *item != Item::Gate).any(
+        claims.iter().filter(|(item, claim)| claim.read != 0 && item.is_stored()).any(
             |(item, claim)| {
                 let mut changes =
                     [&self.newer, &self.older].into_iter().flat_map(|it| it.get(&item));

@@ -1,8 +1,10 @@
 //! What a transaction asks to lock, and the table of who holds what.
 
+use std::ops::BitOr;
+
 use rustc_hash::FxHashMap;
 
-use crate::TransactionNo;
+use crate::{Shape, TransactionNo};
 
 /// The root page of a table or an index.
 pub type Tree = u32;
@@ -16,14 +18,63 @@ const ITEMS_MAX: usize = 2048;
 /// What can be locked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Item {
-    /// Transactions that are likely to deadlock take this first, and so run one at a time.
+    /// A writer takes this first. Those that are likely to deadlock take it alone, and others share it.
     Gate,
+    /// The gate's part for the transactions that begin with one statement. They read it, and their rivals write it.
+    Program(Shape),
+    /// The schema, and what else SQLite keeps for itself.
+    Schema,
+    /// What a transaction has asked, in order to decide what it writes. See [`Question`].
+    Question,
     /// Every row of a tree. Whoever writes a row or a key also claims to write here.
     Tree(Tree),
     /// A row, by its rowid or by the hash of its primary key.
     Row(Tree, u64),
     /// Whether a tree has the unique key with this hash.
     Key(Tree, u64),
+    /// A row's [distance](crate::Take) from the bound of a `CHECK`. Whoever takes of it writes here.
+    /// A read only waits for those, and holds nothing.
+    Margin(Tree, u64),
+}
+
+/// Two programs may ask one thing in different ways, as whether an order is marked as paid, and whether it
+/// has a payment. Their locks then never meet. So they exclude each other if each writes what the other asks.
+///
+/// Both are sets of trees' columns, with one bit for the hash of each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Question {
+    /// What a query has read of that which its transaction then wrote.
+    pub asks: u64,
+    /// All that the transaction wrote.
+    pub writes: u64,
+}
+
+impl Question {
+    /// That of a query which has these `reads`. It asks nothing if its transaction wrote none of them.
+    pub fn of(reads: &Claims, writes: &Claims) -> Self {
+        let bits = |item, columns: u64| {
+            let whole = match item {
+                Item::Row(tree, _) | Item::Key(tree, _) => 2 * tree + 1,
+                Item::Tree(tree) => 2 * tree,
+                _ => 0,
+            };
+            columns.rotate_left(whole.wrapping_mul(0x9e37_79b9) >> 26)
+        };
+        let asked = reads.iter().map(|(item, it)| bits(item, it.read & writes.of(item).write));
+        let written = writes.iter().map(|(item, it)| bits(item, it.write));
+        Self { asks: asked.fold(0, BitOr::bitor), writes: written.fold(0, BitOr::bitor) }
+    }
+}
+
+impl Item {
+    /// Whether it stands for something that the volume stores.
+    pub fn is_stored(self) -> bool {
+        matches!(self, Self::Schema | Self::Tree(_) | Self::Row(..) | Self::Key(..))
+    }
+
+    fn is_of_gate(self) -> bool {
+        matches!(self, Self::Gate | Self::Program(_))
+    }
 }
 
 /// Sets of an item's columns. Two writes do not clash, since each is made again in its replay.
@@ -39,7 +90,11 @@ pub struct Claim {
 
 impl Claim {
     /// Whether two transactions cannot hold these at once.
-    pub fn clashes(self, other: Self) -> bool {
+    fn clashes(self, other: Self, on: Item) -> bool {
+        if on == Item::Question {
+            let answers = |one: Self, two: Self| one.write & two.read != 0;
+            return self.read != other.read && answers(self, other) && answers(other, self);
+        }
         let excludes = |one: Self, two: Self| (one.write | one.exclusive) & two.read != 0;
         excludes(self, other) || excludes(other, self)
     }
@@ -60,10 +115,14 @@ pub struct Claims {
 }
 
 impl Claims {
-    /// The gate alone.
-    pub fn gate() -> Self {
-        let claim = Claim { read: 1, exclusive: 1, write: 0 };
-        Self { items: FxHashMap::from_iter([(Item::Gate, claim)]) }
+    /// Adds what its transaction has asked.
+    pub fn ask(&mut self, Question { asks, writes }: Question) {
+        self.merge(Item::Question, Claim { read: asks, exclusive: 0, write: writes });
+    }
+
+    /// Adds all of these.
+    pub fn extend(&mut self, other: &Self) {
+        other.iter().for_each(|(item, claim)| self.add(item, claim));
     }
 
     /// Adds columns that a client is told of.
@@ -97,9 +156,19 @@ impl Claims {
         *own = own.and(claim);
     }
 
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.items.capacity() * size_of::<(Item, Claim)>()
+    }
+
     /// Whether it claims nothing.
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
+    }
+
+    /// Whether it has this very item, if only with no columns.
+    pub fn has(&self, item: Item) -> bool {
+        self.items.contains_key(&item)
     }
 
     /// What is claimed of this very item.
@@ -116,7 +185,8 @@ impl Claims {
     pub fn clash(&self, other: &Self) -> bool {
         let (few, many) =
             if self.items.len() < other.items.len() { (self, other) } else { (other, self) };
-        few.iter().any(|(item, one)| many.items.get(&item).is_some_and(|two| one.clashes(*two)))
+        few.iter()
+            .any(|(item, one)| many.items.get(&item).is_some_and(|two| one.clashes(*two, item)))
     }
 
     /// Drops those that `held` has already.
@@ -133,7 +203,7 @@ impl Claims {
         for (item, claim) in std::mem::take(&mut self.items) {
             match item {
                 Item::Row(tree, _) | Item::Key(tree, _) => self.merge(Item::Tree(tree), claim),
-                Item::Gate | Item::Tree(_) => self.merge(item, claim),
+                _ => self.merge(item, claim),
             }
         }
     }
@@ -159,12 +229,19 @@ impl Locks {
     ) -> impl Iterator<Item = TransactionNo> {
         wanted.iter().flat_map(move |(item, claim)| {
             let holders = self.by_item.get(&item).into_iter().flatten();
-            holders.filter(move |(it, held)| *it != asker && held.clashes(claim)).map(|it| it.0)
+            holders
+                .filter(move |(it, held)| *it != asker && held.clashes(claim, item))
+                .map(|it| it.0)
         })
     }
 
+    pub fn holders(&self, item: Item) -> impl Iterator<Item = TransactionNo> {
+        self.by_item.get(&item).into_iter().flatten().map(|it| it.0)
+    }
+
     pub fn grant(&mut self, holder: TransactionNo, claims: &Claims) {
-        for (item, claim) in claims.iter() {
+        let is_held = |it: &(Item, Claim)| !matches!(it.0, Item::Margin(..)) || it.1.read == 0;
+        for (item, claim) in claims.iter().filter(is_held) {
             let holders = self.by_item.entry(item).or_default();
             match holders.iter_mut().find(|it| it.0 == holder) {
                 Some((_, held)) => *held = held.and(claim),
@@ -174,10 +251,19 @@ impl Locks {
         }
     }
 
+    /// Whether its part of the gate is just this.
+    pub fn has_gate(&self, holder: TransactionNo, gate: &Claims) -> bool {
+        let held = self.of(holder).into_iter().flat_map(Claims::iter);
+        let mut held = held.filter(|(item, _)| item.is_of_gate()).peekable();
+        held.peek().is_some() && held.all(|(item, claim)| gate.of(item) == claim)
+    }
+
     /// Says whether it had the gate.
     pub fn release_gate(&mut self, holder: TransactionNo) -> bool {
-        let gate = self.by_holder.get_mut(&holder).and_then(|it| it.items.remove(&Item::Gate));
-        gate.inspect(|_| self.remove(holder, Item::Gate)).is_some()
+        let Some(held) = self.by_holder.get_mut(&holder) else { return false };
+        let gate = Vec::from_iter(held.items.extract_if(|item, _| item.is_of_gate()));
+        gate.iter().for_each(|(item, _)| self.remove(holder, *item));
+        !gate.is_empty()
     }
 
     /// Gives what it held.

@@ -1,195 +1,247 @@
 //! Gives out generated ids so that they rise with the order of commits, in every table.
 //!
-//! A transaction may come to a table after one that is behind it in the order. So whoever draws
-//! there first leaves a *block* for each place ahead. The last block has no end. What a block does
-//! not use is a gap, which the table pays for with credit that its committed rows have earned.
-//! Where no block fits, a transaction draws only at the front of the order.
+//! A transaction's ids in a table are its *block*, and SQLite counts up from the block's start. The last
+//! block has no end. So before a transaction opens one, each place ahead must have a block that ends.
+//! That keeps room for what its program's [demand](crate::demand) may yet be. Without such a forecast,
+//! the transaction waits until the one ahead has drawn its ids, or at the latest until that has committed.
+//!
+//! What a block does not use is a gap, which the table pays for with credit that its rows have earned.
 
 use std::collections::BTreeMap;
 
+use fencepost_core::Lsn;
 use rustc_hash::FxHashMap;
 
-use crate::Tree;
+use crate::demand::{Demand, Drawn, IDS_PER_ROW_MAX};
 use crate::order::Place;
-
-/// Ids grow at most this many times as fast as rows, since many programs keep them in 32 bits.
-const IDS_PER_ROW_MAX: i64 = 4;
-/// The size of blocks follows the last two periods of this many commits.
-const PERIOD_COMMITS: i64 = 512;
-/// A table has no blocks until this many commits have shown what transactions need of it.
-const SAMPLES_LEAST: i64 = 16;
+use crate::recent::Recent;
+use crate::{Shape, Tree};
 
 /// Why a transaction gets no id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
     /// It must wait for [`Need::Block`](crate::Need::Block) in this table, and then draw again.
     NoBlock(Tree),
-    /// Its block is used up, or it was evicted, so it cannot commit. The table then has no
+    /// Its block is used up, or it was evicted, so it cannot commit. Its program then gets no
     /// blocks for a while, so that the next try succeeds.
     NoRoom,
+}
+
+/// What a transaction has used of its block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Used {
+    /// How many ids.
+    pub rows: i64,
+    /// The highest, unless there is none.
+    pub last: Option<i64>,
 }
 
 #[derive(Default)]
 pub struct Ids {
     tables: FxHashMap<Tree, Table>,
-    /// The commits with a place in this period, and in the last.
-    commits: [i64; 2],
+    /// That of each place whose commit has not been sent.
+    programs: FxHashMap<Place, Shape>,
+    demands: Recent<Demand>,
 }
 
 #[derive(Default)]
 struct Table {
-    /// The ids below this belong to commits that are sent, which a snapshot may not show yet.
-    floor: i64,
+    /// The id after those of the last commit that has ended, and the LSN from which snapshots show it.
+    floor: Option<(i64, Lsn)>,
     blocks: BTreeMap<Place, Block>,
     /// The ids that may yet become gaps.
     credit: i64,
-    /// For this period, and for the last.
-    usage: [Usage; 2],
-}
-
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    commits: i64,
-    rows: i64,
-    /// The most that one transaction wanted.
-    rows_max: i64,
+    /// How many rows each has come with that must wait. Those behind it then need not wait for it in turn.
+    wanted: BTreeMap<Place, i64>,
 }
 
 #[derive(Clone, Copy)]
 struct Block {
+    start: i64,
     next: i64,
     /// It holds only while another block follows.
     end: i64,
-    rows: i64,
+    /// `None` until its transaction has come to the table.
+    drawn: Option<Drawn>,
+    /// Whether a statement is still counting up.
+    is_drawing: bool,
     /// The credit that it has taken.
     paid: i64,
+    /// Its commit, once that is sent.
+    sent: Option<Lsn>,
 }
 
 impl Block {
-    fn at(next: i64) -> Self {
-        Self { next, end: next, rows: 0, paid: 0 }
+    fn at(start: i64) -> Self {
+        Self { start, next: start, end: start, drawn: None, is_drawing: false, paid: 0, sent: None }
     }
 
-    /// The same with an end, which leaves room for `size` rows in all.
-    fn closed(self, size: i64) -> Self {
-        let end = self.end.max(self.next.saturating_add((size - self.rows).max(0)));
-        Self { end, paid: self.paid.max(self.rows + (end - self.next)), ..self }
+    fn rows(&self) -> i64 {
+        self.drawn.map_or(0, |it| it.rows)
+    }
+
+    /// The same with an end, which leaves room for `more`.
+    fn closed(self, more: i64) -> Self {
+        let end = self.end.max(self.next.saturating_add(more));
+        Self { end, paid: self.paid.max(self.rows() + (end - self.next)), ..self }
     }
 }
 
 impl Table {
-    /// `None` if blocks that fit every recent transaction would leave too many gaps.
-    fn block_size(&self, all_commits: i64) -> Option<i64> {
-        let [now, before] = self.usage;
-        let (commits, rows) = (now.commits + before.commits, now.rows + before.rows);
-        let rows_max = now.rows_max.max(before.rows_max);
-        let affordable = (IDS_PER_ROW_MAX - 1) * rows / all_commits.max(1);
-        // A table that always gets as many rows needs no slack, and then has no gaps.
-        let wanted = if rows == commits * rows_max { rows_max } else { 2 * rows_max };
-        (commits >= SAMPLES_LEAST && rows_max <= affordable).then_some(wanted.min(affordable))
-    }
-
-    /// Closes the last block, leaves one for each later place `ahead`, and opens one for `place`.
-    /// It gives those blocks and their cost, unless the table cannot afford them.
-    fn plan_blocks(
-        &self,
-        place: Place,
-        ahead: impl Iterator<Item = Place>,
-        least: i64,
-        all_commits: i64,
-    ) -> Option<(Vec<(Place, Block)>, i64)> {
-        let last = self.blocks.keys().next_back().copied();
-        let (mut next, mut cost, mut blocks) = (least.max(self.floor), 0, Vec::new());
-        for earlier in last.into_iter().chain(ahead.filter(|it| Some(*it) > last)) {
-            let open = self.blocks.get(&earlier).copied().unwrap_or(Block::at(next));
-            let closed = open.closed(self.block_size(all_commits)?);
-            (next, cost) = (next.max(closed.end), cost + closed.paid - open.paid);
-            blocks.push((earlier, closed));
-        }
-        blocks.push((place, Block::at(next)));
-        if cost > self.credit { None } else { Some((blocks, cost)) }
-    }
-
     fn is_last(&self, place: Place) -> bool {
         self.blocks.last_key_value().is_none_or(|(last, _)| *last <= place)
     }
 }
 
 impl Ids {
-    /// The next id for `place`, which is `least` or more.
+    pub fn join(&mut self, place: Place, program: Shape) {
+        self.programs.insert(place, program);
+    }
+
+    /// Closes the last block, leaves one for each later place `ahead`, and opens one for `place`, all from
+    /// `least` on. It gives those blocks and their cost, unless `place` must wait.
+    fn plan(
+        &self,
+        tree: Tree,
+        place: Place,
+        ahead: impl Iterator<Item = Place>,
+        least: i64,
+    ) -> Option<(Vec<(Place, Block)>, i64)> {
+        let table = self.tables.get(&tree)?;
+        let demand = |place| self.demands.get(*self.programs.get(&place)?);
+        let usual = demand(place).map_or(1, |it| it.most(tree));
+        let last = table.blocks.keys().next_back().copied();
+        let (mut next, mut cost, mut blocks) = (least, 0, Vec::new());
+        for earlier in last.into_iter().chain(ahead.filter(|it| Some(*it) > last)) {
+            let open = table.blocks.get(&earlier).copied().unwrap_or(Block::at(next));
+            if !self.programs.contains_key(&earlier) {
+                next = next.max(open.next);
+                continue;
+            }
+            let wanted = table.wanted.get(&earlier).copied();
+            let drawn = open.drawn.or(wanted.map(|rows| Drawn { rows, first_rows: Some(rows) }));
+            let more =
+                demand(earlier).filter(|_| !open.is_drawing)?.forecast(tree, drawn, usual)?;
+            let closed = open.closed(more + wanted.unwrap_or(0));
+            (next, cost) = (next.max(closed.end), cost + closed.paid - open.paid);
+            blocks.push((earlier, closed));
+        }
+        blocks.push((place, Block::at(next)));
+        if cost > table.credit { None } else { Some((blocks, cost)) }
+    }
+
+    /// The start of the block of `place`. `least` is SQLite's own choice, on `snapshot`.
     pub fn draw(
         &mut self,
         tree: Tree,
         place: Place,
         ahead: impl Iterator<Item = Place>,
-        least: i64,
+        (least, snapshot): (i64, Lsn),
     ) -> Result<i64, Refusal> {
-        let table = self
-            .tables
-            .entry(tree)
-            .or_insert_with(|| Table { floor: i64::MIN, ..Table::default() });
+        let table = self.tables.entry(tree).or_default();
+        let (mut blocks, mut cost) = (Vec::new(), 0);
         if !table.blocks.contains_key(&place) {
             if !table.is_last(place) {
                 return Err(Refusal::NoRoom);
             }
-            let plan = table.plan_blocks(place, ahead, least, self.commits.iter().sum());
-            let (blocks, cost) = plan.ok_or(Refusal::NoBlock(tree))?;
-            table.blocks.extend(blocks);
-            table.credit -= cost;
+            // Its snapshot knows better: rows may be gone, or this is another table with the same root.
+            table.floor =
+                table.floor.map(|it| if it.1 <= snapshot { (it.0.min(least), it.1) } else { it });
+            let least = table.floor.map_or(least, |(floor, _)| floor.max(least));
+            (blocks, cost) = self.plan(tree, place, ahead, least).ok_or(Refusal::NoBlock(tree))?;
         }
-        let is_last = table.is_last(place);
+        let table = self.tables.entry(tree).or_default();
+        table.blocks.extend(blocks);
+        table.credit -= cost;
+        table.wanted.remove(&place);
         let block = table.blocks.get_mut(&place).expect("it has just been opened");
-        let id = block.next.max(least);
-        if !is_last && id >= block.end {
-            // It may want many more, which only its next try can show.
-            let usage = &mut table.usage[0];
-            usage.rows_max = usage.rows_max.max(IDS_PER_ROW_MAX * (block.rows + 1));
+        block.is_drawing = self.programs.contains_key(&place);
+        Ok(block.start)
+    }
+
+    /// A statement has ended. One that runs again may have used fewer so far, which only counts if `is_all`.
+    pub fn note_used(
+        &mut self,
+        tree: Tree,
+        place: Place,
+        used: Used,
+        is_all: bool,
+    ) -> Result<(), Refusal> {
+        let Some(table) = self.tables.get_mut(&tree) else { return Ok(()) };
+        let (is_last, Some(block)) = (table.is_last(place), table.blocks.get_mut(&place)) else {
+            return Ok(());
+        };
+        let next = used.last.map_or(block.start, |last| last.saturating_add(1).max(block.start));
+        let (was_drawing, drawn) = (block.is_drawing, block.drawn.get_or_insert_default());
+        drawn.first_rows.get_or_insert(used.rows);
+        drawn.rows = if is_all { used.rows } else { drawn.rows.max(used.rows) };
+        block.next = if is_all { next } else { block.next.max(next) };
+        block.is_drawing = false;
+        if was_drawing && !is_last && next > block.end {
+            self.demands.entry(self.programs[&place]).note_outgrown(tree, used.rows);
             return Err(Refusal::NoRoom);
         }
-        (block.next, block.rows) = (id.saturating_add(1), block.rows + 1);
-        Ok(id)
+        Ok(())
+    }
+
+    pub fn note_wanted(&mut self, tree: Tree, place: Place, rows: i64) {
+        self.tables.entry(tree).or_default().wanted.insert(place, rows);
     }
 
     /// Whether a draw would no longer be refused with [`Refusal::NoBlock`].
     pub fn has_block(&self, tree: Tree, place: Place, ahead: impl Iterator<Item = Place>) -> bool {
-        self.tables.get(&tree).is_some_and(|table| {
-            let is_settled = table.blocks.range(place..).next().is_some();
-            is_settled || table.plan_blocks(place, ahead, 0, self.commits.iter().sum()).is_some()
-        })
+        self.tables.get(&tree).is_some_and(|it| it.blocks.range(place..).next().is_some())
+            || self.plan(tree, place, ahead, 0).is_some()
     }
 
-    /// Ends the blocks of a place, whose commit `is_sent` or never will be.
-    pub fn close(&mut self, place: Place, is_sent: bool) {
-        for table in self.tables.values_mut() {
-            let Some(block) = table.blocks.remove(&place) else { continue };
-            let rows = if is_sent { block.rows } else { 0 };
-            // What the last block has not used goes to the next, and is no gap.
-            let refund = if table.is_last(place) { block.paid - rows } else { 0 };
-            table.credit += IDS_PER_ROW_MAX * rows + refund;
-            if rows > 0 {
-                table.floor = table.floor.max(block.next);
-                let usage = &mut table.usage[0];
-                (usage.commits, usage.rows) = (usage.commits + 1, usage.rows + rows);
-                usage.rows_max = usage.rows_max.max(rows);
+    /// Whether a row that gets this id by name could come to lie above ids that are given out.
+    pub fn is_in_the_way(&self, tree: Tree, id: i64) -> bool {
+        let first = self.tables.get(&tree).and_then(|table| table.blocks.values().next());
+        first.is_some_and(|block| block.start <= id)
+    }
+
+    /// Its blocks stay until it leaves, as no snapshot shows them yet. A commit that was lost is sent again.
+    pub fn note_sent(&mut self, place: Place, commit: Lsn) {
+        let mut all = Vec::new();
+        for (tree, table) in &mut self.tables {
+            let (is_last, Some(block)) = (table.is_last(place), table.blocks.get_mut(&place))
+            else {
+                continue;
+            };
+            if block.sent.replace(commit).is_none() {
+                // What the last block has not used goes to the next, and is no gap.
+                let refund = if is_last { block.paid - block.rows() } else { 0 };
+                table.credit += IDS_PER_ROW_MAX * block.rows() + refund;
+                all.extend(block.drawn.map(|drawn| (*tree, drawn)));
             }
         }
-        self.commits[0] += i64::from(is_sent);
-        if self.commits[0] == PERIOD_COMMITS {
-            self.commits = [0, PERIOD_COMMITS];
-            self.tables.retain(|_, table| {
-                table.usage = [Usage::default(), table.usage[0]];
-                table.usage[1].rows_max > 0 || !table.blocks.is_empty()
-            });
+        if let Some(program) = self.programs.remove(&place) {
+            self.demands.entry(program).note_commit(all.into_iter());
         }
     }
 
-    /// No transaction is left, so every later snapshot shows all ids. SQLite's own choice then holds.
+    pub fn leave(&mut self, place: Place) {
+        self.programs.remove(&place);
+        for table in self.tables.values_mut() {
+            table.wanted.remove(&place);
+            let Some(block) = table.blocks.remove(&place) else { continue };
+            if let Some(commit) = block.sent.filter(|_| block.next > block.start) {
+                let (floor, saved) = table.floor.unwrap_or((block.next, commit));
+                table.floor = Some((floor.max(block.next), saved.max(commit)));
+            } else if block.sent.is_none() && table.is_last(place) {
+                table.credit += block.paid;
+            }
+        }
+    }
+
+    /// No transaction is left, so every later snapshot shows all ids.
     pub fn rest(&mut self) {
-        self.tables.values_mut().for_each(|table| table.floor = i64::MIN);
-        self.tables.retain(|_, table| table.usage.iter().any(|it| it.rows_max > 0));
+        self.tables.values_mut().for_each(|table| table.floor = None);
+        self.tables.retain(|_, table| table.credit != 0);
     }
 
     pub fn entries(&self) -> usize {
-        self.tables.values().map(|table| table.blocks.len()).sum()
+        self.programs.len()
+            + self.tables.values().map(|it| it.blocks.len() + it.wanted.len()).sum::<usize>()
     }
 }

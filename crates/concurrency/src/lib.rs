@@ -10,6 +10,7 @@
 //! | [`Claims`] | Nobody commits a change to what an open transaction was told. |
 //! | the order | A transaction that draws an id or the time takes a *place*. Commits go by place. |
 //! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
+//! | margins | Blind changes of one row pass each other only while all of them fit its `CHECK`. |
 //! | [`Scheduler`] | All waits are in one wait-for graph. It breaks deadlocks, and evicts silent clients. |
 //! | [`Habits`] | What a statement has led to decides whether its locks are shared, and who takes the gate. |
 //!
@@ -17,15 +18,23 @@
 
 mod changes;
 mod claims;
+mod demand;
+mod exposure;
 mod habits;
 mod ids;
+mod margins;
 mod order;
+mod recent;
+mod rivals;
 mod scheduler;
 
-pub use claims::{Claim, Claims, Item, MEMBERS, Tree};
-pub use habits::{Exposure, Habits, Shape};
-pub use ids::Refusal;
+pub use claims::{Claim, Claims, Item, MEMBERS, Question, Tree};
+pub use exposure::Exposure;
+pub use habits::Habits;
+pub use ids::{Refusal, Used};
+pub use margins::Take;
 pub use order::Tip;
+pub use recent::Shape;
 pub use scheduler::{Kind, Need, SILENCE_MAX, Scheduler, Standing, Verdict};
 
 /// One transaction of a [`Scheduler`]. A later one has a larger number.

@@ -25,7 +25,7 @@ pub struct Tip {
 }
 
 /// A lower one commits first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place(u64);
 
 #[derive(Default)]

@@ -4,6 +4,8 @@
 //! asked for clashing locks earlier, or for those ahead of it in the order. Only a new wait can close
 //! a cycle, so that is when deadlocks are broken.
 
+mod deadlocks;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -12,9 +14,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changes::Changes;
 use crate::claims::Locks;
+use crate::exposure::{self, LockOrder, Position};
 use crate::ids::Ids;
+use crate::margins::Margins;
 use crate::order::{Order, Place};
-use crate::{Claims, Exposure, Item, Refusal, Tip, TransactionNo, Tree};
+use crate::rivals::Rivals;
+use crate::{Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
 
 /// A transaction that keeps another waiting is evicted once its client has been silent for this long.
 pub const SILENCE_MAX: Duration = Duration::from_millis(500);
@@ -39,6 +44,18 @@ pub enum Need {
     Front,
     /// It can draw an id in this table. At the latest it can at the front.
     Block(Tree),
+}
+
+impl Need {
+    /// One word for an operator.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Locks(wanted) if wanted.of(Item::Gate).read != 0 => "gate",
+            Self::Locks(_) => "locks",
+            Self::Front => "order",
+            Self::Block(_) => "ids",
+        }
+    }
 }
 
 /// How a wait ends.
@@ -76,12 +93,22 @@ pub struct Scheduler {
     changes: Changes,
     order: Order,
     ids: Ids,
+    margins: Margins,
+    lock_order: LockOrder,
+    rivals: Rivals,
 }
 
 struct Transaction {
     kind: Kind,
+    /// Its first statement, if it has come to the gate.
+    first: Option<Shape>,
     place: Option<Place>,
+    /// Whether anything that it drew in that place has left the node.
+    is_place_told: bool,
     has_lost_place: bool,
+    is_sent: bool,
+    /// The last of its locks, in the order in which they are best taken.
+    last_lock: Option<Position>,
     need: Option<Need>,
     /// Whether it may pass those who asked earlier, as one of them waits for it.
     passes_queue: bool,
@@ -95,7 +122,11 @@ impl Scheduler {
         self.last += 1;
         let transaction = Transaction {
             kind,
+            first: None,
             place: None,
+            is_place_told: false,
+            is_sent: false,
+            last_lock: None,
             has_lost_place: false,
             need: None,
             passes_queue: false,
@@ -106,18 +137,32 @@ impl Scheduler {
         TransactionNo(self.last)
     }
 
+    /// What a writer asks for before its `first` statement. It gives up any other part of the gate.
+    pub fn gate(&mut self, asker: TransactionNo, first: Shape, is_alone: bool) -> Need {
+        let mut gate = Claims::default();
+        gate.read(Item::Gate, 1, is_alone);
+        gate.read(Item::Program(first), 1, false);
+        self.rivals.of(first, self.last).for_each(|rival| gate.write(Item::Program(rival), 1));
+        self.get(asker).first = Some(first);
+        if !self.locks.has_gate(asker, &gate) && self.locks.release_gate(asker) {
+            self.grant_all();
+        }
+        Need::Locks(gate)
+    }
+
     /// Says whether the need is met at once. If not, [`poll`](Self::poll) will give its verdict.
+    ///
+    /// One that must wait for locks gives up a place of which nobody has been told, as holding that could
+    /// deadlock. So it must then draw afresh whatever it has drawn since its last answer.
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
-        let held = self.locks.of(asker);
-        let holds_rows = held.is_some_and(|it| it.iter().any(|(item, _)| item != Item::Gate));
-        let is_holding = holds_rows || self.transactions[&asker].place.is_some();
-        let (is_for_locks, mut is_exclusive) = (matches!(need, Need::Locks(_)), false);
         match &mut need {
             Need::Locks(wanted) => {
+                let held = self.locks.of(asker);
                 held.inspect(|held| wanted.drop_covered(held))
                     .inspect(|held| wanted.fit_beside(held));
-                let is_key = |item| matches!(item, Item::Key(..));
-                is_exclusive = wanted.iter().any(|(item, it)| it.exclusive != 0 && !is_key(item));
+                if wanted.is_empty() {
+                    return true;
+                }
                 self.queue.push(asker);
             }
             Need::Block(_) => self.block_queue.push(asker),
@@ -126,26 +171,87 @@ impl Scheduler {
         let own = self.get(asker);
         assert!(own.need.replace(need).is_none(), "a transaction waits for one thing at a time");
         own.passes_queue = false;
+        let is_held_up =
+            self.wanted_by(asker).is_some_and(|it| self.locks.blockers(asker, it).next().is_some());
+        let leaves_place =
+            is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker);
+        let if_waiting = self.expose(asker);
         let is_granted = self.try_grant(asker) || {
             self.break_deadlocks(asker);
             let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
-            granted.and_then(|at| self.verdicts.remove(at)).is_some()
+            granted.filter(|_| !leaves_place).and_then(|at| self.verdicts.remove(at)).is_some()
         };
-        let exposure = match is_granted {
-            false if is_holding && is_for_locks => Exposure::Waited,
-            true if is_holding && is_exclusive => Exposure::Locked,
-            _ => Exposure::None,
-        };
-        let own = self.get(asker);
-        own.exposure = own.exposure.max(exposure);
+        if is_held_up || !is_granted {
+            let own = self.get(asker);
+            own.exposure = own.exposure.max(if_waiting);
+        }
+        if leaves_place {
+            self.grant_all();
+        }
         is_granted
     }
 
-    /// It has found that it does not need the gate, for which it may have waited.
-    pub fn leave_gate(&mut self, transaction: TransactionNo) {
-        if self.locks.release_gate(transaction) {
-            self.grant_all();
+    /// Notes whether it asks for locks out of their order, and gives what a wait for them would be.
+    fn expose(&mut self, asker: TransactionNo) -> Exposure {
+        let has_company = self.transactions.len() > 1;
+        let own = self.transactions.get_mut(&asker).expect("it has not ended");
+        let Some(Need::Locks(wanted)) = &own.need else { return Exposure::None };
+        let Some((first, last)) = self.lock_order.span(wanted) else { return Exposure::None };
+        let held = own.place.map(|_| exposure::LAST).or(own.last_lock);
+        own.last_lock = own.last_lock.max(Some(last));
+        if held < Some(first) {
+            return Exposure::None;
         }
+        if wanted.iter().any(|(item, it)| it.exclusive != 0 && !matches!(item, Item::Key(..))) {
+            let exposure = if has_company { Exposure::Locked } else { Exposure::Untried };
+            own.exposure = own.exposure.max(exposure);
+        }
+        Exposure::Waited
+    }
+
+    /// A statement's locks have become shared. So those who wait for their first locks ask again.
+    pub fn reconsider(&mut self) {
+        let is_first = |it: &mut TransactionNo| {
+            let mut held = self.locks.of(*it).into_iter().flat_map(Claims::iter);
+            self.transactions[it].first.is_some() && !held.any(|(item, _)| item.is_stored())
+        };
+        for waiter in Vec::from_iter(self.queue.extract_if(.., is_first)) {
+            let own = self.get(waiter);
+            (own.need, own.last_lock) = (None, None);
+            self.verdicts.push_back((waiter, Verdict::Granted));
+        }
+        self.grant_all();
+    }
+
+    /// Notes its takes of rows' margins, unless one might not hold after those that it cannot see. Then it
+    /// must wait for what this gives, and run again on a later state. Without a `snapshot` it is on the tip.
+    pub fn take(
+        &mut self,
+        taker: TransactionNo,
+        takes: &[(Item, Take)],
+        snapshot: Option<Lsn>,
+    ) -> Result<(), Need> {
+        let (mut short, mut taken) = (Claims::default(), Claims::default());
+        for (margin, Take { left, .. }) in takes.iter().copied() {
+            let is_unseen =
+                |it: &_| *it != taker && (snapshot.is_some() || !self.transactions[it].is_sent);
+            let open = self
+                .locks
+                .holders(margin)
+                .filter(is_unseen)
+                .map(|it| self.margins.taken_by(it, margin));
+            let saved = snapshot.map(|it| self.margins.taken_since(it, margin));
+            if open.chain(saved).sum::<f64>() > left.max(0.0) {
+                short.read(margin, 1, false);
+            }
+            taken.write(margin, 1);
+        }
+        if !short.is_empty() {
+            return Err(Need::Locks(short));
+        }
+        self.locks.grant(taker, &taken);
+        takes.iter().for_each(|(margin, take)| self.margins.note(taker, *margin, take.amount));
+        Ok(())
     }
 
     /// The next wait that has ended. Any call that takes `&mut self` may end some.
@@ -159,17 +265,69 @@ impl Scheduler {
         self.changes.outdate(claims, snapshot)
     }
 
-    /// The next id in a table. It is no less than `least`, which SQLite would choose.
-    pub fn draw_id(&mut self, of: TransactionNo, table: Tree, least: i64) -> Result<i64, Refusal> {
-        let place = self.take_place(of).ok_or(Refusal::NoRoom)?;
-        self.ids.draw(table, place, self.order.ahead(place).map(|it| it.0), least)
+    /// Must come before a statement's first new id in a table, and gives the least that it may be. `least` is
+    /// SQLite's own choice on `snapshot`. Transactions of one `program` are expected to draw alike.
+    pub fn draw_ids(
+        &mut self,
+        of: TransactionNo,
+        program: Shape,
+        table: Tree,
+        (least, snapshot): (i64, Lsn),
+    ) -> Result<i64, Refusal> {
+        let place = self.take_place(of, program).ok_or(Refusal::NoRoom)?;
+        self.ids.draw(table, place, self.order.ahead(place).map(|it| it.0), (least, snapshot))
+    }
+
+    /// Must come after that statement. It `is_all` if the transaction has run to its end.
+    pub fn note_ids(
+        &mut self,
+        of: TransactionNo,
+        table: Tree,
+        used: Used,
+        is_all: bool,
+    ) -> Result<(), Refusal> {
+        let Some(place) = self.get(of).place else { return Ok(()) };
+        let outcome = self.ids.note_used(table, place, used, is_all);
+        if !self.block_queue.is_empty() {
+            self.grant_all();
+        }
+        outcome
+    }
+
+    /// Comes in its place if the statement was refused, with the number of its rows.
+    pub fn want_ids(&mut self, of: TransactionNo, table: Tree, rows: i64) {
+        self.get(of).place.inspect(|place| self.ids.note_wanted(table, *place, rows));
+    }
+
+    /// Whether a row that is given this id by name must count as drawn, as it could fail those who have drawn.
+    pub fn is_in_the_way(&self, table: Tree, id: i64) -> bool {
+        self.ids.is_in_the_way(table, id)
     }
 
     /// The time for a row that is written now, and committed later with the same. `snapshot` is
     /// any LSN that is saved.
-    pub fn draw_time(&mut self, of: TransactionNo, clock: i64, snapshot: Lsn) -> i64 {
-        let place = self.take_place(of);
+    pub fn draw_time(
+        &mut self,
+        of: TransactionNo,
+        program: Shape,
+        clock: i64,
+        snapshot: Lsn,
+    ) -> i64 {
+        let place = self.take_place(of, program);
         self.order.time(place, clock, snapshot)
+    }
+
+    /// It is too large to replay, and is about to go on in a turn. So it takes a place, for which all those
+    /// behind it wait before they draw.
+    pub fn outgrow(&mut self, transaction: TransactionNo) {
+        // No transaction of this program has ever committed.
+        let program = !transaction.0;
+        self.take_place(transaction, program).inspect(|place| self.ids.join(*place, program));
+    }
+
+    /// Whether it has one.
+    pub fn has_place(&self, transaction: TransactionNo) -> bool {
+        self.transactions[&transaction].place.is_some()
     }
 
     /// The time for a row that is committed at once, by a writer without a place.
@@ -202,9 +360,11 @@ impl Scheduler {
     /// Its commit is on its way, and has `made` this tip.
     pub fn note_sent(&mut self, transaction: TransactionNo, made: Tip) {
         self.order.note_made(made.state);
-        if let Some(place) = self.get(transaction).place {
+        let own = self.get(transaction);
+        (own.is_sent, own.is_place_told) = (true, true);
+        if let Some(place) = own.place {
             self.order.note_sent(place, made);
-            self.ids.close(place, true);
+            self.ids.note_sent(place, made.state.lsn);
         }
         self.locks.release_gate(transaction);
         self.grant_all();
@@ -212,6 +372,7 @@ impl Scheduler {
 
     /// The commit that it sent will never be saved, and it is to be replayed in its old place.
     pub fn note_lost(&mut self, transaction: TransactionNo) {
+        self.get(transaction).is_sent = false;
         if let Some(place) = self.get(transaction).place {
             self.order.note_lost(place);
         }
@@ -219,7 +380,9 @@ impl Scheduler {
 
     /// Its client has been answered at this time, or with `None` has sent its next request.
     pub fn set_silent(&mut self, transaction: TransactionNo, since: Option<Duration>) {
-        self.get(transaction).silent_since = since;
+        let own = self.get(transaction);
+        own.silent_since = since;
+        own.is_place_told |= since.is_some() && own.place.is_some();
     }
 
     /// Takes the locks and the place of each silent transaction that keeps another waiting, and says
@@ -242,10 +405,11 @@ impl Scheduler {
     pub fn end(&mut self, transaction: TransactionNo, saved: Option<Lsn>) {
         let held = self.release(transaction);
         saved.inspect(|saved| self.changes.note(&held, *saved));
+        self.margins.end(transaction, saved);
         self.transactions.remove(&transaction);
         self.verdicts.retain(|it| it.0 != transaction);
         if self.transactions.is_empty() {
-            self.changes = Changes::default();
+            (self.changes, self.margins) = Default::default();
             self.ids.rest();
             self.order.rest();
         }
@@ -284,16 +448,29 @@ impl Scheduler {
             + self.changes.entries()
             + self.order.entries()
             + self.ids.entries()
+            + self.margins.entries()
     }
 
     fn get(&mut self, transaction: TransactionNo) -> &mut Transaction {
         self.transactions.get_mut(&transaction).expect("it has not ended")
     }
 
-    fn take_place(&mut self, transaction: TransactionNo) -> Option<Place> {
+    fn take_place(&mut self, transaction: TransactionNo, program: Shape) -> Option<Place> {
         let own = self.transactions.get_mut(&transaction).expect("it has not ended");
-        (!own.has_lost_place)
-            .then(|| *own.place.get_or_insert_with(|| self.order.join(transaction)))
+        if own.place.is_none() && !own.has_lost_place {
+            let place = self.order.join(transaction);
+            self.ids.join(place, program);
+            own.place = Some(place);
+        }
+        own.place
+    }
+
+    /// Says whether it had one.
+    fn leave_place(&mut self, transaction: TransactionNo) -> bool {
+        let Some(place) = self.get(transaction).place.take() else { return false };
+        self.order.leave(place);
+        self.ids.leave(place);
+        true
     }
 
     fn wanted_by(&self, transaction: TransactionNo) -> Option<&Claims> {
@@ -350,59 +527,11 @@ impl Scheduler {
 
     /// Takes its wait, its place and its locks, and gives the locks.
     fn release(&mut self, transaction: TransactionNo) -> Claims {
+        let had_place = self.leave_place(transaction);
         let own = self.get(transaction);
-        own.need = None;
-        if let Some(place) = own.place.take() {
-            own.has_lost_place = true;
-            self.order.leave(place);
-            self.ids.close(place, false);
-        }
+        (own.need, own.has_lost_place) = (None, own.has_lost_place || had_place);
         self.queue.retain(|it| *it != transaction);
         self.block_queue.retain(|it| *it != transaction);
         self.locks.release(transaction)
-    }
-
-    fn break_deadlocks(&mut self, asker: TransactionNo) {
-        // Waits in the order alone make no cycle.
-        while !self.queue.is_empty()
-            && let Some(cycle) = self.cycle_through(asker)
-        {
-            let mut edges = cycle.iter().copied().zip(cycle.iter().copied().cycle().skip(1));
-            let only_queues = |(waiter, next): &(TransactionNo, TransactionNo)| {
-                self.wanted_by(*waiter)
-                    .is_some_and(|it| !self.locks.blockers(*waiter, it).any(|it| it == *next))
-            };
-            if let Some((waiter, _)) = edges.find(only_queues) {
-                self.get(waiter).passes_queue = true;
-            } else {
-                let victim = self.victim_of(&cycle);
-                self.release(victim);
-                self.verdicts.push_back((victim, Verdict::Deadlock));
-            }
-            self.grant_all();
-        }
-    }
-
-    /// One that only stands in the order between two others is no part of their deadlock.
-    fn victim_of(&self, cycle: &[TransactionNo]) -> TransactionNo {
-        let edges = cycle.iter().zip(cycle.iter().cycle().skip(1));
-        let of_locks = edges.filter(|(waiter, _)| self.wanted_by(**waiter).is_some());
-        let cost = |it: &TransactionNo| (self.transactions[it].kind, std::cmp::Reverse(*it));
-        let involved = of_locks.flat_map(|(waiter, holder)| [*waiter, *holder]);
-        involved.min_by_key(cost).expect("a cycle has a wait for a lock")
-    }
-
-    /// Each waits for the next, and the last for the first.
-    fn cycle_through(&self, start: TransactionNo) -> Option<Vec<TransactionNo>> {
-        let (mut path, mut seen) = (vec![(start, self.blockers(start))], FxHashSet::default());
-        while let Some((_, untried)) = path.last_mut() {
-            match untried.pop() {
-                None => _ = path.pop(),
-                Some(next) if next == start => return Some(path.iter().map(|it| it.0).collect()),
-                Some(next) if seen.insert(next) => path.push((next, self.blockers(next))),
-                Some(_) => {}
-            }
-        }
-        None
     }
 }

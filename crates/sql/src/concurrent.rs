@@ -17,12 +17,15 @@
 //! sales. Use it where all of a shop's writers do. See `journal/concurrent-transactions.md`.
 
 mod footprint;
+mod observing;
 mod pins;
+mod rowids;
 mod shared;
+mod touches;
 
 use std::sync::Arc;
 
-use fencepost_concurrency::{Claims, Kind, Need, Refusal, Standing, Tip, TransactionNo, Verdict};
+use fencepost_concurrency::{Kind, Need, Standing, Tip, TransactionNo, Verdict};
 use fencepost_core::{Head, Lsn};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -32,15 +35,16 @@ use tokio::time::Instant;
 use crate::meters::METERS;
 use crate::session::{Ending, Session};
 use crate::source::Turn;
-use crate::sqlite::Statement;
-use crate::sqlite::observer::{Access, Observer};
+use crate::sqlite::memory::Charge;
 use crate::streams::Stream;
 use crate::transcript::Transcript;
 use crate::volumes::Volume;
 use crate::words::leave_open;
 use crate::{Failure, Request, Terms};
 use footprint::Footprint;
+pub use footprint::Outcome;
 use pins::Pins;
+use rowids::Rowids;
 pub use shared::Concurrency;
 
 /// A commit is replayed after this many lost tips at most. One that was recalled is refused each
@@ -76,8 +80,14 @@ struct State {
     durable: Lsn,
     pins: Pins,
     footprint: Footprint,
-    /// Why the running statement got no id of its own.
-    refusal: Option<Refusal>,
+    rowids: Rowids,
+    /// Counts those as the node's memory.
+    charge: Charge,
+    charged: usize,
+    /// Whether it has come to a statement that writes.
+    has_written: bool,
+    /// The snapshot of its last answer.
+    answered_on: Option<Head>,
     wait: Option<oneshot::Receiver<Verdict>>,
     /// When it began, moved on by the time of its waits.
     began: Instant,
@@ -120,7 +130,11 @@ impl Concurrent {
             durable: Lsn::EMPTY,
             pins: Pins::default(),
             footprint: Footprint::default(),
-            refusal: None,
+            rowids: Rowids::default(),
+            charge: Charge::default(),
+            charged: 0,
+            has_written: false,
+            answered_on: None,
             wait: None,
             began: Instant::now(),
             is_sent: false,
@@ -173,7 +187,10 @@ impl Concurrent {
                 OptionFuture::from(wait.map(|it| self.volume.concurrency.verdict(it))).await;
             let state = &mut *self.state.lock();
             state.began += since.elapsed();
-            if verdict == Some(Verdict::Deadlock) && !self.start_afresh(state) {
+            if verdict == Some(Verdict::Deadlock)
+                && !self.start_afresh(state)
+                && !state.goes_on_reading()
+            {
                 return Err(rival("deadlock", "it and another each waited for the other"));
             }
             if state.stage != Stage::InTurn || self.ask_to_commit(state).is_ok() {
@@ -190,7 +207,9 @@ impl Concurrent {
             state.losses = state.losses.saturating_add(1);
             // Unless its commit was sent, its replay has given other results.
             let was_sent = std::mem::take(&mut state.is_sent);
-            return self.is_batch() || (was_sent && state.losses <= LOSSES_MAX);
+            return self.is_batch()
+                || (was_sent && state.losses <= LOSSES_MAX)
+                || state.goes_on_reading();
         }
         if failure.is_for_want_of_turn() {
             state.stage = Stage::InTurn;
@@ -207,47 +226,15 @@ impl Concurrent {
     ) -> Result<Option<Transcript>, Failure> {
         let state = &mut *self.state.lock();
         self.check_order(state, turn)?;
-        state.refusal = None;
-        state.footprint.start_run();
+        state.footprint.start_run(!has_open);
         if has_open {
             return Ok(None);
         }
         state.pins.rewind();
+        state
+            .rowids
+            .rewind(self.volume.concurrency.with(|it| it.scheduler.has_place(state.number)));
         Ok(state.earlier.clone())
-    }
-
-    /// Must come before each statement runs.
-    pub fn start_statement(&self, statement: &Statement, session: &Session) -> Result<(), Failure> {
-        let state = &mut *self.state.lock();
-        state.durable = session.durable;
-        let tells = state.stage == Stage::OnSnapshot && !session.is_replaying;
-        let is_writing = session.connection.is_writing() || statement.writes();
-        let opens_with = state.footprint.start_statement(statement, tells, is_writing);
-        let Some(first) = opens_with.filter(|_| is_writing) else { return Ok(()) };
-        if self.volume.concurrency.with(|it| it.habits.takes_gate(first)) {
-            return self.ask(state, Need::Locks(Claims::gate()));
-        }
-        self.volume.concurrency.with(|it| it.scheduler.leave_gate(state.number));
-        Ok(())
-    }
-
-    /// Must come after each statement has run, also if it failed.
-    pub fn end_statement(&self) -> Result<(), Failure> {
-        let state = &mut *self.state.lock();
-        let is_exclusive = |shape, is_writing| {
-            self.volume.concurrency.with(|it| it.habits.is_exclusive(shape, is_writing))
-        };
-        state.footprint.end_statement(is_exclusive);
-        match state.refusal.take() {
-            None => Ok(()),
-            Some(Refusal::NoBlock(table)) => {
-                self.ask(state, Need::Block(table)).and(Err(Failure::blocked()))
-            }
-            Some(Refusal::NoRoom) if self.start_afresh(state) => Err(Failure::blocked()),
-            Some(Refusal::NoRoom) => {
-                Err(rival("no_ids", "it added more rows than the ids that were kept for it"))
-            }
-        }
     }
 
     /// Must come after a request's last statement, and before its results or its commit leave.
@@ -260,9 +247,11 @@ impl Concurrent {
                 let source = session.connection.disk().source.as_ref();
                 self.check_order(state, source.and_then(|it| it.turn.as_ref()))?;
                 self.ask(state, Need::Locks(state.footprint.writes().clone()))?;
+                self.take_margins(state, None)?;
             }
             Stage::OnSnapshot if session.transcript.is_none() || state.pins.is_full() => {
                 if is_writing {
+                    self.volume.concurrency.with(|it| it.scheduler.outgrow(state.number));
                     return Err(Failure::for_want_of_turn());
                 }
                 // It has ended, or goes on as an ordinary reader.
@@ -272,6 +261,7 @@ impl Concurrent {
                 let snapshot = session.connection.disk().shown();
                 self.lock_reads(state, is_writing, snapshot.lsn)?;
                 state.snapshot = session.connection.is_locked().then_some(snapshot);
+                state.answered_on = state.snapshot;
             }
         }
         Ok(())
@@ -282,8 +272,15 @@ impl Concurrent {
         let (Ending::Commit(turn, _) | Ending::Confirm(turn)) = ending else { return };
         let state = &mut *self.state.lock();
         state.is_sent = true;
+        state.pins.note_told();
         self.volume.concurrency.with(|it| {
-            state.footprint.teach(&mut it.habits);
+            if state.footprint.teach(&mut it.habits) {
+                it.scheduler.reconsider();
+            }
+            for (table, used) in state.rowids.used() {
+                // It has its ids, whatever becomes of those behind it.
+                _ = it.scheduler.note_ids(state.number, table, used, true);
+            }
             it.scheduler.note_sent(state.number, Tip { tenure: turn.tenure(), state: made });
         });
     }
@@ -293,6 +290,7 @@ impl Concurrent {
         let state = &mut *self.state.lock();
         (state.saved, state.earlier) = (saved, None);
         state.footprint.note_answer();
+        state.pins.note_told();
         self.volume.concurrency.note_silent(state.number, state.began);
     }
 
@@ -303,6 +301,7 @@ impl Concurrent {
         }
         // Whoever it waits for will probably have changed what it reads.
         state.snapshot = None;
+        state.pins.forget_untold();
         Err(Failure::blocked())
     }
 
@@ -325,22 +324,6 @@ impl Concurrent {
         }
     }
 
-    fn lock_reads(
-        &self,
-        state: &mut State,
-        is_writing: bool,
-        snapshot: Lsn,
-    ) -> Result<(), Failure> {
-        let Some(reads) = state.footprint.reads_to_lock(is_writing) else { return Ok(()) };
-        self.ask(state, Need::Locks(reads.clone()))?;
-        if self.volume.concurrency.with(|it| it.scheduler.is_outdated(&reads, snapshot)) {
-            state.snapshot = None;
-            return Err(Failure::blocked());
-        }
-        state.footprint.note_locked();
-        Ok(())
-    }
-
     /// Has it begin again behind all others, if its client has been told nothing. Says whether so.
     fn start_afresh(&self, state: &mut State) -> bool {
         if state.earlier.as_ref().is_some_and(|it| it.steps.len() > 1) {
@@ -350,46 +333,21 @@ impl Concurrent {
             it.scheduler.end(state.number, None);
             it.scheduler.begin(self.kind)
         });
-        (state.pins, state.footprint, state.snapshot) = Default::default();
+        (state.pins, state.rowids, state.footprint, state.snapshot) = Default::default();
         true
     }
 }
 
-/// A serial transaction gets no pins. If it gives way and runs again, others may have committed later
-/// times and higher ids meanwhile.
-impl Observer for Concurrent {
-    fn now(&self, clock: i64) -> i64 {
-        let State { number, stage, pins, footprint, durable, .. } = &mut *self.state.lock();
-        let shared = &self.volume.concurrency;
-        match stage {
-            Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
-            _ if footprint.is_statement_writing() => {
-                pins.time(|| shared.with(|it| it.scheduler.draw_time(*number, clock, *durable)))
-            }
-            _ => pins.time(|| clock),
+impl State {
+    /// One that has only read must not fail for the locks that it took in case it would write. So it goes
+    /// back to its snapshot, and takes no more. Says whether so.
+    fn goes_on_reading(&mut self) -> bool {
+        let may = !self.has_written && self.stage == Stage::OnSnapshot;
+        let goes_on = may && self.answered_on.is_some() && self.footprint.become_reader();
+        if goes_on {
+            self.snapshot = self.answered_on;
         }
-    }
-
-    fn random(&self, bytes: &mut [u8]) {
-        let state = &mut *self.state.lock();
-        if state.stage != Stage::Serial {
-            state.pins.random(bytes);
-        }
-    }
-
-    fn new_rowid(&self, table: u32, least: i64) -> i64 {
-        let State { number, stage, pins, refusal, .. } = &mut *self.state.lock();
-        if *stage == Stage::Serial || refusal.is_some() {
-            return least;
-        }
-        let draw =
-            || self.volume.concurrency.with(|it| it.scheduler.draw_id(*number, table, least));
-        // SQLite cannot wait here, so the statement runs to its end and is then dropped.
-        pins.rowid(table, least, draw).inspect_err(|why| *refusal = Some(*why)).unwrap_or(least)
-    }
-
-    fn access(&self, access: Access) {
-        self.state.lock().footprint.note(access);
+        goes_on
     }
 }
 

@@ -15,10 +15,12 @@ use crate::{Baton, Failure, Request};
 pub(crate) static METERS: LazyLock<Meters> = LazyLock::new(Meters::new);
 
 type Counters = Family<[(&'static str, &'static str); 1], Counter>;
+type Histograms = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
 
 pub(crate) struct Meters {
     requests: Family<[(&'static str, Cow<'static, str>); 2], Counter>,
     turn_waits: Histogram,
+    waits: Histograms,
     runs: Histogram,
     reruns: Counters,
     replays: Counters,
@@ -39,11 +41,21 @@ pub(crate) struct Open(());
 impl Meters {
     fn new() -> Self {
         // From 0.1 ms to 6.6 s.
-        let times = || Histogram::new(exponential_buckets(0.0001, 2.0, 17));
+        let times: fn() -> _ = || Histogram::new(exponential_buckets(0.0001, 2.0, 17));
         let (requests, reruns, replays, rivals, gave_way, expired, open) = Default::default();
-        let (turn_waits, runs) = (times(), times());
-        let this =
-            Self { requests, turn_waits, runs, reruns, replays, rivals, gave_way, expired, open };
+        let (turn_waits, waits, runs) = (times(), Family::new_with_constructor(times), times());
+        let this = Self {
+            requests,
+            turn_waits,
+            waits,
+            runs,
+            reruns,
+            replays,
+            rivals,
+            gave_way,
+            expired,
+            open,
+        };
         // They are exported from 0, so that a rate sees the first.
         for kind in ["read", "write", "held"] {
             _ = this.requests.get_or_create(&[("kind", kind.into()), ("outcome", "ok".into())]);
@@ -73,6 +85,10 @@ impl Meters {
 
     pub fn got_turn(&self, asked_at: Instant) {
         self.turn_waits.observe(asked_at.elapsed().as_secs_f64());
+    }
+
+    pub fn waited(&self, need: &'static str, since: Instant) {
+        self.waits.get_or_create(&[("for", need)]).observe(since.elapsed().as_secs_f64());
     }
 
     pub fn ran(&self, began: Instant) {
@@ -110,11 +126,22 @@ pub fn count_unread(failure: &Failure) {
 
 /// Adds the metrics of SQL to those of one scrape.
 pub fn register(registry: &mut Registry) {
-    let Meters { requests, turn_waits, runs, reruns, replays, rivals, gave_way, expired, open } =
-        &*METERS;
+    let Meters {
+        requests,
+        turn_waits,
+        waits,
+        runs,
+        reruns,
+        replays,
+        rivals,
+        gave_way,
+        expired,
+        open,
+    } = &*METERS;
     let sql = registry.sub_registry_with_prefix("sql");
     sql.register("requests", "Requests that this node has run or refused", requests.clone());
     sql.register("turn_wait_seconds", "Time until a writer had its turn", turn_waits.clone());
+    sql.register("wait_seconds", "Waits of concurrent transactions for each other", waits.clone());
     sql.register("run_seconds", "Time of each run of a request's SQL", runs.clone());
     sql.register("reruns", "Requests that started again", reruns.clone());
     sql.register("replays", "Open transactions that met a later state", replays.clone());

@@ -12,7 +12,7 @@ use fencepost_dbfile::words::tokens;
 use fencepost_outcome::stream::{Event, Verb};
 use tokio::time::Instant;
 
-use crate::concurrent::Concurrent;
+use crate::concurrent::{Concurrent, Outcome};
 use crate::costs;
 use crate::failure::{Failure, Stop};
 use crate::hrana::{self, BatchCond, StreamRequest, StreamResponse, StreamResult, Value};
@@ -366,9 +366,13 @@ impl Pipeline<'_> {
         let result = self.step_to_end(statement, wants_rows);
         let (time, volume) = (began.elapsed(), &self.session.connection.disk().remote.volume);
         costs::note(volume, || costs::without_values(&statement.sql()), time);
-        if !matches!(result, Err(Stop::Request(_))) {
-            self.concurrent.map_or(Ok(()), Concurrent::end_statement)?;
-        }
+        let outcome = match &result {
+            Err(Stop::Request(_)) => None,
+            Err(Stop::Statement(_)) => Some(Outcome::Failed),
+            Ok(it) if it.rows.is_empty() && it.affected_row_count == 0 => Some(Outcome::Empty),
+            Ok(_) => Some(Outcome::Rows),
+        };
+        self.concurrent.zip(outcome).map_or(Ok(()), |(it, outcome)| it.end_statement(outcome))?;
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
     }
 

@@ -3,23 +3,55 @@
 ** sql/src/sqlite/observer.rs is the other side, and says what each call means.
 */
 
+/* A tree, and whether a statement reaches it itself, through a trigger, or by a write to a virtual table. */
+typedef struct Site { u32 iTree; u32 eVia; } Site;
+#define VIA_TRIGGER 1
+#define VIA_MODULE 2
+
 struct Observer {
   i64 (*xNow)(Observer*, i64 iClock);
   void (*xRandom)(Observer*, void *aByte, i64 nByte);
-  i64 (*xNewRowid)(Observer*, u32 iTree, i64 iLeast);
-  void (*xRead)(Observer*, u32 iTree, u64 iRow, u32 iColumn, int bSteers);
-  void (*xProbe)(Observer*, u32 iTree, u64 iKey, int bFound);
-  void (*xScan)(Observer*, u32 iTree);
-  void (*xUpdate)(Observer*, u32 iTree, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew);
-  void (*xAddOrRemove)(Observer*, u32 iTree, const u64 *piKey);
-  void (*xClear)(Observer*, u32 iTree);
+  i64 (*xNewRowid)(Observer*, u32 iTree, i64 iLeast, int isAutoincrement);
+  void (*xRead)(Observer*, Site, u64 iRow, u32 iColumn, int bSteers);
+  void (*xProbe)(Observer*, Site, u64 iKey, int bFound);
+  void (*xScan)(Observer*, Site);
+  void (*xUpdate)(Observer*, Site, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew);
+  void (*xCheck)(Observer*, Site, u64 iRow, u64 mColumns, double rBefore, double rAfter);
+  void (*xNewRow)(Observer*, Site, i64 iRowid);
+  void (*xAddOrRemove)(Observer*, Site, const u64 *piKey);
+  void (*xClear)(Observer*, Site);
 };
 
-/* In P5 of an OP_Column whose value decides which rows a statement visits, or whether a trigger runs. */
+/* A search by more fields of an index than this, but not by a whole unique key, counts as one by this many. */
+#define PREFIX_FIELDS_MAX 2
+
+/* In P5 of an OP_Column whose value decides which rows a statement visits. */
 #define OPFLAG_STEERS 0x100
 
 void fencepost_observe(sqlite3 *db, Observer *pObserver){
   db->pObserver = pObserver;
+}
+
+static int canRaise(const VdbeOp *aOp, int nOp){
+  for(const VdbeOp *pOp=aOp; pOp<aOp+nOp; pOp++){
+    if( pOp->opcode==OP_Halt && (pOp->p1==SQLITE_CONSTRAINT_TRIGGER || pOp->p2==OE_Ignore) ) return 1;
+  }
+  return 0;
+}
+
+/* Whether one of the statement's triggers has a RAISE. */
+int fencepost_can_raise(sqlite3_stmt *pStatement){
+  SubProgram *p = ((Vdbe*)pStatement)->pProgram;
+  while( p && !canRaise(p->aOp, p->nOp) ) p = p->pNext;
+  return p!=0;
+}
+
+static void observeCursor(Vdbe *v, VdbeCursor *pC){
+  pC->eVia = v->db->nModuleWrite ? VIA_MODULE : v->pFrame ? VIA_TRIGGER : 0;
+}
+
+static Site siteOf(VdbeCursor *pC){
+  return (Site){ pC->pgnoRoot, pC->eVia };
 }
 
 /* Marks the columns that have been coded from this address on. */
@@ -40,14 +72,20 @@ static int isObserved(sqlite3 *db, VdbeCursor *pC){
   return pC && pC->eCurType==CURTYPE_BTREE && !pC->isEphemeral && isUsersTree(db, pC->iDb, pC->pgnoRoot);
 }
 
-/* The cursor's index if that is unique. An index that is being created is not in the schema yet. */
-static Index *uniqueIndex(sqlite3 *db, VdbeCursor *pC){
+/* An index that is being created is not in the schema yet. */
+static Index *indexOf(sqlite3 *db, VdbeCursor *pC){
   HashElem *p = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
   for(; p && !pC->pObserved && !pC->isTable; p=sqliteHashNext(p)){
     Index *pIndex = sqliteHashData(p);
     if( pIndex->tnum==pC->pgnoRoot ) pC->pObserved = pIndex;
   }
-  return pC->pObserved && IsUniqueIndex(pC->pObserved) ? pC->pObserved : 0;
+  return pC->pObserved;
+}
+
+/* How many of the first `nField` fields count in a search of the index. */
+static int keyFields(Index *pIndex, int nField){
+  nField = MIN(nField, pIndex->nKeyCol);
+  return IsUniqueIndex(pIndex) && nField==pIndex->nKeyCol ? nField : MIN(nField, PREFIX_FIELDS_MAX);
 }
 
 /* Whether the index holds the rows of a table WITHOUT ROWID. */
@@ -92,15 +130,28 @@ typedef struct Entry {
   int hasKey;
 } Entry;
 
-static int openEntry(VdbeCursor *pC, Index *pUnique, const Mem *pRecord, Entry *pEntry){
+static int openEntry(VdbeCursor *pC, Index *pIndex, const Mem *pRecord, Entry *pEntry){
   memset(pEntry, 0, sizeof(*pEntry));
-  if( !pUnique || pRecord->n==0 ) return SQLITE_OK;
+  if( !pIndex || pRecord->n==0 ) return SQLITE_OK;
   pEntry->pFields = sqlite3VdbeAllocUnpackedRecord(pC->pKeyInfo);
   if( !pEntry->pFields ) return SQLITE_NOMEM_BKPT;
   sqlite3VdbeRecordUnpack(pRecord->n, pRecord->z, pEntry->pFields);
-  pEntry->hasKey = pEntry->pFields->nField>=pUnique->nKeyCol
-                && hashKey(pEntry->pFields->aMem, pUnique->nKeyCol, &pEntry->iKey);
+  pEntry->hasKey = IsUniqueIndex(pIndex) && pEntry->pFields->nField>=pIndex->nKeyCol
+                && hashKey(pEntry->pFields->aMem, pIndex->nKeyCol, &pEntry->iKey);
   return SQLITE_OK;
+}
+
+/* Tells of each key by which a search would find the entry. */
+static void addOrRemoveEntry(sqlite3 *db, VdbeCursor *pC, Entry *pEntry){
+  int nKey = 0;
+  for(int n=1; pEntry->pFields && n<=pEntry->pFields->nField; n++){
+    u64 iKey;
+    if( keyFields(pC->pObserved, n)==n && hashKey(pEntry->pFields->aMem, n, &iKey) ){
+      db->pObserver->xAddOrRemove(db->pObserver, siteOf(pC), &iKey);
+      nKey++;
+    }
+  }
+  if( nKey==0 ) db->pObserver->xAddOrRemove(db->pObserver, siteOf(pC), 0);
 }
 
 /* A copy of the record under a valid cursor, padded as SQLite's decoders need it. The caller releases it. */
@@ -114,22 +165,30 @@ static int readRecord(sqlite3 *db, VdbeCursor *pC, Mem *pRecord){
   return sqlite3BtreePayload(pC->uc.pCursor, 0, nByte, pRecord->z);
 }
 
-/* The rowid under a valid cursor, or the hash of the unique key there. */
-static int readKey(sqlite3 *db, VdbeCursor *pC, u64 *piKey, int *pHasKey){
-  Index *pUnique = uniqueIndex(db, pC);
-  Entry entry = {0};
-  Mem record;
-  int rc;
-  *pHasKey = pC->isTable;
-  if( pC->isTable ) *piKey = sqlite3BtreeIntegerKey(pC->uc.pCursor);
-  if( !pUnique ) return SQLITE_OK;
-  rc = readRecord(db, pC, &record);
-  if( rc==SQLITE_OK ) rc = openEntry(pC, pUnique, &record, &entry);
-  *piKey = entry.iKey;
-  *pHasKey = entry.hasKey;
-  sqlite3DbFree(db, entry.pFields);
-  sqlite3VdbeMemRelease(&record);
-  return rc;
+/* The entry under a valid cursor of an index, and the record into which that points. */
+static int readEntry(sqlite3 *db, VdbeCursor *pC, Mem *pRecord, Entry *pEntry){
+  int rc = readRecord(db, pC, pRecord);
+  memset(pEntry, 0, sizeof(*pEntry));
+  return rc ? rc : openEntry(pC, indexOf(db, pC), pRecord, pEntry);
+}
+
+static void closeEntry(sqlite3 *db, Mem *pRecord, Entry *pEntry){
+  sqlite3DbFree(db, pEntry->pFields);
+  sqlite3VdbeMemRelease(pRecord);
+}
+
+#include "checks.h"
+
+static void observeUpdate(sqlite3 *db, VdbeCursor *pC, u64 iRow, Mem *pOld, Mem *pNew){
+  Table *pTable = pC->isTable ? 0 : pC->pObserved->pTable;
+  for(HashElem *p=sqliteHashFirst(&db->aDb[0].pSchema->tblHash); p && !pTable; p=sqliteHashNext(p)){
+    Table *pOne = sqliteHashData(p);
+    if( pOne->tnum==pC->pgnoRoot ) pTable = pOne;
+  }
+  db->pObserver->xUpdate(db->pObserver, siteOf(pC), iRow, pOld->z, pOld->n, pNew->z, pNew->n);
+  for(int i=0; pTable && pTable->pCheck && i<pTable->pCheck->nExpr; i++){
+    observeCheck(&(Update){ db, pTable, siteOf(pC), iRow, { pOld, pNew } }, pTable->pCheck->a[i].pExpr);
+  }
 }
 
 static i64 observeNow(sqlite3 *db, i64 iClock){
@@ -141,8 +200,9 @@ static void observeRandom(sqlite3 *db, void *aByte, i64 nByte){
 }
 
 /* No rowid from iLeast on is taken, and SQLite's cursor stands at the end of the table for any of them. */
-static i64 observeNewRowid(sqlite3 *db, VdbeCursor *pC, i64 iLeast){
-  i64 iChosen = isObserved(db, pC) ? db->pObserver->xNewRowid(db->pObserver, pC->pgnoRoot, iLeast) : iLeast;
+static i64 observeNewRowid(sqlite3 *db, VdbeCursor *pC, i64 iLeast, int isAutoincrement){
+  if( !isObserved(db, pC) ) return iLeast;
+  i64 iChosen = db->pObserver->xNewRowid(db->pObserver, pC->pgnoRoot, iLeast, isAutoincrement);
   return MAX(iChosen, iLeast);
 }
 
@@ -151,34 +211,58 @@ static int observeColumn(sqlite3 *db, VdbeCursor *pC, VdbeOp *pOp){
   u64 iRow = 0;
   int hasRow = 1, rc = SQLITE_OK;
   if( !isObserved(db, pC) || pC->nullRow ) return SQLITE_OK;
-  if( !pC->isTable && !holdsRows(uniqueIndex(db, pC)) ) return SQLITE_OK;
+  if( !pC->isTable && !holdsRows(indexOf(db, pC)) ) return SQLITE_OK;
   if( pC->deferredMoveto ){
     iRow = pC->movetoTarget;
   }else{
     rc = sqlite3VdbeCursorRestore(pC);
     if( rc || pC->nullRow || !sqlite3BtreeCursorIsValidNN(pC->uc.pCursor) ) return rc;
-    rc = readKey(db, pC, &iRow, &hasRow);
+    if( pC->isTable ){
+      iRow = sqlite3BtreeIntegerKey(pC->uc.pCursor);
+    }else{
+      Mem record;
+      Entry entry;
+      rc = readEntry(db, pC, &record, &entry);
+      iRow = entry.iKey;
+      hasRow = entry.hasKey;
+      closeEntry(db, &record, &entry);
+    }
   }
   if( rc==SQLITE_OK && hasRow ){
-    db->pObserver->xRead(db->pObserver, pC->pgnoRoot, iRow, pOp->p2, (pOp->p5 & OPFLAG_STEERS)!=0);
+    db->pObserver->xRead(db->pObserver, siteOf(pC), iRow, pOp->p2, (pOp->p5 & OPFLAG_STEERS)!=0);
   }
   return rc;
 }
 
 static void observeScan(sqlite3 *db, VdbeCursor *pC){
-  if( isObserved(db, pC) ) db->pObserver->xScan(db->pObserver, pC->pgnoRoot);
+  if( isObserved(db, pC) ) db->pObserver->xScan(db->pObserver, siteOf(pC));
+}
+
+/* A virtual table may answer from memory, so a search of it counts as a pass over its own tables. */
+static void observeModule(sqlite3 *db, VdbeCursor *pC, sqlite3_vtab *pVtab){
+  Hash *pTables = &db->aDb[0].pSchema->tblHash;
+  for(HashElem *p=sqliteHashFirst(pTables); p; p=sqliteHashNext(p)){
+    Table *pVirtual = sqliteHashData(p);
+    VTable *pOpen = IsVirtual(pVirtual) ? sqlite3GetVTable(db, pVirtual) : 0;
+    for(HashElem *q=sqliteHashFirst(pTables); q && pOpen && pOpen->pVtab==pVtab; q=sqliteHashNext(q)){
+      Table *pOwn = sqliteHashData(q);
+      if( sqlite3IsShadowTableOf(db, pVirtual, pOwn->zName) ){
+        db->pObserver->xScan(db->pObserver, (Site){ pOwn->tnum, pC->eVia });
+      }
+    }
+  }
 }
 
 /* A search for entries that start with these fields. With none it is a search for a range. */
 static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, int bFound){
-  Index *pUnique;
+  Index *pIndex;
   u64 iKey;
   if( !isObserved(db, pC) ) return;
-  pUnique = uniqueIndex(db, pC);
-  if( !pUnique || nField<pUnique->nKeyCol ){
+  pIndex = indexOf(db, pC);
+  if( !pIndex || nField==0 ){
     observeScan(db, pC);
-  }else if( hashKey(aField, pUnique->nKeyCol, &iKey) ){
-    db->pObserver->xProbe(db->pObserver, pC->pgnoRoot, iKey, bFound);
+  }else if( hashKey(aField, keyFields(pIndex, nField), &iKey) ){
+    db->pObserver->xProbe(db->pObserver, siteOf(pC), iKey, bFound);
   }else if( sqlite3BtreeCursorHasHint(pC->uc.pCursor, BTREE_SEEK_EQ) ){
     /* A query for IS NULL can have any number of rows. A constraint's search for NULL has none. */
     observeScan(db, pC);
@@ -186,7 +270,7 @@ static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, in
 }
 
 static void observeRowidSeek(sqlite3 *db, VdbeCursor *pC, i64 iRowid, int bFound){
-  if( isObserved(db, pC) ) db->pObserver->xProbe(db->pObserver, pC->pgnoRoot, iRowid, bFound);
+  if( isObserved(db, pC) ) db->pObserver->xProbe(db->pObserver, siteOf(pC), iRowid, bFound);
 }
 
 /* An UPDATE overwrites the row under its cursor, unless it has deleted that first. */
@@ -199,54 +283,61 @@ static int observeInsert(sqlite3 *db, VdbeCursor *pC, i64 iRowid, Mem *pNew, int
   /* A deletion can leave the cursor on an inner page, which has keys but no rows. */
   if( !(flags & OPFLAG_ISUPDATE) || !sqlite3BtreeCursorIsValidNN(pAt) || !pAt->pPage->leaf
    || sqlite3BtreeIntegerKey(pAt)!=iRowid ){
-    db->pObserver->xAddOrRemove(db->pObserver, pC->pgnoRoot, &iKey);
+    db->pObserver->xNewRow(db->pObserver, siteOf(pC), iRowid);
+    db->pObserver->xAddOrRemove(db->pObserver, siteOf(pC), &iKey);
     return SQLITE_OK;
   }
   rc = readRecord(db, pC, &old);
-  if( rc==SQLITE_OK ) db->pObserver->xUpdate(db->pObserver, pC->pgnoRoot, iKey, old.z, old.n, pNew->z, pNew->n);
+  if( rc==SQLITE_OK ) observeUpdate(db, pC, iKey, &old, pNew);
   sqlite3VdbeMemRelease(&old);
   return rc;
 }
 
 /* In a table WITHOUT ROWID, that is also how an UPDATE overwrites the row under its cursor. */
 static int observeIndexInsert(sqlite3 *db, VdbeCursor *pC, Mem *pNew, int flags){
-  Index *pUnique;
+  Index *pIndex;
   Entry entry;
   Mem old;
   int isUpdate = 0, rc;
   if( !isObserved(db, pC) ) return SQLITE_OK;
   /* A cell that is copied whole from another table is not in the register. */
-  pUnique = flags & OPFLAG_PREFORMAT ? 0 : uniqueIndex(db, pC);
-  rc = openEntry(pC, pUnique, pNew, &entry);
+  pIndex = flags & OPFLAG_PREFORMAT ? 0 : indexOf(db, pC);
+  rc = openEntry(pC, pIndex, pNew, &entry);
   sqlite3VdbeMemInit(&old, db, MEM_Null);
-  if( rc==SQLITE_OK && entry.hasKey && holdsRows(pUnique) && sqlite3BtreeCursorIsValidNN(pC->uc.pCursor) ){
+  if( rc==SQLITE_OK && entry.hasKey && holdsRows(pIndex) && sqlite3BtreeCursorIsValidNN(pC->uc.pCursor) ){
     rc = readRecord(db, pC, &old);
-    entry.pFields->nField = pUnique->nKeyCol;
+    entry.pFields->nField = pIndex->nKeyCol;
     entry.pFields->errCode = 0;
     isUpdate = rc==SQLITE_OK && old.n>0 && sqlite3VdbeRecordCompare(old.n, old.z, entry.pFields)==0;
   }
   if( isUpdate ){
-    db->pObserver->xUpdate(db->pObserver, pC->pgnoRoot, entry.iKey, old.z, old.n, pNew->z, pNew->n);
+    observeUpdate(db, pC, entry.iKey, &old, pNew);
   }else if( rc==SQLITE_OK ){
-    db->pObserver->xAddOrRemove(db->pObserver, pC->pgnoRoot, entry.hasKey ? &entry.iKey : 0);
+    addOrRemoveEntry(db, pC, &entry);
   }
-  sqlite3DbFree(db, entry.pFields);
-  sqlite3VdbeMemRelease(&old);
+  closeEntry(db, &old, &entry);
   return rc;
 }
 
 static int observeDelete(sqlite3 *db, VdbeCursor *pC){
-  u64 iKey = 0;
-  int hasKey = 0, rc;
+  Entry entry;
+  Mem record;
+  int rc;
   if( !isObserved(db, pC) ) return SQLITE_OK;
   /* The deletion would do this next. */
   rc = restoreCursorPosition(pC->uc.pCursor);
   if( rc || !sqlite3BtreeCursorIsValidNN(pC->uc.pCursor) ) return rc;
-  rc = readKey(db, pC, &iKey, &hasKey);
-  if( rc==SQLITE_OK ) db->pObserver->xAddOrRemove(db->pObserver, pC->pgnoRoot, hasKey ? &iKey : 0);
+  if( pC->isTable ){
+    u64 iKey = sqlite3BtreeIntegerKey(pC->uc.pCursor);
+    db->pObserver->xAddOrRemove(db->pObserver, siteOf(pC), &iKey);
+    return SQLITE_OK;
+  }
+  rc = readEntry(db, pC, &record, &entry);
+  if( rc==SQLITE_OK ) addOrRemoveEntry(db, pC, &entry);
+  closeEntry(db, &record, &entry);
   return rc;
 }
 
 static void observeClear(sqlite3 *db, int iDb, Pgno iRoot){
-  if( isUsersTree(db, iDb, iRoot) ) db->pObserver->xClear(db->pObserver, iRoot);
+  if( isUsersTree(db, iDb, iRoot) ) db->pObserver->xClear(db->pObserver, (Site){ iRoot, 0 });
 }

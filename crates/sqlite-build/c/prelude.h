@@ -8,6 +8,7 @@ struct Index;
 struct Parse;
 struct sqlite3;
 struct sqlite3_value;
+struct sqlite3_vtab;
 struct Vdbe;
 struct VdbeCursor;
 struct VdbeOp;
@@ -16,7 +17,8 @@ typedef struct Observer Observer;
 static void markSteering(struct Vdbe*, int);
 static long long observeNow(struct sqlite3*, long long);
 static void observeRandom(struct sqlite3*, void*, long long);
-static long long observeNewRowid(struct sqlite3*, struct VdbeCursor*, long long);
+static long long observeNewRowid(struct sqlite3*, struct VdbeCursor*, long long, int);
+static void observeCursor(struct Vdbe*, struct VdbeCursor*);
 static int observeColumn(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*);
 static void observeScan(struct sqlite3*, struct VdbeCursor*);
 static void observeSeek(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int, int);
@@ -24,6 +26,7 @@ static void observeRowidSeek(struct sqlite3*, struct VdbeCursor*, long long, int
 static int observeInsert(struct sqlite3*, struct VdbeCursor*, long long, struct sqlite3_value*, int);
 static int observeIndexInsert(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int);
 static int observeDelete(struct sqlite3*, struct VdbeCursor*);
+static void observeModule(struct sqlite3*, struct VdbeCursor*, struct sqlite3_vtab*);
 static void observeClear(struct sqlite3*, int, unsigned);
 
 static int restsOnMathematics(struct Index*);

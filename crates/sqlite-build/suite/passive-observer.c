@@ -5,14 +5,16 @@
 
 static i64 keepTime(Observer *p, i64 iClock){ return iClock; }
 static void keepRandom(Observer *p, void *aByte, i64 nByte){}
-static i64 keepRowid(Observer *p, u32 iTree, i64 iLeast){ return iLeast; }
-static void ignoreRead(Observer *p, u32 iTree, u64 iRow, u32 iColumn, int bSteers){}
-static void ignoreProbe(Observer *p, u32 iTree, u64 iKey, int bFound){}
-static void ignoreTree(Observer *p, u32 iTree){}
-static void ignoreKey(Observer *p, u32 iTree, const u64 *piKey){}
+static i64 keepRowid(Observer *p, u32 iTree, i64 iLeast, int isAutoincrement){ return iLeast; }
+static void ignoreRead(Observer *p, Site site, u64 iRow, u32 iColumn, int bSteers){}
+static void ignoreProbe(Observer *p, Site site, u64 iKey, int bFound){}
+static void ignoreTree(Observer *p, Site site){}
+static void ignoreCheck(Observer *p, Site site, u64 iRow, u64 mColumns, double rBefore, double rAfter){}
+static void ignoreRow(Observer *p, Site site, i64 iRowid){}
+static void ignoreKey(Observer *p, Site site, const u64 *piKey){}
 
 /* A node makes slices of both records, so all of their bytes must be there. */
-static void readRecords(Observer *p, u32 iTree, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew){
+static void readRecords(Observer *p, Site site, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew){
   volatile u8 last;
   assert( aOld && aNew && nOld>=0 && nNew>=0 );
   if( nOld ) last = ((const u8*)aOld)[nOld-1];
@@ -27,6 +29,8 @@ static Observer passiveObserver = {
   .xProbe = ignoreProbe,
   .xScan = ignoreTree,
   .xUpdate = readRecords,
+  .xCheck = ignoreCheck,
+  .xNewRow = ignoreRow,
   .xAddOrRemove = ignoreKey,
   .xClear = ignoreTree,
 };

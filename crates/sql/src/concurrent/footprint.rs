@@ -2,16 +2,18 @@
 
 use std::hash::BuildHasher;
 
-use fencepost_concurrency::{Claims, Habits, Item, MEMBERS, Shape};
+use fencepost_concurrency::{Claims, Habits, Item, MEMBERS, Question, Shape, Take};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::costs::without_values;
+use super::touches::{DEFINITIONS, Touches, take_of};
 use crate::sqlite::Statement;
 use crate::sqlite::observer::{Access, What};
-use crate::words::only_frames;
+use crate::words::changes_rows;
 
-/// A transaction teaches the volume's [`Habits`] about this many of its statements at most.
+/// A transaction tells this many shapes of its statements apart. Later ones teach nothing.
 const LESSONS_MAX: usize = 32;
+/// It keeps the margins of this many rows. Beyond those, its replay may fail on a `CHECK`.
+const TAKES_MAX: usize = 2048;
 
 #[derive(Default)]
 pub struct Footprint {
@@ -24,24 +26,43 @@ pub struct Footprint {
     fresh: Claims,
     /// What earlier requests have read while it seemed to be a mere reader.
     unlocked: Claims,
-    /// What the statements of each shape have read.
-    lessons: FxHashMap<Shape, Claims>,
+    /// Whether it locks nothing until it writes.
+    pub is_reader: bool,
+    /// The first of its queries that has led to writes.
+    question: Option<(Shape, Question)>,
+    lessons: FxHashMap<Shape, Lesson>,
     writes: Claims,
+    /// Each with whether the scheduler has yet to hear of it.
+    takes: FxHashMap<Item, (Take, bool)>,
+}
+
+/// What the statements of one shape have touched.
+#[derive(Default)]
+struct Lesson {
+    told: Claims,
+    blind: Claims,
+    derived: Claims,
 }
 
 /// The running statement.
 #[derive(Default)]
 struct Running {
-    /// `None` if it tells its client nothing that needs a lock.
     shape: Option<Shape>,
-    has_columns: bool,
     writes: bool,
+    is_replayed: bool,
     /// Whether its transaction holds SQLite's lock for writing.
     is_in_writer: bool,
-    reads: Claims,
-    /// The keys that it has found in order to write, as for a foreign key. Every sale of the best
-    /// seller finds that one's, so they are shared whatever the statement's habit.
-    found: Claims,
+    /// `None` if it tells its client nothing that needs a lock.
+    touches: Option<Touches>,
+}
+
+/// How a statement has ended.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    Failed,
+    /// It has neither given nor changed a row.
+    Empty,
+    Rows,
 }
 
 impl Footprint {
@@ -49,85 +70,135 @@ impl Footprint {
         self.first
     }
 
+    /// Its first statement, together with the running one.
+    pub fn program(&self) -> Shape {
+        FxBuildHasher.hash_one((self.first, self.running.shape))
+    }
+
     pub fn writes(&self) -> &Claims {
         &self.writes
     }
 
-    pub fn is_statement_writing(&self) -> bool {
-        self.running.writes
+    pub fn write(&mut self, item: Item, columns: u64) {
+        self.writes.write(item, columns);
     }
 
-    pub fn start_run(&mut self) {
+    pub fn is_in_writer(&self) -> bool {
+        self.running.is_in_writer
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.running.is_replayed
+    }
+
+    /// Roughly the memory that it takes, with the scheduler's copies of its locks.
+    pub fn bytes(&self) -> usize {
+        let of_lesson = |it: &Lesson| 3 * it.told.bytes() + it.blind.bytes() + it.derived.bytes();
+        let takes = self.takes.capacity() * size_of::<(Item, Take)>();
+        let lessons: usize = self.lessons.values().map(of_lesson).sum();
+        lessons + self.unlocked.bytes() + self.writes.bytes() + 3 * takes
+    }
+
+    /// A run that `is_from_start` begins with the transaction's first statement.
+    pub fn start_run(&mut self, is_from_start: bool) {
         self.fresh = Claims::default();
         self.first.take_if(|_| !self.is_first_answered);
+        if is_from_start {
+            (self.takes, self.writes) = Default::default();
+        }
     }
 
     pub fn note_answer(&mut self) {
         self.is_first_answered = self.first.is_some();
     }
 
-    /// Gives the statement's shape, if it is the transaction's first.
+    /// Gives the statement's shape, if it is the first that `tells` its client anything.
     pub fn start_statement(
         &mut self,
         statement: &Statement,
-        tells: bool,
+        (tells, is_replayed): (bool, bool),
         is_in_writer: bool,
     ) -> Option<Shape> {
-        let sql = tells.then(|| statement.sql()).filter(|sql| !only_frames(sql));
-        let shape = sql.map(|sql| FxBuildHasher.hash_one(without_values(&sql)));
-        let (has_columns, writes) = (statement.column_count() > 0, statement.writes());
-        self.running = Running { shape, has_columns, writes, is_in_writer, ..Running::default() };
-        shape.filter(|_| self.first.is_none()).inspect(|shape| self.first = Some(*shape))
+        let (shape, writes) = (statement.shape(), statement.writes());
+        let touches = shape.filter(|_| tells).map(|_| Touches::of(statement));
+        if writes && shape.is_some() && !tells && !is_replayed && !changes_rows(&statement.sql()) {
+            self.writes.write(Item::Schema, DEFINITIONS);
+        }
+        self.running = Running { shape, writes, is_replayed, is_in_writer, touches };
+        shape.filter(|_| tells && self.first.is_none()).inspect(|shape| self.first = Some(*shape))
     }
 
-    pub fn note(&mut self, Access { tree, what }: Access) {
-        let Running { shape, has_columns, writes, reads, found, .. } = &mut self.running;
-        match what {
+    pub fn note(&mut self, access: Access) {
+        let tree = access.tree;
+        match access.what {
             What::Changed { row, columns } => self.writes.write(Item::Row(tree, row), columns),
-            What::AddedOrRemoved { key } => {
-                self.writes.write(Item::Tree(tree), MEMBERS);
-                key.inspect(|key| self.writes.write(Item::Key(tree, *key), MEMBERS));
+            What::AddedOrRemoved { key: Some(key) } => {
+                self.writes.write(Item::Key(tree, key), MEMBERS)
             }
+            What::AddedOrRemoved { key: None } => self.writes.write(Item::Tree(tree), MEMBERS),
             What::Cleared => self.writes.write(Item::Tree(tree), u64::MAX),
-            _ if shape.is_none() => {}
-            // The replay makes any other read again, as that of `count = count - 1`.
-            What::Read { row, column, steers } if steers || *has_columns => {
-                reads.read(Item::Row(tree, row), 1 << column, false);
-            }
-            What::Read { .. } => {}
-            What::Probed { key, found: is_found } => {
-                let claims = if is_found && *writes { found } else { reads };
-                claims.read(Item::Key(tree, key), MEMBERS, false);
-            }
-            What::Scanned => reads.read(Item::Tree(tree), MEMBERS, false),
+            _ => {}
         }
+        if let Some((margin, Take { amount, left })) = take_of(access)
+            && self.takes.len() < TAKES_MAX
+        {
+            let (sum, is_new) =
+                self.takes.entry(margin).or_insert((Take { amount: 0.0, left }, false));
+            *sum = Take { amount: sum.amount + amount, left: sum.left.min(left) };
+            *is_new |= !self.running.is_replayed;
+        }
+        self.running.touches.iter_mut().for_each(|touches| touches.note(access));
     }
 
-    /// `is_exclusive` gives the habit of a shape, in a transaction that writes or in another.
-    pub fn end_statement(&mut self, is_exclusive: impl FnOnce(Shape, bool) -> bool) {
-        let Running { shape, is_in_writer, reads, found, .. } = std::mem::take(&mut self.running);
-        let Some(shape) = shape else { return };
-        let is_exclusive = !reads.is_empty() && is_exclusive(shape, is_in_writer);
-        let mut lesson = (self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape))
-            .then(|| self.lessons.entry(shape).or_default());
-        for (item, claim) in reads.iter() {
-            lesson.iter_mut().for_each(|lesson| lesson.read(item, claim.read, false));
-            self.fresh.read(item, claim.read, is_exclusive);
+    /// `habit` says whether a shape locks exclusively, in a transaction that writes or in another, and what it asks.
+    pub fn end_statement(
+        &mut self,
+        outcome: Outcome,
+        habit: impl FnOnce(Shape, bool) -> (bool, Option<Question>),
+    ) {
+        let Some(mut touches) = self.running.touches.take() else { return };
+        touches.decide(outcome == Outcome::Failed);
+        let Touches { mut told, found, blind, derived, .. } = touches;
+        // What an earlier statement has written blindly tells of that one's reads.
+        for lesson in self.lessons.values().filter(|it| !it.blind.is_empty()) {
+            if told.clash(&lesson.derived) {
+                told.extend(&lesson.blind);
+            }
         }
-        for (item, claim) in reads.iter().chain(found.iter()) {
+        // To find a job leads to other things than to find none.
+        let shape = FxBuildHasher.hash_one((self.running.shape, outcome));
+        let (is_exclusive, question) =
+            if told.is_empty() { (false, None) } else { habit(shape, self.running.is_in_writer) };
+        if let Some(question) = question.filter(|_| !self.running.writes)
+            && self.question.is_none_or(|(asker, _)| asker == shape)
+        {
+            self.fresh.ask(self.question.get_or_insert((shape, question)).1);
+        }
+        told.iter().for_each(|(item, claim)| self.fresh.read(item, claim.read, is_exclusive));
+        for (item, claim) in told.iter().chain(found.iter()) {
             let is_written = self.writes.of(item).write & claim.read != 0;
             self.fresh.read(item, claim.read, is_written);
         }
+        if self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape) {
+            let lesson = self.lessons.entry(shape).or_default();
+            lesson.told.extend(&told);
+            if !blind.is_empty() {
+                lesson.blind.extend(&blind);
+                lesson.derived.extend(&derived);
+            }
+        }
     }
 
-    /// What must be locked before the present run's results leave. A transaction that seems only to
-    /// read locks nothing, so that a report keeps no writer waiting.
+    /// What must be locked before the present run's results leave. A transaction locks nothing while it only
+    /// reads, so that a report keeps no writer waiting, unless it is of a program that writes what it has just read.
     pub fn reads_to_lock(&mut self, is_writing: bool) -> Option<Claims> {
-        let will_write = is_writing || self.fresh.iter().any(|(_, claim)| claim.exclusive != 0);
+        let will_write =
+            !self.is_reader && self.fresh.iter().any(|(_, claim)| claim.exclusive != 0);
         let mut reads = std::mem::take(&mut self.fresh);
         self.unlocked.iter().for_each(|(item, claim)| reads.read(item, claim.read, false));
-        if !will_write {
-            self.unlocked = reads;
+        if !will_write && !is_writing {
+            let stored = reads.iter().filter(|(item, _)| item.is_stored());
+            stored.for_each(|(item, claim)| self.unlocked.read(item, claim.read, false));
             return None;
         }
         (!reads.is_empty()).then_some(reads)
@@ -137,10 +208,29 @@ impl Footprint {
         self.unlocked = Claims::default();
     }
 
-    /// Its commit is sent.
-    pub fn teach(&mut self, habits: &mut Habits) {
-        for (shape, reads) in self.lessons.drain() {
-            habits.note_commit(shape, reads.clash(&self.writes));
+    /// From now on it locks nothing until it writes. Says whether that is new.
+    pub fn become_reader(&mut self) -> bool {
+        self.lessons.values().for_each(|it| self.unlocked.extend(&it.told));
+        !std::mem::replace(&mut self.is_reader, true)
+    }
+
+    /// Those that the present run has added to.
+    pub fn new_takes(&mut self) -> Vec<(Item, Take)> {
+        let new = self.takes.iter_mut().filter_map(|(margin, (take, is_new))| {
+            std::mem::take(is_new).then_some((*margin, *take))
+        });
+        new.collect()
+    }
+
+    /// Its commit is sent. Says whether the locks of some statement have just become shared.
+    pub fn teach(&mut self, habits: &mut Habits) -> bool {
+        self.first.filter(|_| !self.writes.is_empty()).inspect(|first| habits.note_writer(*first));
+        let mut has_relaxed = false;
+        for (shape, lesson) in self.lessons.drain().filter(|(_, it)| !it.told.is_empty()) {
+            let was_exclusive = habits.is_exclusive(shape, true);
+            habits.note_commit(shape, Question::of(&lesson.told, &self.writes));
+            has_relaxed |= was_exclusive && !habits.is_exclusive(shape, true);
         }
+        has_relaxed
     }
 }

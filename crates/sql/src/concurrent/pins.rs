@@ -1,14 +1,12 @@
-//! The ids, times and random numbers that a transaction has drawn, so that a replay gets the same.
-
-use rustc_hash::FxHashMap;
+//! The times and random numbers that a transaction has drawn, so that a replay gets the same.
 
 use crate::limits::TRANSCRIPT_BYTES_MAX;
 
 #[derive(Default)]
 pub struct Pins {
-    /// By table.
-    rowids: FxHashMap<u32, Recording<i64>>,
     times: Recording<i64>,
+    /// How many of those came before its last answer.
+    times_told: usize,
     random: Recording<u8>,
     bytes: usize,
 }
@@ -39,8 +37,21 @@ impl<T: Copy> Recording<T> {
 impl Pins {
     /// The next run starts at the transaction's first statement.
     pub fn rewind(&mut self) {
-        self.rowids.values_mut().for_each(|it| it.used = 0);
         (self.times.used, self.random.used) = (0, 0);
+    }
+
+    /// Its client is about to be answered, or its commit is sent.
+    pub fn note_told(&mut self) {
+        self.times_told = self.times.values.len();
+    }
+
+    /// It must wait, and the times of the run that is dropped would be old afterwards.
+    pub fn forget_untold(&mut self) {
+        self.times.values.truncate(self.times_told);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// Whether it has dropped some, so that the transaction cannot be replayed.
@@ -58,20 +69,5 @@ impl Pins {
             *byte =
                 self.random.next().unwrap_or_else(|| self.random.record(*byte, &mut self.bytes));
         }
-    }
-
-    /// An id below `least` is given up, as a program that polls for higher ids would miss its row.
-    /// If the client was told of it, the replay then differs.
-    pub fn rowid<E>(
-        &mut self,
-        table: u32,
-        least: i64,
-        draw: impl FnOnce() -> Result<i64, E>,
-    ) -> Result<i64, E> {
-        let rowids = self.rowids.entry(table).or_default();
-        if rowids.values.get(rowids.used).is_some_and(|pinned| *pinned < least) {
-            rowids.values.truncate(rowids.used);
-        }
-        rowids.next().map_or_else(|| Ok(rowids.record(draw()?, &mut self.bytes)), Ok)
     }
 }

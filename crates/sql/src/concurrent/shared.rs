@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::limits::RUN_TIME_MAX;
+use crate::meters::METERS;
 
 /// How often one who waits looks for silent clients.
 const EVICTION_GAP: Duration = Duration::from_millis(100);
@@ -24,11 +25,17 @@ pub struct Concurrency(OnceLock<Box<Mutex<Shared>>>);
 pub struct Shared {
     pub scheduler: Scheduler,
     pub habits: Habits,
-    waiters: FxHashMap<TransactionNo, oneshot::Sender<Verdict>>,
+    waiters: FxHashMap<TransactionNo, Waiter>,
     /// The transactions whose own URL has opted in.
     opted_in: usize,
     /// The scheduler's times count from this.
     origin: Instant,
+}
+
+struct Waiter {
+    verdict: oneshot::Sender<Verdict>,
+    need: &'static str,
+    since: Instant,
 }
 
 impl Concurrency {
@@ -51,12 +58,10 @@ impl Concurrency {
         let shared = &mut *self.0.get_or_init(|| new().into()).lock();
         let result = work(shared);
         while let Some((waiter, verdict)) = shared.scheduler.poll() {
+            let waiter = shared.waiters.remove(&waiter).expect("only those who wait get a verdict");
+            METERS.waited(waiter.need, waiter.since);
             // Its request may have been dropped, and then it is about to end.
-            _ = shared
-                .waiters
-                .remove(&waiter)
-                .expect("only those who wait get a verdict")
-                .send(verdict);
+            _ = waiter.verdict.send(verdict);
         }
         result
     }
@@ -74,10 +79,11 @@ impl Concurrency {
         asker: TransactionNo,
         need: Need,
     ) -> Option<oneshot::Receiver<Verdict>> {
+        let name = need.name();
         self.with(|it| {
             (!it.scheduler.ask(asker, need)).then(|| {
-                let (sender, wait) = oneshot::channel();
-                it.waiters.insert(asker, sender);
+                let (verdict, wait) = oneshot::channel();
+                it.waiters.insert(asker, Waiter { verdict, need: name, since: Instant::now() });
                 wait
             })
         })

@@ -353,6 +353,7 @@ impl Connection {
             traits,
             begins_read_only,
             value_bytes_max: VALUE_BYTES_MAX,
+            shape: Default::default(),
         });
         self.check(code)?;
         if let Some(statement) = &mut statement {

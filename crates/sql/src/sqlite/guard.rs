@@ -36,6 +36,17 @@ const OF_A_STREAM: [&str; 2] = ["defer_foreign_keys", "foreign_keys"];
 /// The integrity checks, as pragmas and as table functions.
 const CHECKS: [&str; 4] =
     ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check"];
+/// Those that a program reads in order to see whether it must migrate, also after `pragma_`.
+const OF_SCHEMA: [&str; 8] = [
+    "application_id",
+    "index_list",
+    "sqlite_master",
+    "sqlite_schema",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+];
 /// Tuning that frameworks send to every database. The node does its own.
 const IGNORED: [&str; 12] = [
     "analysis_limit",
@@ -56,6 +67,10 @@ const IGNORED: [&str; 12] = [
 #[derive(Default)]
 pub struct Traits {
     pub checks_integrity: bool,
+    /// Whether it reads the schema or a number in the file's header, which no observer hears of.
+    pub reads_schema: bool,
+    /// The same for `sqlite_sequence`.
+    pub reads_sequence: bool,
     /// Whether it drops a table or an index.
     pub(super) drops: bool,
     /// The table on which it makes an index.
@@ -107,8 +122,12 @@ impl Guard {
         if action == sys::SQLITE_CREATE_INDEX {
             self.traits.borrow_mut().indexed = second.map(Into::into);
         }
-        if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) && is_among(&CHECKS, first) {
-            self.traits.borrow_mut().checks_integrity = true;
+        if matches!(action, sys::SQLITE_PRAGMA | sys::SQLITE_READ) {
+            let traits = &mut *self.traits.borrow_mut();
+            traits.checks_integrity |= is_among(&CHECKS, first);
+            traits.reads_schema |=
+                is_among(&OF_SCHEMA, first.map(|it| it.trim_start_matches("pragma_")));
+            traits.reads_sequence |= is_among(&["sqlite_sequence"], first);
         }
         let refusal = match action {
             // VACUUM attaches a nameless database in memory while it runs.

@@ -143,9 +143,11 @@ unsafe extern "C" fn make(
 ) {
     unsafe {
         let naming = &*sys::sqlite3_user_data(context).cast::<Naming>();
-        let mut nonce: [u8; 16] = rand::random();
-        naming.hooks.borrow().iter().for_each(|hooks| hooks.observer.random(&mut nonce));
-        let id = Id::spell(naming.base.get(), u128::from_le_bytes(nonce));
+        // A replay must get the same LSN too.
+        let mut drawn = [u128::from(naming.base.get().0), rand::random()].map(u128::to_le_bytes);
+        naming.hooks.borrow().iter().for_each(|it| it.observer.random(drawn.as_flattened_mut()));
+        let [base, nonce] = drawn.map(u128::from_le_bytes);
+        let id = Id::spell(Lsn(base as u64), nonce);
         let length = id.len() as c_int;
         sys::sqlite3_result_text(context, id.as_ptr().cast(), length, sys::SQLITE_TRANSIENT());
         sys::sqlite3_result_subtype(context, NEW_SUBTYPE);

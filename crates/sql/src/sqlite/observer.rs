@@ -26,33 +26,59 @@ pub trait Observer: Send + Sync {
     fn random(&self, bytes: &mut [u8]);
 
     /// The rowid of a new row. SQLite would take `least`, and still does if this gives less.
-    fn new_rowid(&self, table: u32, least: i64) -> i64;
+    /// With `AUTOINCREMENT` it is used up even if no row gets it.
+    fn new_rowid(&self, table: u32, least: i64, is_autoincrement: bool) -> i64;
 
     /// Notes one read or write, also of a statement that then fails.
     fn access(&self, access: Access);
 }
 
 /// One read or write in a tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Access {
     pub tree: u32,
+    pub via: Via,
     pub what: What,
 }
 
-/// A `row` or a `key` is a rowid, or else the hash of a unique key. Equal keys have the same hash.
-/// Columns count in the order in which they are stored, so a primary key without a rowid comes first.
+/// How a statement reaches a tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+#[expect(dead_code, reason = "C makes them")]
+pub enum Via {
+    Itself,
+    /// Or the action of a foreign key.
+    Trigger,
+    /// A virtual table uses its own tables while it is written.
+    Module,
+}
+
+/// C's `struct Site`.
+#[repr(C)]
+struct Site {
+    tree: u32,
+    via: Via,
+}
+
+/// A `row` or a `key` is a rowid, or else the hash of an index's fields. Equal keys have the same hash.
+/// Columns count in the order in which they are stored, so a primary key without a rowid comes first.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum What {
-    /// A column of a table's row. It `steers` if it is read for a `WHERE`, an `ON` or a trigger's
-    /// `WHEN`. A value that an index supplies shows only as the search of that index.
+    /// A column of a table's row. It `steers` if it is read for a `WHERE` or an `ON`.
+    /// A value that an index supplies shows only as the search of that index.
     Read { row: u64, column: u32, steers: bool },
-    /// A search for a rowid or a whole unique key, by a query or by a constraint.
+    /// A search for a rowid, a whole unique key or an index's first fields, by a query or by a constraint.
     Probed { key: u64, found: bool },
     /// Any other search, or a pass over the tree.
     Scanned,
     /// An update of a row, with a bit for each column whose value it changed.
     Changed { row: u64, columns: u64 },
-    /// An insertion or a deletion. It has no key in an index that is not unique, or with a NULL.
+    /// A term of a `CHECK` that such an update has passed, with the columns that it names. If it compares
+    /// sums, `left` has how far it was from failing, before and after. Otherwise those are NaN.
+    Checked { row: u64, columns: u64, left: [f64; 2] },
+    /// An insertion in a table with rowids. It also comes as the next.
+    NewRow { rowid: i64 },
+    /// An insertion or a deletion, once for each key by which a search could find it. With NULLs it may have none.
     AddedOrRemoved { key: Option<u64> },
     /// The deletion of all entries at once.
     Cleared,
@@ -69,14 +95,22 @@ unsafe extern "C" {
 pub(super) struct Hooks {
     now: extern "C" fn(&Self, i64) -> i64,
     random: unsafe extern "C" fn(&Self, *mut u8, i64),
-    new_rowid: extern "C" fn(&Self, u32, i64) -> i64,
-    read: extern "C" fn(&Self, u32, u64, u32, c_int),
-    probe: extern "C" fn(&Self, u32, u64, c_int),
-    scan: extern "C" fn(&Self, u32),
-    update: unsafe extern "C" fn(&Self, u32, u64, *const u8, c_int, *const u8, c_int),
-    add_or_remove: extern "C" fn(&Self, u32, Option<&u64>),
-    clear: extern "C" fn(&Self, u32),
+    new_rowid: extern "C" fn(&Self, u32, i64, c_int) -> i64,
+    read: extern "C" fn(&Self, Site, u64, u32, c_int),
+    probe: extern "C" fn(&Self, Site, u64, c_int),
+    scan: extern "C" fn(&Self, Site),
+    update: unsafe extern "C" fn(&Self, Site, u64, *const u8, c_int, *const u8, c_int),
+    check: extern "C" fn(&Self, Site, u64, u64, f64, f64),
+    new_row: extern "C" fn(&Self, Site, i64),
+    add_or_remove: extern "C" fn(&Self, Site, Option<&u64>),
+    clear: extern "C" fn(&Self, Site),
     pub observer: Arc<dyn Observer>,
+}
+
+impl Hooks {
+    fn tell(&self, Site { tree, via }: Site, what: What) {
+        self.observer.access(Access { tree, via, what });
+    }
 }
 
 /// The result must live until the connection is closed, or this is called again.
@@ -93,6 +127,8 @@ pub(super) unsafe fn install(
             probe,
             scan,
             update,
+            check,
+            new_row,
             add_or_remove,
             clear,
             observer,
@@ -110,26 +146,26 @@ unsafe extern "C" fn random(hooks: &Hooks, bytes: *mut u8, count: i64) {
     hooks.observer.random(unsafe { slice::from_raw_parts_mut(bytes, count as usize) });
 }
 
-extern "C" fn new_rowid(hooks: &Hooks, table: u32, least: i64) -> i64 {
-    hooks.observer.new_rowid(table, least)
+extern "C" fn new_rowid(hooks: &Hooks, table: u32, least: i64, is_autoincrement: c_int) -> i64 {
+    hooks.observer.new_rowid(table, least, is_autoincrement != 0)
 }
 
-extern "C" fn read(hooks: &Hooks, tree: u32, row: u64, column: u32, steers: c_int) {
+extern "C" fn read(hooks: &Hooks, site: Site, row: u64, column: u32, steers: c_int) {
     let what = What::Read { row, column: column.min(LAST_COLUMN), steers: steers != 0 };
-    hooks.observer.access(Access { tree, what });
+    hooks.tell(site, what);
 }
 
-extern "C" fn probe(hooks: &Hooks, tree: u32, key: u64, found: c_int) {
-    hooks.observer.access(Access { tree, what: What::Probed { key, found: found != 0 } });
+extern "C" fn probe(hooks: &Hooks, site: Site, key: u64, found: c_int) {
+    hooks.tell(site, What::Probed { key, found: found != 0 });
 }
 
-extern "C" fn scan(hooks: &Hooks, tree: u32) {
-    hooks.observer.access(Access { tree, what: What::Scanned });
+extern "C" fn scan(hooks: &Hooks, site: Site) {
+    hooks.tell(site, What::Scanned);
 }
 
 unsafe extern "C" fn update(
     hooks: &Hooks,
-    tree: u32,
+    site: Site,
     row: u64,
     old: *const u8,
     old_bytes: c_int,
@@ -139,15 +175,23 @@ unsafe extern "C" fn update(
     let record = |bytes, count| unsafe { slice::from_raw_parts(bytes, count as usize) };
     let changed = differing_fields(record(old, old_bytes), record(new, new_bytes));
     let columns = changed.fold(0, |columns, column| columns | 1 << column.min(LAST_COLUMN));
-    hooks.observer.access(Access { tree, what: What::Changed { row, columns } });
+    hooks.tell(site, What::Changed { row, columns });
 }
 
-extern "C" fn add_or_remove(hooks: &Hooks, tree: u32, key: Option<&u64>) {
-    hooks.observer.access(Access { tree, what: What::AddedOrRemoved { key: key.copied() } });
+extern "C" fn check(hooks: &Hooks, site: Site, row: u64, columns: u64, before: f64, after: f64) {
+    hooks.tell(site, What::Checked { row, columns, left: [before, after] });
 }
 
-extern "C" fn clear(hooks: &Hooks, tree: u32) {
-    hooks.observer.access(Access { tree, what: What::Cleared });
+extern "C" fn new_row(hooks: &Hooks, site: Site, rowid: i64) {
+    hooks.tell(site, What::NewRow { rowid });
+}
+
+extern "C" fn add_or_remove(hooks: &Hooks, site: Site, key: Option<&u64>) {
+    hooks.tell(site, What::AddedOrRemoved { key: key.copied() });
+}
+
+extern "C" fn clear(hooks: &Hooks, site: Site) {
+    hooks.tell(site, What::Cleared);
 }
 
 #[cfg(test)]

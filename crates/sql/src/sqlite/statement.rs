@@ -1,13 +1,24 @@
 //! A prepared statement.
 
+use std::cell::OnceCell;
 use std::ffi::c_int;
+use std::hash::{Hash, Hasher};
 use std::slice;
 
+use fencepost_concurrency::Shape;
+use fencepost_dbfile::words::tokens;
 use libsqlite3_sys as sys;
+use rustc_hash::FxHasher;
 
 use super::{guard::Traits, out_of_memory, text};
 use crate::Failure;
 use crate::hrana::{Col, Value};
+use crate::words::only_frames;
+
+unsafe extern "C" {
+    /// `sqlite-build` adds this to SQLite.
+    fn fencepost_can_raise(statement: *mut sys::sqlite3_stmt) -> c_int;
+}
 
 /// It must be dropped before its connection.
 pub struct Statement {
@@ -20,11 +31,39 @@ pub struct Statement {
     pub begins_read_only: bool,
     /// See [`lengths`](super::lengths).
     pub(super) value_bytes_max: usize,
+    pub(super) shape: OnceCell<Option<Shape>>,
 }
 
 impl Statement {
     pub fn sql(&self) -> std::borrow::Cow<'_, str> {
         unsafe { text(sys::sqlite3_sql(self.raw)).unwrap_or_default() }
+    }
+
+    /// The same for all statements that differ only in their values, and in the lengths of their lists.
+    /// `None` if it only frames a transaction.
+    pub fn shape(&self) -> Option<Shape> {
+        *self.shape.get_or_init(|| {
+            let (sql, mut hasher) = (self.sql(), FxHasher::default());
+            let mut is_named = false;
+            for word in tokens(&sql) {
+                let is_name = std::mem::replace(&mut is_named, matches!(word, ":" | "@" | "$"));
+                let is_listed = word.starts_with(|first: char| {
+                    first.is_ascii_digit() || "'?:@$,().-".contains(first)
+                });
+                if !(is_name
+                    || is_listed
+                    || ["NULL", "x"].iter().any(|it| word.eq_ignore_ascii_case(it)))
+                {
+                    word.hash(&mut hasher);
+                }
+            }
+            (!only_frames(&sql)).then(|| hasher.finish())
+        })
+    }
+
+    /// Whether one of its triggers has a `RAISE`.
+    pub fn can_raise(&self) -> bool {
+        unsafe { fencepost_can_raise(self.raw) != 0 }
     }
 
     pub fn is_read_only(&self) -> bool {

@@ -20,7 +20,7 @@ impl Observer for Recorder {
         bytes.fill(1);
     }
 
-    fn new_rowid(&self, _: u32, least: i64) -> i64 {
+    fn new_rowid(&self, _: u32, least: i64, _: bool) -> i64 {
         if least < 30 { least + 9 } else { 5 }
     }
 
@@ -96,11 +96,13 @@ fn a_column_steers_only_in_a_condition() {
         shop.accesses("stock", "UPDATE stock SET count = count - 1, price = 3 WHERE id = 7");
     assert!(blind.contains(&count(false)) && !blind.contains(&count(true)), "{blind:?}");
     assert_eq!(blind[0], Probed { key: 7, found: true });
-    assert_eq!(blind.last(), Some(&Changed { row: 7, columns: 1 << 3 }));
+    let checked = Checked { row: 7, columns: 1 << 3, left: [10.0, 9.0] };
+    assert!(blind.ends_with(&[Changed { row: 7, columns: 1 << 3 }, checked]), "{blind:?}");
     for guarded in [
         "UPDATE stock SET count = 1 WHERE id = 7 AND count % 100 BETWEEN 1 AND 50",
         "DELETE FROM stock WHERE code = 'tea' AND abs(count) > 50",
         "INSERT INTO stock(code) SELECT 'x' WHERE EXISTS (SELECT 1 FROM stock WHERE id = 7 AND count)",
+        "INSERT INTO stock(id) VALUES (7) ON CONFLICT DO UPDATE SET price = 1 WHERE count = 0",
     ] {
         assert!(shop.accesses("stock", guarded).contains(&count(true)), "{guarded}");
     }
@@ -129,6 +131,36 @@ fn a_search_for_a_unique_key_meets_the_write_of_an_equal_one() {
 }
 
 #[test]
+fn a_search_by_the_first_fields_of_an_index_meets_only_the_entries_that_have_them() {
+    let shop = Observed::new(STOCK);
+    let [Probed { key, .. }] =
+        shop.accesses("by_price", "SELECT id FROM stock WHERE price = 5")[..]
+    else {
+        panic!("it is no search for a key")
+    };
+    let adds =
+        |price| shop.accesses("by_price", &format!("INSERT INTO stock(price) VALUES ({price})"));
+    assert_eq!(adds(5), [AddedOrRemoved { key: Some(key) }]);
+    assert_ne!(adds(6), [AddedOrRemoved { key: Some(key) }]);
+}
+
+#[test]
+fn it_hears_how_far_an_update_is_from_each_bound() {
+    for option in ["", "WITHOUT ROWID"] {
+        let shop = Observed::new(&format!(
+            "CREATE TABLE t(sold, seats, id INTEGER PRIMARY KEY,
+                 CHECK (sold + 0.5 BETWEEN -1 AND seats AND sold % 2 >= 0)) {option};
+             INSERT INTO t VALUES (3, 10, 1)"
+        ));
+        let heard = shop.accesses("t", "UPDATE t SET sold = sold + 2");
+        let left = heard
+            .iter()
+            .filter_map(|it| if let Checked { left, .. } = it { Some(left) } else { None });
+        assert_eq!(format!("{:?}", Vec::from_iter(left)), "[[4.5, 6.5], [6.5, 4.5], [NaN, NaN]]");
+    }
+}
+
+#[test]
 fn any_other_search_is_a_scan() {
     let shop = Observed::new(STOCK);
     for (tree, query) in [
@@ -136,7 +168,7 @@ fn any_other_search_is_a_scan() {
         ("stock", "SELECT count FROM stock"),
         ("stock", "SELECT count FROM stock WHERE id > 100"),
         ("stock", "SELECT count(*) FROM stock NOT INDEXED"),
-        ("by_price", "SELECT id FROM stock WHERE price = 3"),
+        ("by_price", "SELECT id FROM stock WHERE price >= 3"),
         ("by_code", "SELECT id FROM stock WHERE code IS NULL"),
         ("by_code", "SELECT id FROM stock WHERE code > 'a'"),
     ] {
@@ -144,7 +176,10 @@ fn any_other_search_is_a_scan() {
     }
     let insert = "INSERT INTO stock DEFAULT VALUES";
     assert_eq!(shop.accesses("by_code", insert), [AddedOrRemoved { key: None }]);
-    assert_eq!(shop.accesses("stock", insert), [AddedOrRemoved { key: Some(28) }]);
+    assert_eq!(
+        shop.accesses("stock", insert),
+        [NewRow { rowid: 28 }, AddedOrRemoved { key: Some(28) }]
+    );
 }
 
 /// Compares what it hears with the difference between the table's contents before and after.
@@ -228,7 +263,9 @@ fn meet(read: &Access, write: &Access) -> bool {
         }
 }
 
-const QUERIES: [&str; 24] = [
+const QUERIES: [&str; 26] = [
+    "SELECT id FROM t WHERE y = $1 AND x = $2 % 3 AND b = $3 OR y = $3 AND x = 1",
+    "SELECT count(*) FROM t WHERE late = $1 AND x = $2 % 3 AND y IS NOT NULL",
     "SELECT b FROM t WHERE id = $1",
     "SELECT * FROM t WHERE id IN ($1, $2)",
     "SELECT id FROM t WHERE name = 'N$1'",
@@ -280,6 +317,7 @@ fn a_write_that_changes_a_result_meets_one_of_its_reads() {
                  id INTEGER PRIMARY KEY, b, UNIQUE (x, y DESC)) {option};
              CREATE INDEX by_term ON t(b + 1); CREATE INDEX of_some ON t(y) WHERE b > 8;
              INSERT INTO t(id, b) VALUES (1, 1), (2, 2); ALTER TABLE t ADD late DEFAULT 5;
+             CREATE INDEX by_three ON t(late, x, y);
              CREATE VIRTUAL TABLE words USING fts5(text);
              CREATE VIRTUAL TABLE map USING rtree(id, low, high)"
         ));

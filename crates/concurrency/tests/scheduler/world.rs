@@ -8,20 +8,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Exposure, Item, Kind, Need, Refusal, SILENCE_MAX, Scheduler, Standing, Tip,
-    TransactionNo, Verdict,
+    Claims, Exposure, Item, Kind, Need, Refusal, Scheduler, Shape, Standing, Take, Tip,
+    TransactionNo, Used, Verdict,
 };
 use fencepost_core::{Checksum, Head, Lsn, Tenure};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 /// The model's clock counts milliseconds.
-const PUT_MS: u64 = 20;
+pub const PUT_MS: u64 = 20;
 const STALL_MS: u64 = 12_000;
-const STOCK: u32 = 1;
+pub const STOCK: u32 = 1;
+const DELIVERY: i64 = 100;
 
 #[derive(Clone, Copy, Debug)]
-enum Step {
-    Gate,
+pub enum Step {
+    /// It names its program, which is 0 otherwise.
+    Gate {
+        first: Shape,
+        is_alone: bool,
+    },
     Read {
         row: u64,
         is_exclusive: bool,
@@ -33,6 +38,11 @@ enum Step {
         table: u32,
         rows: usize,
     },
+    /// It lowers a count blindly, which a `CHECK` keeps from going below 0.
+    Sell {
+        amount: i64,
+    },
+    Deliver,
     Time,
     Stall,
     RollBack,
@@ -48,10 +58,13 @@ struct Work {
     writes: BTreeSet<u64>,
     ids: Vec<(u32, i64)>,
     times: Vec<i64>,
+    sold: i64,
+    delivered: i64,
 }
 
 struct Open {
     number: TransactionNo,
+    program: Shape,
     steps: Vec<Step>,
     snapshot: Lsn,
     work: Work,
@@ -69,21 +82,25 @@ struct State {
     /// Each table's largest id, and its count of rows.
     tables: BTreeMap<u32, (i64, i64)>,
     time: i64,
+    count: i64,
 }
 
 #[derive(Debug, Default)]
-struct Tally {
-    commits: usize,
-    deadlocks: usize,
-    without_room: usize,
-    evicted: usize,
-    overtaken: usize,
-    sent_again: usize,
-    longest_wait_ms: u64,
-    open_with_ids_max: usize,
+pub struct Tally {
+    pub commits: usize,
+    pub deadlocks: usize,
+    pub waits_out_of_order: usize,
+    pub without_room: usize,
+    pub sold_out: usize,
+    pub gaps: i64,
+    pub evicted: usize,
+    pub overtaken: usize,
+    pub sent_again: usize,
+    pub longest_wait_ms: u64,
+    pub open_with_ids_max: usize,
 }
 
-struct World {
+pub struct World {
     dice: SmallRng,
     script: fn(&mut SmallRng) -> Vec<Step>,
     loses_tips: bool,
@@ -99,7 +116,12 @@ struct World {
 }
 
 impl World {
-    fn run(seed: u64, script: fn(&mut SmallRng) -> Vec<Step>, loses_tips: bool, ms: u64) -> Tally {
+    pub fn run(
+        seed: u64,
+        script: fn(&mut SmallRng) -> Vec<Step>,
+        loses_tips: bool,
+        ms: u64,
+    ) -> Tally {
         let mut world = Self {
             dice: SmallRng::seed_from_u64(seed),
             script,
@@ -151,11 +173,13 @@ impl World {
     }
 
     fn begin(&mut self) -> Open {
-        let kind = [Kind::Deferred, Kind::Immediate][self.dice.random_range(0..2)];
         let mut steps = (self.script)(&mut self.dice);
+        let is_immediate = matches!(steps[0], Step::Gate { .. }) || self.dice.random();
+        let kind = if is_immediate { Kind::Immediate } else { Kind::Deferred };
         steps.reverse();
         Open {
             number: self.scheduler.begin(kind),
+            program: 0,
             steps,
             snapshot: self.saved(),
             work: Work::default(),
@@ -183,6 +207,8 @@ impl World {
     fn has(&mut self, open: &mut Open, need: Need) -> bool {
         let is_granted = self.scheduler.ask(open.number, need);
         open.waits_since = (!is_granted).then_some(self.now);
+        self.tally.waits_out_of_order +=
+            usize::from(self.scheduler.exposure(open.number) == Exposure::Waited);
         if is_granted {
             // It may have the locks of a deadlock's victim.
             self.take_verdicts();
@@ -205,15 +231,39 @@ impl World {
         let Some(step) = open.steps.last().copied() else { return self.commit(open) };
         let mut pause = self.dice.random_range(1..4);
         match step {
-            Step::Gate if !self.has(&mut open, Need::Locks(Claims::gate())) => return Some(open),
+            Step::Gate { first, is_alone } => {
+                open.program = first;
+                let gate = self.scheduler.gate(open.number, first, is_alone);
+                if !self.has(&mut open, gate) {
+                    return Some(open);
+                }
+            }
+            Step::Sell { amount } => {
+                let sold = open.work.sold + amount;
+                let left = self.states[open.snapshot.0 as usize].0.count - sold;
+                if left < 0 {
+                    self.tally.sold_out += 1;
+                    return self.fail(&open);
+                }
+                let take =
+                    (Item::Margin(STOCK, 0), Take { amount: sold as f64, left: left as f64 });
+                if let Err(need) = self.scheduler.take(open.number, &[take], Some(open.snapshot)) {
+                    self.has(&mut open, need);
+                    open.snapshot = self.saved();
+                    return Some(open);
+                }
+                open.work.sold = sold;
+            }
+            Step::Deliver => open.work.delivered += DELIVERY,
             Step::Read { row, is_exclusive } if !self.read(&mut open, row, is_exclusive) => {
                 return Some(open);
             }
-            Step::Gate | Step::Read { .. } => {}
+            Step::Read { .. } => {}
             Step::Write { row } => _ = open.work.writes.insert(row),
             Step::Insert { table, rows } => match self.insert(&mut open, table, rows) {
                 Ok(()) => {}
                 Err(Refusal::NoBlock(table)) => {
+                    self.scheduler.want_ids(open.number, table, rows as i64);
                     self.has(&mut open, Need::Block(table));
                     return Some(open);
                 }
@@ -226,7 +276,12 @@ impl World {
                 // The clock sometimes steps back.
                 let clock = 10 * self.now as i64 - self.dice.random_range(0..30);
                 let clock = clock.max(self.time_elsewhere);
-                open.work.times.push(self.scheduler.draw_time(open.number, clock, open.snapshot));
+                open.work.times.push(self.scheduler.draw_time(
+                    open.number,
+                    open.program,
+                    clock,
+                    open.snapshot,
+                ));
             }
             Step::Stall => (pause, open.may_be_evicted) = (STALL_MS, true),
             Step::RollBack => return self.fail(&open),
@@ -263,14 +318,14 @@ impl World {
     fn insert(&mut self, open: &mut Open, table: u32, rows: usize) -> Result<(), Refusal> {
         let shown = self.states[open.snapshot.0 as usize].0.tables.get(&table).map_or(0, |it| it.0);
         let own = open.work.ids.iter().filter(|it| it.0 == table).map(|it| it.1);
-        let mut largest = own.fold(shown, i64::max);
-        for row in 0..rows {
-            let id = self.scheduler.draw_id(open.number, table, largest + 1)?;
-            assert!(id == largest + 1 || (row == 0 && id > largest), "ids are not consecutive");
-            open.work.ids.push((table, id));
-            largest = id;
-        }
-        Ok(())
+        let (earlier, least) = (own.clone().count(), own.fold(shown, i64::max) + 1);
+        let start =
+            self.scheduler.draw_ids(open.number, open.program, table, (least, open.snapshot))?;
+        let ids = (start.max(least)..).take(rows);
+        let used = Used { rows: (earlier + rows) as i64, last: ids.clone().last() };
+        let has_room = self.scheduler.note_ids(open.number, table, used, false);
+        open.work.ids.extend(ids.map(|id| (table, id)));
+        has_room
     }
 
     fn commit(&mut self, mut open: Open) -> Option<Open> {
@@ -301,7 +356,7 @@ impl World {
         }
         let is_same =
             |(row, told): (&u64, &Lsn)| tip.rows.get(row).copied().unwrap_or_default() == *told;
-        if !open.work.told.iter().all(is_same) {
+        if !open.work.told.iter().all(is_same) || open.work.sold > tip.count {
             assert!(open.may_be_evicted, "what it was told has changed");
             return self.fail(&open);
         }
@@ -317,9 +372,11 @@ impl World {
         let (lsn, checksum) = (state.head.lsn.next(), Checksum(self.dice.random()));
         state.head = Head { lsn, checksum, ..state.head };
         state.rows.extend(work.writes.iter().map(|row| (*row, lsn)));
+        state.count += work.delivered - work.sold;
         for (table, id) in &work.ids {
             let (largest, rows) = state.tables.entry(*table).or_default();
             assert!(id > largest, "a poller of table {table} would miss the id {id}");
+            self.tally.gaps += id - *largest - 1;
             (*largest, *rows) = (*id, *rows + 1);
             assert!(*largest <= 4 * *rows, "table {table} has {rows} rows, and the id {id}");
         }
@@ -331,149 +388,4 @@ impl World {
         self.states.push((state, self.now + PUT_MS));
         head
     }
-}
-
-fn sale(dice: &mut SmallRng) -> Vec<Step> {
-    let rows: Vec<u64> = (0..dice.random_range(1..=6)).map(|_| dice.random_range(0..50)).collect();
-    let mut steps = vec![Step::Insert { table: 2, rows: 1 }, Step::Time];
-    steps.push(Step::Insert { table: 3, rows: rows.len() });
-    steps.extend(rows.iter().map(|row| Step::Write { row: *row }));
-    steps
-}
-
-fn anything(dice: &mut SmallRng) -> Vec<Step> {
-    let step = |dice: &mut SmallRng| match dice.random_range(0..1000) {
-        0..250 => Step::Read { row: dice.random_range(0..20), is_exclusive: dice.random() },
-        250..450 => Step::Write { row: dice.random_range(0..20) },
-        450..800 => Step::Insert { table: dice.random_range(2..5), rows: dice.random_range(1..3) },
-        800..803 => Step::Insert { table: dice.random_range(2..7), rows: 30 },
-        803..805 => Step::Stall,
-        805..830 => Step::RollBack,
-        830..850 => Step::Gate,
-        850..860 => Step::Elsewhere,
-        _ => Step::Time,
-    };
-    (0..dice.random_range(1..8)).map(|_| step(dice)).collect()
-}
-
-#[test]
-fn any_mix_keeps_every_rule_through_stalls_and_lost_tips() {
-    let tallies: Vec<_> = (0..40).map(|seed| World::run(seed, anything, true, 4000)).collect();
-    let sum = |of: fn(&Tally) -> usize| tallies.iter().map(of).sum::<usize>();
-    let counts = [
-        sum(|it| it.commits),
-        sum(|it| it.deadlocks),
-        sum(|it| it.evicted),
-        sum(|it| it.overtaken),
-        sum(|it| it.sent_again),
-    ];
-    assert!(counts.iter().all(|count| *count > 50), "some case is hardly tested: {counts:?}");
-    // A few stalled clients may come one after another.
-    let longest = tallies.iter().map(|it| it.longest_wait_ms).max().unwrap();
-    assert!(longest < 5 * SILENCE_MAX.as_millis() as u64, "one waited for {longest} ms");
-}
-
-#[test]
-fn sales_run_side_by_side_and_none_fails_though_tips_are_lost() {
-    for seed in 0..10 {
-        let tally = World::run(seed, sale, true, 6000);
-        assert_eq!(
-            tally.deadlocks + tally.without_room + tally.evicted + tally.overtaken,
-            0,
-            "{tally:?}"
-        );
-        assert!(tally.sent_again > 20 && tally.commits > 1100, "{tally:?}");
-        assert!(tally.open_with_ids_max >= 10, "{tally:?}");
-    }
-}
-
-#[test]
-fn rollbacks_and_rare_large_sales_leave_few_gaps_and_seldom_fail() {
-    let script = |dice: &mut SmallRng| {
-        let mut steps = sale(dice);
-        steps.extend(dice.random_ratio(1, 400).then_some(Step::Insert { table: 3, rows: 100 }));
-        steps.extend(dice.random_ratio(1, 2).then_some(Step::RollBack));
-        steps
-    };
-    let tallies: Vec<_> = (0..10).map(|seed| World::run(seed, script, false, 8000)).collect();
-    assert!(tallies.iter().any(|it| it.without_room > 0));
-    assert!(tallies.iter().all(|it| it.without_room * 400 < it.commits), "{tallies:?}");
-}
-
-#[test]
-fn readers_that_never_pause_do_not_starve_a_writer() {
-    let script = |dice: &mut SmallRng| match dice.random_ratio(1, 100) {
-        true => vec![Step::Write { row: 0 }],
-        false => vec![Step::Read { row: 0, is_exclusive: false }, Step::Write { row: 1 }],
-    };
-    let tally = World::run(0, script, false, 5000);
-    assert!(tally.deadlocks == 0 && tally.longest_wait_ms < 10 * PUT_MS, "{tally:?}");
-}
-
-#[test]
-fn the_gate_keeps_transfers_in_any_order_from_deadlocking() {
-    fn transfer(dice: &mut SmallRng) -> Vec<Step> {
-        let rows = [dice.random_range(0..6), dice.random_range(0..6)];
-        let reads = rows.map(|row| Step::Read { row, is_exclusive: true });
-        reads.into_iter().chain(rows.map(|row| Step::Write { row })).collect()
-    }
-    assert!(World::run(0, transfer, false, 3000).deadlocks > 0);
-    let gated = |dice: &mut SmallRng| [vec![Step::Gate], transfer(dice)].concat();
-    assert_eq!(World::run(0, gated, false, 3000).deadlocks, 0);
-}
-
-fn exclusive(row: u64) -> Need {
-    let mut claims = Claims::default();
-    claims.read(Item::Row(STOCK, row), 1, true);
-    Need::Locks(claims)
-}
-
-#[test]
-fn a_deadlock_fails_the_deferred_transaction_though_it_is_older() {
-    let mut scheduler = Scheduler::default();
-    let [deferred, immediate] = [Kind::Deferred, Kind::Immediate].map(|it| scheduler.begin(it));
-    assert!(scheduler.ask(deferred, exclusive(1)) && scheduler.ask(immediate, exclusive(2)));
-    assert!(!scheduler.ask(deferred, exclusive(2)) && scheduler.ask(immediate, exclusive(1)));
-    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((deferred, Verdict::Deadlock)), None));
-}
-
-#[test]
-fn a_holder_passes_those_who_wait_for_it_and_nobody_fails() {
-    let mut scheduler = Scheduler::default();
-    let [holder, waiter] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-    let mut written = Claims::default();
-    written.write(Item::Row(STOCK, 1), 1);
-    assert!(scheduler.ask(holder, exclusive(1)) && !scheduler.ask(waiter, exclusive(1)));
-    assert!(scheduler.ask(holder, Need::Locks(written)) && scheduler.poll().is_none());
-    assert_eq!(scheduler.exposure(holder), Exposure::None);
-}
-
-#[test]
-fn a_huge_read_takes_bounded_memory_and_still_keeps_writers_out() {
-    let mut scheduler = Scheduler::default();
-    let [reader, writer] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-    for statement in 0..20 {
-        let mut claims = Claims::default();
-        (0..5000).for_each(|row| claims.read(Item::Row(STOCK, statement * 5000 + row), 1, false));
-        assert!(scheduler.ask(reader, Need::Locks(claims)));
-    }
-    assert!(scheduler.entries() < 5000);
-    let mut written = Claims::default();
-    written.write(Item::Row(STOCK, 99_999), 1);
-    assert!(!scheduler.ask(writer, Need::Locks(written)));
-}
-
-#[test]
-fn changes_are_forgotten_in_bounded_memory_and_an_old_snapshot_then_counts_as_outdated() {
-    let mut scheduler = Scheduler::default();
-    scheduler.begin(Kind::Deferred);
-    for row in 1..50_000 {
-        let (writer, mut claims) = (scheduler.begin(Kind::Batch), Claims::default());
-        claims.write(Item::Row(STOCK, row), 1);
-        assert!(scheduler.ask(writer, Need::Locks(claims)));
-        scheduler.end(writer, Some(Lsn(row)));
-    }
-    let Need::Locks(first) = exclusive(1) else { unreachable!() };
-    assert!(scheduler.entries() < 10_000);
-    assert!(scheduler.is_outdated(&first, Lsn(0)) && !scheduler.is_outdated(&first, Lsn(49_000)));
 }

@@ -1,0 +1,86 @@
+//! Single cases, step by step.
+
+use fencepost_concurrency::{Claims, Exposure, Item, Kind, Need, Question, Scheduler, Verdict};
+use fencepost_core::Lsn;
+
+use crate::world::STOCK;
+
+fn exclusive(row: u64) -> Need {
+    let mut claims = Claims::default();
+    claims.read(Item::Row(STOCK, row), 1, true);
+    Need::Locks(claims)
+}
+
+#[test]
+fn a_deadlock_fails_the_deferred_transaction_though_it_is_older() {
+    let mut scheduler = Scheduler::default();
+    let [deferred, immediate] = [Kind::Deferred, Kind::Immediate].map(|it| scheduler.begin(it));
+    assert!(scheduler.ask(deferred, exclusive(1)) && scheduler.ask(immediate, exclusive(2)));
+    assert!(!scheduler.ask(deferred, exclusive(2)) && scheduler.ask(immediate, exclusive(1)));
+    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((deferred, Verdict::Deadlock)), None));
+}
+
+#[test]
+fn a_holder_passes_those_who_wait_for_it_and_nobody_fails() {
+    let mut scheduler = Scheduler::default();
+    let [holder, waiter] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    let mut written = Claims::default();
+    written.write(Item::Row(STOCK, 1), 1);
+    assert!(scheduler.ask(holder, exclusive(1)) && !scheduler.ask(waiter, exclusive(1)));
+    assert!(scheduler.ask(holder, Need::Locks(written)) && scheduler.poll().is_none());
+    assert_eq!(scheduler.exposure(holder), Exposure::None);
+}
+
+#[test]
+fn a_huge_read_takes_bounded_memory_and_still_keeps_writers_out() {
+    let mut scheduler = Scheduler::default();
+    let [reader, writer] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    for statement in 0..20 {
+        let mut claims = Claims::default();
+        (0..5000).for_each(|row| claims.read(Item::Row(STOCK, statement * 5000 + row), 1, false));
+        assert!(scheduler.ask(reader, Need::Locks(claims)));
+    }
+    assert!(scheduler.entries() < 5000);
+    let mut written = Claims::default();
+    written.write(Item::Row(STOCK, 99_999), 1);
+    assert!(!scheduler.ask(writer, Need::Locks(written)));
+}
+
+#[test]
+fn changes_are_forgotten_in_bounded_memory_and_an_old_snapshot_then_counts_as_outdated() {
+    let mut scheduler = Scheduler::default();
+    scheduler.begin(Kind::Deferred);
+    for row in 1..50_000 {
+        let (writer, mut claims) = (scheduler.begin(Kind::Batch), Claims::default());
+        claims.write(Item::Row(STOCK, row), 1);
+        assert!(scheduler.ask(writer, Need::Locks(claims)));
+        scheduler.end(writer, Some(Lsn(row)));
+    }
+    let Need::Locks(first) = exclusive(1) else { unreachable!() };
+    assert!(scheduler.entries() < 10_000);
+    assert!(scheduler.is_outdated(&first, Lsn(0)) && !scheduler.is_outdated(&first, Lsn(49_000)));
+}
+
+#[test]
+fn a_place_of_which_nobody_was_told_is_given_up_for_a_lock() {
+    let mut scheduler = Scheduler::default();
+    let [waiter, holder] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(holder, exclusive(1)));
+    scheduler.draw_time(waiter, 0, 5, Lsn(0));
+    assert!(!scheduler.ask(waiter, exclusive(1)));
+    scheduler.draw_time(holder, 0, 6, Lsn(0));
+    assert!(scheduler.ask(holder, Need::Front) && scheduler.poll().is_none());
+}
+
+#[test]
+fn two_ways_to_ask_one_thing_exclude_each_other_but_neither_excludes_itself() {
+    let mut scheduler = Scheduler::default();
+    let mut asks = |asks, writes| {
+        let (asker, mut claims) = (scheduler.begin(Kind::Immediate), Claims::default());
+        claims.ask(Question { asks, writes });
+        scheduler.ask(asker, Need::Locks(claims))
+    };
+    let (paid, payments) = (0b01, 0b10);
+    assert!(asks(paid, paid | payments) && asks(paid, paid | payments) && asks(payments, payments));
+    assert!(!asks(payments, paid | payments));
+}

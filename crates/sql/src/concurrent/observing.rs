@@ -1,0 +1,185 @@
+//! What happens around each statement of a concurrent transaction: it gets its pins, and its footprint is locked.
+
+use fencepost_concurrency::{Item, Need, Refusal};
+use fencepost_core::Lsn;
+use fencepost_outcome::stream::Verb;
+
+use super::footprint::Outcome;
+use super::touches::SEQUENCES;
+use super::{Concurrent, Stage, State, rival};
+use crate::Failure;
+use crate::session::Session;
+use crate::sqlite::observer::{Access, Observer, What};
+use crate::sqlite::{Statement, out_of_memory};
+use crate::words::verb;
+
+impl Concurrent {
+    /// Must come before each statement runs.
+    pub fn start_statement(&self, statement: &Statement, session: &Session) -> Result<(), Failure> {
+        let state = &mut *self.state.lock();
+        state.durable = session.durable;
+        let tells = state.stage == Stage::OnSnapshot && !session.is_replaying;
+        let is_writing = session.connection.is_writing() || statement.writes();
+        state.has_written |= is_writing;
+        if tells && !session.has_run && !state.has_written && statement.shape().is_none() {
+            state.forget_if_ended_by(&statement.sql());
+        }
+        let role = (tells, session.is_replaying);
+        let Some(first) = state.footprint.start_statement(statement, role, is_writing) else {
+            return Ok(());
+        };
+        let gate = self.volume.concurrency.with(|it| {
+            state.footprint.is_reader = !it.habits.begins_writers(first);
+            is_writing.then(|| it.scheduler.gate(state.number, first, it.habits.takes_gate(first)))
+        });
+        gate.map_or(Ok(()), |gate| self.ask(state, gate))
+    }
+
+    /// Must come after each statement has run, also if it failed.
+    pub fn end_statement(&self, outcome: Outcome) -> Result<(), Failure> {
+        let (state, shared) = (&mut *self.state.lock(), &self.volume.concurrency);
+        let State { number, footprint, rowids, durable, stage, .. } = state;
+        footprint.end_statement(outcome, |shape, is_writing| {
+            shared.with(|it| (it.habits.is_exclusive(shape, is_writing), it.habits.question(shape)))
+        });
+        // A replay is judged by its results, and a serial transaction can neither wait nor start again.
+        let may_refuse = !footprint.is_replaying() && *stage != Stage::Serial;
+        if may_refuse {
+            rowids.hold_named(|table, id| {
+                shared.with(|it| {
+                    let is_in_the_way = it.scheduler.is_in_the_way(table, id);
+                    let program = footprint.program();
+                    is_in_the_way
+                        .then(|| it.scheduler.draw_ids(*number, program, table, (id, *durable)))
+                })
+            });
+        }
+        let mut refusal = rowids.refusal.take().filter(|_| may_refuse);
+        let is_dropped = refusal.is_some();
+        for (table, used, is_refused) in rowids.end_statement() {
+            shared.with(|it| match is_refused {
+                true if is_dropped => it.scheduler.want_ids(*number, table, used.rows),
+                true => {}
+                false => {
+                    refusal = refusal.or(it.scheduler.note_ids(*number, table, used, false).err())
+                }
+            });
+        }
+        match refusal.filter(|_| may_refuse) {
+            None => Ok(()),
+            Some(Refusal::NoBlock(table)) => {
+                self.ask(state, Need::Block(table)).and(Err(Failure::blocked()))
+            }
+            Some(Refusal::NoRoom) if self.start_afresh(state) => Err(Failure::blocked()),
+            Some(Refusal::NoRoom) => {
+                Err(rival("no_ids", "it added more rows than the ids that were kept for it"))
+            }
+        }
+    }
+
+    /// Must come before a run's results leave, if that was on `snapshot`.
+    pub(super) fn lock_reads(
+        &self,
+        state: &mut State,
+        is_writing: bool,
+        snapshot: Lsn,
+    ) -> Result<(), Failure> {
+        if let Some(reads) = state.footprint.reads_to_lock(is_writing) {
+            self.ask(state, Need::Locks(reads.clone()))?;
+            if self.volume.concurrency.with(|it| it.scheduler.is_outdated(&reads, snapshot)) {
+                state.snapshot = None;
+                return Err(Failure::blocked());
+            }
+            state.footprint.note_locked();
+        }
+        self.take_margins(state, Some(snapshot))?;
+        let bytes = state.footprint.bytes() + state.pins.bytes();
+        let grown = bytes.saturating_sub(state.charged);
+        state.charged += grown;
+        if grown == 0 || state.charge.add(grown) { Ok(()) } else { Err(out_of_memory()) }
+    }
+
+    /// Must come before a run's results or its commit leave. Without a `snapshot` it was on the tip.
+    pub(super) fn take_margins(
+        &self,
+        state: &mut State,
+        snapshot: Option<Lsn>,
+    ) -> Result<(), Failure> {
+        let takes = state.footprint.new_takes();
+        if takes.is_empty() {
+            return Ok(());
+        }
+        let taken =
+            self.volume.concurrency.with(|it| it.scheduler.take(state.number, &takes, snapshot));
+        taken.or_else(|need| {
+            state.snapshot = None;
+            self.ask(state, need).and(Err(Failure::blocked()))
+        })
+    }
+}
+
+impl State {
+    /// A reader's results rest on its snapshot. So if its request ends it and then needs a turn, they are not
+    /// replayed there.
+    fn forget_if_ended_by(&mut self, sql: &str) {
+        let earlier = self.earlier.as_mut().filter(|it| it.steps.len() > 1);
+        if let Some(earlier) =
+            earlier.filter(|_| matches!(verb(sql), Verb::Commit | Verb::Rollback))
+        {
+            earlier.steps.truncate(1);
+            self.pins = Default::default();
+        }
+    }
+}
+
+/// A serial transaction gets no pins. If it gives way and runs again, others may have committed later
+/// times and higher ids meanwhile.
+impl Observer for Concurrent {
+    fn now(&self, clock: i64) -> i64 {
+        let State { number, stage, pins, footprint, durable, .. } = &mut *self.state.lock();
+        let shared = &self.volume.concurrency;
+        match stage {
+            Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
+            _ if footprint.is_in_writer() => pins.time(|| {
+                shared.with(|it| {
+                    it.scheduler.draw_time(*number, footprint.program(), clock, *durable)
+                })
+            }),
+            _ => pins.time(|| clock),
+        }
+    }
+
+    fn random(&self, bytes: &mut [u8]) {
+        let state = &mut *self.state.lock();
+        if state.stage != Stage::Serial {
+            state.pins.random(bytes);
+        }
+    }
+
+    fn new_rowid(&self, table: u32, least: i64, is_autoincrement: bool) -> i64 {
+        let State { number, stage, rowids, footprint, durable, .. } = &mut *self.state.lock();
+        let shared = &self.volume.concurrency;
+        if *stage == Stage::Serial && !shared.with(|it| it.scheduler.has_place(*number)) {
+            return least;
+        }
+        // SQLite cannot wait here, so a statement that is refused runs to its end and is then dropped.
+        let id = rowids.draw(table, least, footprint.is_replaying(), || {
+            shared.with(|it| {
+                it.scheduler.draw_ids(*number, footprint.program(), table, (least, *durable))
+            })
+        });
+        if is_autoincrement {
+            rowids.note_used(table, id);
+            footprint.write(Item::Schema, SEQUENCES);
+        }
+        id
+    }
+
+    fn access(&self, access: Access) {
+        let state = &mut *self.state.lock();
+        match access.what {
+            What::NewRow { rowid } => state.rowids.note_used(access.tree, rowid),
+            _ => state.footprint.note(access),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Sorts what one statement reads into what its client is told of, and what only its writes rest on.
+//!
+//! The replay makes the second kind again, as with `count = count - 1`, so that needs no lock. But a
+//! statement tells more than its rows: its count and its error do too. So a read is *blind* only in a
+//! statement that writes, cannot `RAISE` and does not fail, and there only:
+//!
+//! - in a trigger, or inside a virtual table that is written; or
+//! - in a row that it updates, for neither a `WHERE` nor a `RETURNING`, nor a `CHECK` that has no margin.
+
+use fencepost_concurrency::{Claims, Item, MEMBERS, Take};
+
+use crate::sqlite::Statement;
+use crate::sqlite::observer::{Access, Via, What};
+
+/// The columns of [`Item::Schema`].
+pub const DEFINITIONS: u64 = 1;
+pub const SEQUENCES: u64 = 2;
+
+/// Those of the running statement.
+#[derive(Default)]
+pub struct Touches {
+    writes: bool,
+    has_columns: bool,
+    can_raise: bool,
+    pub told: Claims,
+    /// The keys that it has found in order to write, as for a foreign key. Every sale of the best
+    /// seller finds that one's, so they are shared whatever the statement's habit.
+    pub found: Claims,
+    pub blind: Claims,
+    /// What it has written that may rest on those.
+    pub derived: Claims,
+    /// Blind if their rows are updated.
+    undecided: Claims,
+}
+
+impl Touches {
+    pub fn of(statement: &Statement) -> Self {
+        let (writes, has_columns) = (statement.writes(), statement.column_count() > 0);
+        let mut this =
+            Self { writes, has_columns, can_raise: statement.can_raise(), ..Self::default() };
+        let traits = &statement.traits;
+        for (reads, column) in
+            [(traits.reads_schema, DEFINITIONS), (traits.reads_sequence, SEQUENCES)]
+        {
+            if reads {
+                this.told.read(Item::Schema, column, false);
+            }
+        }
+        this
+    }
+
+    pub fn note(&mut self, Access { tree, via, what }: Access) {
+        let claims = if via == Via::Itself { &mut self.told } else { &mut self.blind };
+        match what {
+            What::Read { row, column, steers } => {
+                let is_undecided =
+                    via == Via::Itself && self.writes && !self.has_columns && !steers;
+                let claims = if is_undecided { &mut self.undecided } else { claims };
+                claims.read(Item::Row(tree, row), 1 << column, false);
+            }
+            What::Probed { key, found } => {
+                // A trigger's search may be that of a constraint.
+                let claims = match via {
+                    Via::Module => claims,
+                    _ if found && self.writes => &mut self.found,
+                    _ => &mut self.told,
+                };
+                claims.read(Item::Key(tree, key), MEMBERS, false);
+            }
+            What::Scanned | What::Cleared => claims.read(Item::Tree(tree), MEMBERS, false),
+            What::Changed { row, columns } => self.derived.write(Item::Row(tree, row), columns),
+            What::AddedOrRemoved { key: Some(key) } if via != Via::Itself => {
+                self.derived.write(Item::Key(tree, key), MEMBERS);
+            }
+            What::Checked { row, columns, left } if left.iter().any(|it| !it.is_finite()) => {
+                let row = Item::Row(tree, row);
+                let read = columns & (self.undecided.of(row).read | self.blind.of(row).read);
+                if read != 0 && columns & self.derived.of(row).write != 0 {
+                    self.told.read(row, read, false);
+                }
+            }
+            What::Checked { .. } | What::NewRow { .. } | What::AddedOrRemoved { .. } => {}
+        }
+    }
+
+    /// The statement has ended.
+    pub fn decide(&mut self, has_failed: bool) {
+        for (item, claim) in std::mem::take(&mut self.undecided).iter() {
+            let is_updated = matches!(item, Item::Row(..)) && self.derived.has(item);
+            let claims = if is_updated { &mut self.blind } else { &mut self.told };
+            claims.read(item, claim.read, false);
+        }
+        if has_failed || self.can_raise {
+            self.told.extend(&std::mem::take(&mut self.blind));
+        }
+    }
+}
+
+/// The margin of which an access takes, unless it takes of none.
+pub fn take_of(Access { tree, what, .. }: Access) -> Option<(Item, Take)> {
+    let What::Checked { row, left: [before, left], .. } = what else { return None };
+    let amount = before - left;
+    (amount > 0.0 && amount.is_finite()).then_some((Item::Margin(tree, row), Take { amount, left }))
+}

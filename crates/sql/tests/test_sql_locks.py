@@ -1,0 +1,233 @@
+"""Which concurrent transactions wait for each other, and which ids and times they get."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from hrana import COUNT_TO, SqlError
+
+SCHEMA = f"""
+CREATE TABLE orders(id INTEGER PRIMARY KEY, paid DEFAULT 0, at, n DEFAULT 1 CHECK (n >= 0));
+CREATE TABLE payments(id INTEGER PRIMARY KEY, of); CREATE INDEX by_order ON payments(of);
+CREATE TABLE tags(id INTEGER PRIMARY KEY, name UNIQUE);
+{COUNT_TO.format(99)} INSERT INTO orders(id) SELECT i FROM n;
+"""
+PAY, RECORD = "UPDATE orders SET paid = 1 WHERE id = {}", "INSERT INTO payments(of) VALUES ({})"
+IS_UNPAID = "SELECT 1 FROM orders WHERE id = {} AND NOT paid"
+NOW = "unixepoch('subsec')"
+# So many runs take a statement off the gate, and show what it does.
+KNOWN = 40
+
+
+@pytest.fixture
+def shop(stream):
+    """Opens a shop, and gives a maker of its concurrent streams."""
+
+    def open_shop(more=""):
+        stream().script(SCHEMA + more)
+        return lambda: stream(concurrent=True)
+
+    return open_shop
+
+
+def begin(till, statements, key):
+    """Gives the last one's rows."""
+    till.run("BEGIN IMMEDIATE")
+    return [till.run(sql.format(key))[0] for sql in statements][-1]
+
+
+def make_known(till, statements):
+    for key in range(1, KNOWN + 1):
+        begin(till, statements, key)
+        till.run("COMMIT")
+
+
+def may_go(till, question, key):
+    """Whether a statement gives or changes a row, and does not fail."""
+    till.run("BEGIN IMMEDIATE")
+    try:
+        [result] = till.send({"type": "execute", "stmt": {"sql": question.format(key)}})
+    except SqlError as error:
+        if "CONSTRAINT" not in str(error):
+            raise
+        return False
+    return bool(result["rows"] or result["affected_row_count"])
+
+
+def race(first, second, second_begins, first_ends):
+    """Has the second begin while the first is open, and gives what it was told."""
+    with ThreadPoolExecutor(1) as pool:
+        told = pool.submit(second_begins)
+        for _ in range(10):
+            first.run("SELECT 1")
+        first.run(*first_ends, "COMMIT")
+    second.run("COMMIT")
+    return told.result()
+
+
+GUARD = """CREATE TRIGGER guard BEFORE UPDATE ON orders WHEN old.paid
+           BEGIN SELECT RAISE(ABORT, 'paid'); END"""
+UPSERT = "INSERT INTO orders(id) VALUES ({}) ON CONFLICT DO UPDATE SET paid = 1 WHERE NOT paid"
+NO_PAYMENT = "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM payments WHERE of = {})"
+LOCKS = {
+    "last_item": ("", ["UPDATE orders SET n = n - 1 WHERE id = {}"], []),
+    "opaque_check": (
+        "ALTER TABLE orders ADD m DEFAULT 0 CHECK (m IN (0, 1))",
+        ["UPDATE orders SET m = m + 1 WHERE id = {}"],
+        [],
+    ),
+    "raising_trigger": (GUARD, [PAY], []),
+    "upsert": ("", [UPSERT], []),
+    "having": (
+        "",
+        ["INSERT INTO payments(of) SELECT id FROM orders WHERE id = {} GROUP BY 1 HAVING NOT paid"],
+        [PAY],
+    ),
+    "two_ways_to_ask": ("", [IS_UNPAID, NO_PAYMENT], [PAY, RECORD]),
+    "full_text": (
+        "CREATE VIRTUAL TABLE texts USING fts5(text)",
+        ["SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM texts WHERE texts MATCH 'w{}')"],
+        ["INSERT INTO texts VALUES ('w{}')"],
+    ),
+    "version": (
+        "",
+        ["SELECT 1 FROM pragma_user_version WHERE user_version < {}"],
+        ["PRAGMA user_version = {}"],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", LOCKS)
+def test_of_two_tills_that_ask_whether_to_go_ahead_only_one_is_told_so(shop, name):
+    schema, questions, writes = LOCKS[name]
+    till = shop(schema)
+    first, second = till(), till()
+    for key in range(1, KNOWN + 1):
+        assert may_go(first, questions[key % len(questions)], key)
+        first.run(*(sql.format(key) for sql in writes), "COMMIT")
+    assert may_go(first, questions[0], 99)
+    ends = [sql.format(99) for sql in writes]
+    assert not race(first, second, lambda: may_go(second, questions[-1], 99), ends)
+
+
+def test_polls_of_an_empty_queue_do_not_make_its_lock_shared(shop):
+    till = shop()
+    first, second, poll = till(), till(), "SELECT id FROM tags WHERE name = 'job'"
+    make_known(first, [poll, PAY])
+    first.run("INSERT INTO tags(name) VALUES ('job')")
+    assert may_go(first, poll, 0)
+    assert not race(first, second, lambda: may_go(second, poll, 0), ["DELETE FROM tags"])
+
+
+COUNTING = """CREATE TRIGGER counting AFTER INSERT ON payments
+              BEGIN UPDATE orders SET paid = paid + 1 WHERE id = 1; END"""
+PASSING = {
+    "ample_stock": ("UPDATE orders SET n = 999", ["UPDATE orders SET n = n - 1 WHERE id = 1"]),
+    "counting_trigger": (COUNTING, [f"{RECORD} RETURNING id"]),
+    "full_text": ("CREATE VIRTUAL TABLE f USING fts5(a)", ["INSERT INTO f VALUES ('w{}')"]),
+    "own_lines": ("", [RECORD, "SELECT * FROM payments WHERE of = {}"]),
+    "sorted_rows": ("", [IS_UNPAID, "SELECT at FROM orders WHERE id = {} + 50", PAY]),
+    "upsert_that_finds": ("INSERT INTO tags(name) VALUES ('a')", 2 * [
+        "INSERT OR IGNORE INTO tags(name) VALUES ('a')"
+    ] + [PAY]),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("name", PASSING)
+def test_transactions_that_do_not_meet_are_open_at_once(shop, name):
+    schema, statements = PASSING[name]
+    till = shop(schema)
+    make_known(till(), statements)
+    tills = [till(), till()]
+    begin(tills[0], statements, 47)
+    with ThreadPoolExecutor(1) as pool:
+        second = pool.submit(begin, tills[1], statements, 48)
+        for _ in range(1000):
+            if second.done():
+                break
+            tills[0].run("SELECT 1")
+        assert second.done()
+    for it in tills:
+        it.run("COMMIT")
+
+
+def test_a_value_that_a_trigger_has_copied_is_locked_once_it_is_told(shop):
+    till = shop("""CREATE TRIGGER numbering AFTER INSERT ON payments BEGIN
+        UPDATE orders SET paid = paid + 1 WHERE id = 1;
+        UPDATE payments SET of = (SELECT paid FROM orders WHERE id = 1) WHERE id = new.id; END""")
+    first, second = till(), till()
+    sale = [RECORD, "SELECT of FROM payments WHERE id = last_insert_rowid()"]
+    make_known(first, sale)
+    assert begin(first, sale, 0) == [(KNOWN + 1,)]
+    assert race(first, second, lambda: begin(second, sale, 0), []) == [(KNOWN + 2,)]
+
+
+def test_only_rows_use_up_ids_and_those_of_a_statement_are_consecutive(shop):
+    till = shop()()
+    tag = "INSERT OR IGNORE INTO tags(name) VALUES ('a'), ('a'), ('b')"
+    many = f"{COUNT_TO.format(40_000)} INSERT INTO payments(of) SELECT i FROM n"
+    begin(till, [tag, "SAVEPOINT s", RECORD, "ROLLBACK TO s", many], 1)
+    till.run("COMMIT")
+    assert till.run("SELECT id FROM tags", "SELECT min(id), max(id) FROM payments") == [
+        [(1,), (2,)],
+        [(1, 40_000)],
+    ]
+
+
+def test_a_table_that_has_the_largest_rowid_still_takes_rows(shop):
+    till = shop(f"INSERT INTO payments VALUES ({2**63 - 1}, 0)")()
+    [told] = begin(till, [f"{RECORD} RETURNING *"], 1)
+    assert told in till.run("COMMIT", "SELECT * FROM payments")[1]
+
+
+def test_a_row_that_is_given_a_high_id_waits_for_lower_ones(shop):
+    till = shop()
+    first, second = till(), till()
+    begin(first, [RECORD], 1)
+    with ThreadPoolExecutor(1) as pool:
+        named = pool.submit(second.run, "INSERT INTO payments VALUES (500, 2)")
+        for _ in range(10):
+            first.run("SELECT 1")
+        first.run("COMMIT")
+    named.result()
+    assert first.run("SELECT * FROM payments") == [[(1, 1), (500, 2)]]
+
+
+def test_a_time_that_a_query_has_told_keeps_its_place(shop):
+    till = shop()
+    first, second, stamp = till(), till(), "UPDATE orders SET at = {} WHERE id = {}"
+    make_known(first, [f"SELECT {NOW}", PAY])
+    times = [begin(it, [f"SELECT {NOW}"], 0)[0][0] for it in (first, second)]
+    with ThreadPoolExecutor(1) as pool:
+        later = pool.submit(second.run, stamp.format(times[1], 2), "COMMIT")
+        for _ in range(10):
+            first.run("SELECT 1")
+        first.run(stamp.format(times[0], 1), "COMMIT")
+    later.result()
+    assert first.lsn < second.lsn
+
+
+def test_a_new_id_is_the_same_in_the_replay(shop):
+    till = shop()
+    first = till()
+    begin(first, [PAY, "SELECT fencepost_new_id()"], 1)
+    till().run(PAY.format(2))
+    first.run("COMMIT")
+
+
+def test_a_reader_does_not_fail_though_it_shares_a_statement_with_sales(shop):
+    till = shop()
+    reader, other = till(), "SELECT paid FROM orders WHERE id = 98"
+    make_known(till(), [other, IS_UNPAID, PAY])
+    reader.run("BEGIN", other)
+    till().run(PAY.format(98), PAY.format(99))
+    assert reader.run(IS_UNPAID.format(99), "SELECT 1") == [[(1,)], [(1,)]]
+    reader.run("COMMIT")
+
+
+def test_a_request_may_end_a_reader_and_then_write(shop):
+    till = shop()
+    reader = till()
+    reader.run("BEGIN", IS_UNPAID.format(1))
+    till().run(PAY.format(1))
+    reader.run("COMMIT", RECORD.format(1))
+    assert till().one("SELECT of FROM payments") == 1
