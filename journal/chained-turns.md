@@ -1,8 +1,31 @@
-# Chained turns (unfinished)
+# Chained turns
 
-A node seats the next writer of a page only when the last has answered. So a contended page makes one sale for each round trip to its client, and cannot work off a backlog after a restart.
-With chained turns, a client runs its waiting transactions back to back in one turn, each on top of the last. Each commit names its predecessor's id, and the node refuses a broken chain.
+They are behind the node's hidden option `--chain-turns` until somebody who did not write them has tried them under faults.
 
-[The patch](patches/chained-turns.patch) applies to 970036e8, and has the feature behind the hidden option `--chain-turns`.
-In the simulator it took such a page from 98 sales a second to 759. Its fault test and its test with the real client pass. One test of the edge fails, as its expected text lacks a `widen`.
-It has not run at the peak, and nobody has checked it independently.
+## The problem
+
+A node seats the next writer of a page only when the last has answered. So a contended page makes one sale for each round trip to its client.
+On a busy machine that was 55 to 200 sales a second where 300 came, and [such a page never worked off its backlog](bugs/backlog-fails-its-sales.md#what-is-left) after a restart.
+
+## The design
+
+If one session has several of a volume's waiters, and at least half of them, the node seats them all at once on the same state (`edge/src/turns.rs`).
+The client runs them one after another, each on top of the commits that it has just sent (`client/src/chain.rs`). A longer backlog gives longer chains, up to 48, so the page catches up by itself.
+
+An attempt waits 50 ms for those ahead of it, and then runs beside them and probably loses. After three turns a transaction takes an ordinary one, so a slow neighbour cannot starve it.
+Transactions that use the page cache, or that ask for a turn themselves, are never chained.
+
+## Why it is safe
+
+The sequencer is unchanged. A commit's base names a turn and a position, which says that it has seen that many of the turn's first commits. The conflict check skips just those, and refuses the commit if the turn has fewer.
+So all is well if the commit at each position is the one that the client had there. A commit in doubt may reach the sequencer through any node, so no check of ids on the way can be what ensures that. Three rules do:
+
+1. **A chained turn seats nobody else,** even when its seats are empty. So no other client's commit takes a position.
+2. **A client has one chain for a turn.** The right to add to it comes with the one attempt that opens the turn. A chain that was dropped and made again stays empty.
+3. **A commit gets only the position that its client gave it,** and only if that is the next (`edge/src/table.rs`). One that was lost or overtaken leaves a gap, which nothing fills.
+
+Each commit also names its predecessor's id. The node does not send one whose chain is broken, and has it run again.
+
+## Measurements
+
+In the simulator, with round trips of 10 ms, a backlog on one page went from 98 sales a second to 759.

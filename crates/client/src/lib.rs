@@ -4,6 +4,7 @@
 //! ways: an LSN, [`ErrorKind::OutcomeUnknown`], or another error, which means that it was not saved.
 
 mod attempt;
+mod chain;
 mod client;
 mod commit;
 mod connection;
@@ -40,6 +41,7 @@ mod worker;
 /// in any release.
 #[doc(hidden)]
 pub mod policy {
+    pub use crate::chain::{ChainSeat, Chains};
     pub use crate::deadline::Deadline;
     pub use crate::retries::{Probe, Retries, Tries};
     pub use crate::starts::{Ending, Starts};

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::chain::{ChainSeat, Chains};
 use crate::connection::{Connection, Outbox, SESSION};
 use crate::node::{ANSWER_TIME_MAX, Address, no_answer, silence};
 use crate::starts::{Ending, Starts};
@@ -25,6 +26,7 @@ pub struct Session {
     outbox: Arc<Outbox>,
     takes_packed_writes: bool,
     waiting: Arc<Mutex<Waiting>>,
+    pub chains: Chains,
     _router: AbortOnDropHandle<()>,
 }
 
@@ -75,6 +77,8 @@ pub struct Ticket {
     outbox: Option<Arc<Outbox>>,
     /// An attempt that follows a conflict has a place in its volume's window.
     place: Option<(Arc<Mutex<Waiting>>, VolumeName)>,
+    /// Set in a chained turn, with the volume's size there.
+    pub seat: Option<Box<(ChainSeat, u32)>>,
 }
 
 impl Ticket {
@@ -113,7 +117,8 @@ impl Session {
             fault: no_answer(&to.url, "the runtime of the connection has stopped"),
         };
         let _router = AbortOnDropHandle::new(tokio::spawn(router.run(connection)));
-        Ok(Arc::new(Self { url: to.url.clone(), outbox, takes_packed_writes, waiting, _router }))
+        let (url, chains) = (to.url.clone(), Chains::default());
+        Ok(Arc::new(Self { url, outbox, takes_packed_writes, waiting, chains, _router }))
     }
 
     /// The proposal as it travels here.
@@ -352,7 +357,7 @@ impl Router {
             Some(answer::Kind::Synced(synced)) => Ok(Reply::Synced(synced)),
             Some(answer::Kind::Commit(commit)) => Ok(Reply::Commit(commit)),
             Some(answer::Kind::Attempt(attempt)) => Ok(Reply::Attempt(
-                Ticket { number, outbox: Some(self.outbox.clone()), place: None },
+                Ticket { number, outbox: Some(self.outbox.clone()), place: None, seat: None },
                 attempt,
             )),
             Some(answer::Kind::Preview(update)) => {

@@ -86,7 +86,7 @@ impl Client {
                 Ok(Outcome::Done(lsn)) => {
                     return result.map(|value| Committed { value, lsn, attempts });
                 }
-                Ok(Outcome::Again(next)) => attempt = Some(next),
+                Ok(Outcome::Again(next)) => attempt.insert(next).follow_chain().await,
                 Err(error) if error.is_refusal() && !transaction.is_shed => {
                     Box::pin(self.nodes.pause(&mut tries, error.into_kind()))
                         .await
@@ -216,14 +216,15 @@ impl Transaction {
             (None, Some(attempt)) => Ok(attempt),
             (None, None) => {
                 let asked = Instant::now();
-                let begun = self
+                let mut begun = self
                     .client
                     .begin_on(&self.volume, pages, None, self.uses_cache, self.deadline)
                     .await;
-                self.start_took = asked.elapsed();
-                if begun.is_ok() {
-                    self.client.upkeep.note_start(self.start_took);
+                if let Ok(attempt) = &mut begun {
+                    self.client.upkeep.note_start(asked.elapsed());
+                    attempt.follow_chain().await;
                 }
+                self.start_took = asked.elapsed();
                 self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
                 begun
             }

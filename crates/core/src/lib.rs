@@ -7,6 +7,7 @@
 pub mod attachment;
 mod attributes;
 mod author;
+mod chained;
 mod commit;
 mod cursor;
 mod error;
@@ -28,6 +29,7 @@ mod writes;
 
 pub use attributes::Attributes;
 pub use author::Author;
+pub use chained::{BuiltOn, ChainRole, Chainer};
 pub use commit::{Bulk, Changes, Commit, ContentHasher, Head, VolumeCommit, VolumeCommits};
 pub use cursor::Cursor;
 pub use error::{Error, Result};

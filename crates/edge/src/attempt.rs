@@ -8,7 +8,7 @@
 
 use std::{mem, num::NonZeroU64, time::Duration};
 
-use fencepost_core::{Error, Head, PageSet, Proposal, Result, VolumeName};
+use fencepost_core::{BuiltOn, Chainer, Error, Head, PageSet, Proposal, Result, VolumeName};
 use fencepost_wire::peers::Path;
 use fencepost_wire::requests::{Answer, Excerpt, Grant, Question};
 
@@ -26,6 +26,8 @@ const PEEKS_MAX: u32 = 6;
 /// The transactions of one node that may peek at a volume at once. More would beat each other,
 /// whereas one turn runs them all.
 const PEEKERS_MAX: usize = 4;
+/// After so many turns a transaction takes an ordinary one, in which it depends on no other's speed.
+const CHAINED_TURNS_MAX: u32 = 3;
 /// A turn that takes this long to come is held by another node.
 const HELD_ELSEWHERE_AFTER: Duration = Duration::from_millis(250);
 
@@ -47,6 +49,9 @@ pub struct Attempt {
     is_peeker: bool,
     /// The number under which a place in the queue is, or is to be, kept for it.
     waiter: Option<NonZeroU64>,
+    chainer: Option<Chainer>,
+    /// What its last run has seen of a chained turn.
+    built_on: BuiltOn,
 }
 
 enum State {
@@ -75,6 +80,8 @@ impl Attempt {
             peeks,
             is_peeker,
             waiter,
+            chainer: None,
+            built_on: BuiltOn::default(),
         }
     }
 
@@ -100,7 +107,10 @@ impl Attempt {
         assert!(matches!(self.state, State::Running), "a transaction has one call at a time");
         self.deadline = deadline;
         let (proposal, purpose) = match call {
-            Call::Begin(_, head, start) => return self.begin(head, start, volumes, step),
+            Call::Begin(_, head, start, chainer) => {
+                self.chainer = chainer;
+                return self.begin(head, start, volumes, step);
+            }
             Call::AwaitTurn { hold, waiter } => {
                 self.waiter = Some(waiter);
                 return self.queue(
@@ -109,14 +119,18 @@ impl Attempt {
                     step,
                 );
             }
-            Call::Commit { proposal, retry, ran_for } => {
+            Call::Commit { proposal, retry, ran_for, built_on } => {
+                self.built_on = built_on;
                 let is_quick = retry.is_some() && ran_for < QUICK_RUN && !proposal.is_strict();
                 let peek = is_quick.then(|| self.peek_from(|| proposal.footprint(), volumes, step));
                 self.turn = self.seat;
                 self.quickest_run = Some(self.quickest_run.unwrap_or(ran_for).min(ran_for));
                 (proposal, Purpose::First { peek: peek.flatten(), retry, ran_for })
             }
-            Call::Confirm { proposal, retry } => (proposal, Purpose::Confirm { retry }),
+            Call::Confirm { proposal, retry, built_on } => {
+                self.built_on = built_on;
+                (proposal, Purpose::Confirm { retry })
+            }
             Call::Settle(proposal) => {
                 // It belongs to a turn, but goes past the turn's chain.
                 if let Some(tip) = proposal.base.tip {
@@ -126,7 +140,18 @@ impl Attempt {
             }
         };
         self.state = State::Sending(Sending::new(proposal, purpose, step.now));
-        self.send(volumes, step);
+        match purpose {
+            _ if !self.is_chain_broken(volumes) => self.send(volumes, step),
+            // Its caller would settle a stale one, and the sequencer knows a chain only by position.
+            Purpose::First { retry: None, .. } => self.conclude(Err(broken_chain()), volumes, step),
+            _ => self.conclude(Ok(Sent::Stale(None)), volumes, step),
+        }
+    }
+
+    fn is_chain_broken(&self, volumes: &Volumes) -> bool {
+        let turn = volumes.get(&self.volume).zip(self.seat);
+        self.built_on.count > 0
+            && !turn.is_some_and(|(turns, turn)| turns.has_chain(turn, &self.built_on))
     }
 
     pub fn answered(
@@ -250,7 +275,9 @@ impl Attempt {
             return sending.wait = Wait::Link(step.await_link(owner));
         };
         let place = self.seat.filter(|_| self.turn.is_some()).and_then(|turn| {
-            volumes.with(&self.volume, step, |turns, _| turns.chain(turn, &sending.proposal))
+            volumes.with(&self.volume, step, |turns, _| {
+                turns.chain(turn, &sending.proposal, &self.built_on)
+            })
         });
         sending.wait = Wait::Answer(step.ask(owner, sending.question(link.sequencer, place)));
 
@@ -361,7 +388,8 @@ impl Attempt {
     }
 
     fn request(&self, pages: PageSet, writes: PageSet, hold: Duration) -> LeaseRequest {
-        LeaseRequest { pages, writes, hold, run: self.quickest_run, losses: self.losses }
+        let chainer = self.chainer.filter(|_| self.losses < CHAINED_TURNS_MAX);
+        LeaseRequest { pages, writes, hold, run: self.quickest_run, losses: self.losses, chainer }
     }
 
     /// What it needs to run again after this proposal has lost.
@@ -389,6 +417,12 @@ impl Attempt {
         self.end(volumes, step);
         step.output(Output::Reply(self.id, reply));
     }
+}
+
+fn broken_chain() -> Error {
+    Error::Unavailable(
+        "the commits that it was built on are not those of its turn; begin again".into(),
+    )
 }
 
 fn crowded() -> Error {

@@ -3,7 +3,7 @@
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Commit, Error, Head, Lane, Lsn, PageSet, Proposal, Result, Shard, VolumeName,
+    BuiltOn, Chainer, Commit, Error, Head, Lane, Lsn, PageSet, Proposal, Result, Shard, VolumeName,
 };
 use fencepost_wire::peers::Path;
 use fencepost_wire::requests::{Answer, Question, Request};
@@ -48,7 +48,8 @@ pub enum Input {
 #[derive(Debug)]
 pub enum Call {
     /// Starts a transaction on a volume whose replica has this head.
-    Begin(VolumeName, Head, Start),
+    /// With a chainer, it may be seated in a chained turn.
+    Begin(VolumeName, Head, Start, Option<Chainer>),
     /// Exchanges an attempt that has just begun for one in a turn on the whole volume.
     AwaitTurn {
         /// For how long it may keep other writers waiting.
@@ -64,6 +65,8 @@ pub enum Call {
         retry: Option<Duration>,
         /// How long the attempt has run.
         ran_for: Duration,
+        /// What it has seen of a chained turn. Its base's position is then that count.
+        built_on: BuiltOn,
     },
     /// Ends an attempt that writes nothing.
     Confirm {
@@ -71,6 +74,8 @@ pub enum Call {
         proposal: Arc<Proposal>,
         /// As for a commit.
         retry: Option<Duration>,
+        /// As for a commit.
+        built_on: BuiltOn,
     },
     /// Sends a checked proposal of which other copies may exist, for a final answer.
     Settle(Arc<Proposal>),

@@ -20,6 +20,8 @@
 //!   transaction then runs again on a *peek*, which shows the tip and holds nothing.
 //! - One that is slow or keeps losing queues for a *turn*, which is a lease on some pages. The node
 //!   takes one turn for all who wait (`turns`), and runs each on top of those before it (`table`).
+//! - If most who wait are one client's, the turn may be [chained](fencepost_core::BuiltOn): all of those
+//!   are seated at once, and their client runs each on top of the last.
 //! - A commit whose link breaks is *in doubt*: it may have been saved. It is sent again until it has
 //!   an LSN or a durable conflict (`sending`).
 //!

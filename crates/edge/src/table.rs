@@ -9,7 +9,7 @@
 
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
-use fencepost_core::{Head, PageSet, Proposal};
+use fencepost_core::{BuiltOn, ChainRole, Chainer, Head, PageSet, Proposal};
 
 use crate::{AttemptId, View};
 
@@ -26,6 +26,8 @@ pub struct LeaseRequest {
     pub run: Option<Duration>,
     /// How many turns it has had.
     pub losses: u32,
+    /// Set if it can run in a chained turn.
+    pub chainer: Option<Chainer>,
 }
 
 impl LeaseRequest {
@@ -73,11 +75,27 @@ pub struct Table {
     view: View,
     state: Head,
     sent: Vec<Arc<Proposal>>,
+    /// Whether all who run are one client's, which chains their commits itself.
+    is_chained: bool,
 }
 
 impl Table {
-    pub fn new(view: View, tip: Head, standing: Vec<Waiter>, ends_at: Duration) -> Self {
-        Self { standing, seated: Vec::new(), ends_at, view, state: tip, sent: Vec::new() }
+    pub fn new(
+        view: View,
+        tip: Head,
+        standing: Vec<Waiter>,
+        ends_at: Duration,
+        is_chained: bool,
+    ) -> Self {
+        Self {
+            standing,
+            seated: Vec::new(),
+            ends_at,
+            view,
+            state: tip,
+            sent: Vec::new(),
+            is_chained,
+        }
     }
 
     pub fn is_vacant(&self) -> bool {
@@ -104,21 +122,31 @@ impl Table {
         self.seated.retain(|seat| now < overdue_at(seat));
     }
 
-    /// Seats the first who clashes with nobody who is running.
+    /// Seats the first who clashes with nobody who is running, or in a chained turn simply the first.
     pub fn seat_next(&mut self, now: Duration) -> Option<(Holder, View)> {
-        let is_free =
-            |next: &Waiter| !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request));
+        let is_free = |next: &Waiter| {
+            self.is_chained || !self.seated.iter().any(|(it, _)| it.request.clashes(&next.request))
+        };
         let place = self.standing.iter().position(is_free).filter(|_| now < self.ends_at)?;
         let waiter = self.standing.remove(place);
         let holder = waiter.holder;
+        let role = if self.seated.is_empty() { ChainRole::Opens } else { ChainRole::Joins };
         self.seated.push((waiter, now));
-        Some((holder, self.view()))
+        Some((holder, View { chain_role: self.is_chained.then_some(role), ..self.view() }))
     }
 
-    /// Gives a proposal its place among the turn's commits. Later runners build on it.
-    pub fn chain(&mut self, proposal: &Arc<Proposal>) -> u32 {
-        self.sent.push(proposal.clone());
-        self.sent.len() as u32 - 1
+    /// Whether the commits that a client has built on are the first of this turn.
+    pub fn has(&self, built_on: &BuiltOn) -> bool {
+        let last = built_on.count.checked_sub(1).and_then(|place| self.sent.get(place as usize));
+        self.is_chained && last.is_some_and(|last| Some(&last.id) == built_on.last.as_ref())
+    }
+
+    /// Gives a proposal its place among the turn's commits. Later runners build on it. In a chained turn
+    /// it gets only the very place that its client has given it.
+    pub fn chain(&mut self, proposal: &Arc<Proposal>, built_on: &BuiltOn) -> Option<u32> {
+        let place = self.sent.len() as u32;
+        let fits = !self.is_chained || (built_on.extends && built_on.count == place);
+        fits.then(|| self.sent.push(proposal.clone())).map(|()| place)
     }
 
     /// The state after all that has been sent so far.

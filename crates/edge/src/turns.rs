@@ -7,7 +7,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, num::NonZeroU64, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, PageSet, Proposal, Result, VolumeName};
+use fencepost_core::{BuiltOn, Chainer, Error, PageSet, Proposal, Result, VolumeName};
 use fencepost_wire::peers::Path;
 use fencepost_wire::requests::{
     Answer, Excerpt, Grant, Question, Request, TurnTerms, rank_in_queue,
@@ -207,11 +207,21 @@ impl Turns {
     }
 
     /// Gives a proposal its place among the commits of a turn, if that is still held.
-    pub fn chain(&mut self, turn: u64, proposal: &Arc<Proposal>) -> Option<u32> {
+    pub fn chain(
+        &mut self,
+        turn: u64,
+        proposal: &Arc<Proposal>,
+        built_on: &BuiltOn,
+    ) -> Option<u32> {
         match &mut self.phase {
-            Phase::Holding(held, table) if held.id == turn => Some(table.chain(proposal)),
+            Phase::Holding(held, table) if held.id == turn => table.chain(proposal, built_on),
             _ => None,
         }
+    }
+
+    /// Whether that turn is still held, and has the commits that a client has built on.
+    pub fn has_chain(&self, turn: u64, built_on: &BuiltOn) -> bool {
+        matches!(&self.phase, Phase::Holding(held, table) if held.id == turn && table.has(built_on))
     }
 
     /// Seats nobody else in this turn.
@@ -360,7 +370,11 @@ impl Turns {
         self.sort(step.now);
         // An excerpt says which pages had been added by the time of the grant.
         let held = grant.excerpt.as_ref().map_or(&self.pages, |excerpt| &excerpt.pages);
-        let may_run = |waiter: &mut Waiter| includes(held, &waiter.request.pages);
+        let is_held = |waiter: &Waiter| includes(held, &waiter.request.pages);
+        let chainer = main_chainer(self.waiters.iter().filter(|waiter| is_held(waiter)));
+        let may_run = |waiter: &mut Waiter| {
+            is_held(waiter) && (chainer.is_none() || waiter.request.chainer == chainer)
+        };
         let standing = Vec::from_iter(self.waiters.extract_if(.., may_run).take(RUNNERS_MAX));
         let slice = match step.world.round_trip(step.shard) {
             _ if turn.link.path == Path::Inbox => INBOX_LAPSE,
@@ -372,7 +386,8 @@ impl Turns {
         }
         let (tip, view) = (grant.tip, View::of_grant(grant, turn.id, step));
         step.output(Output::Pin(self.volume.clone(), Some(view.durable.lsn)));
-        self.phase = Phase::Holding(turn, Box::new(Table::new(view, tip, standing, ends_at)));
+        let table = Table::new(view, tip, standing, ends_at, chainer.is_some());
+        self.phase = Phase::Holding(turn, Box::new(table));
         self.fill_seats(step);
     }
 
@@ -446,6 +461,14 @@ fn offer(to: Holder, offer: Result<View>, kept: &mut BTreeMap<NonZeroU64, Kept>,
             kept.get_mut(&waiter).expect("its place goes with it").offer = Some(offer)
         }
     }
+}
+
+/// The client that gets a turn to itself: the first waiter's, if it has several and at least half of all.
+fn main_chainer<'a>(waiters: impl Iterator<Item = &'a Waiter>) -> Option<Chainer> {
+    let chainers = Vec::from_iter(waiters.take(RUNNERS_MAX).map(|waiter| waiter.request.chainer));
+    let first = (*chainers.first()?)?;
+    let own = chainers.iter().filter(|chainer| **chainer == Some(first)).count();
+    (own > 1 && 2 * own >= chainers.len()).then_some(first)
 }
 
 fn includes(pages: &PageSet, some: &PageSet) -> bool {

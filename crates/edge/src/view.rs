@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Base, Commit, Head, PageNo, PageSet, Tip};
+use fencepost_core::{Base, ChainRole, Commit, Head, PageNo, PageSet, Tip};
 use fencepost_wire::requests::Grant;
 
 use crate::{Output, step::Step};
@@ -20,12 +20,21 @@ pub struct View {
     pub excerpt: Option<Arc<(Head, PageSet)>>,
     /// The volume's size after them.
     pub page_count: u32,
+    /// Set in a chained turn.
+    pub chain_role: Option<ChainRole>,
 }
 
 impl View {
     pub(crate) fn at(head: Head) -> Self {
         let (base, page_count) = (head.into(), head.page_count);
-        Self { base, durable: head, provisional: Arc::default(), excerpt: None, page_count }
+        Self {
+            base,
+            durable: head,
+            provisional: Arc::default(),
+            excerpt: None,
+            page_count,
+            chain_role: None,
+        }
     }
 
     /// The tip that a turn or a peek has brought.
@@ -49,6 +58,7 @@ impl View {
             provisional: queued.into(),
             excerpt: excerpt.map(|excerpt| Arc::new((tip, excerpt.pages))),
             page_count: tip.page_count,
+            chain_role: None,
         }
     }
 

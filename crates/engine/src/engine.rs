@@ -265,7 +265,17 @@ impl Service for Engine {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>> {
-        self.transactions.begin(volume, turn, first_pages).await
+        self.transactions.begin(volume, turn, first_pages, None).await
+    }
+
+    async fn begin_chainable(
+        &self,
+        volume: &VolumeName,
+        first_pages: &[PageNo],
+        chainer: fencepost_core::Chainer,
+    ) -> Result<Box<dyn Transaction>> {
+        let chainer = self.env.config.chains_turns.then_some(chainer);
+        self.transactions.begin(volume, None, first_pages, chainer).await
     }
 
     async fn begin_unchecked(

@@ -161,6 +161,16 @@ pub trait Service: Send + Sync {
         first_pages: &[PageNo],
     ) -> Result<Box<dyn Transaction>>;
 
+    /// [`Service::begin`] without a turn, for a client that can run its transactions in a chained one.
+    async fn begin_chainable(
+        &self,
+        volume: &VolumeName,
+        first_pages: &[PageNo],
+        _chainer: fencepost_core::Chainer,
+    ) -> Result<Box<dyn Transaction>> {
+        self.begin(volume, None, first_pages).await
+    }
+
     /// Waits for a turn as [`Service::begin`] does, but may save the question that shows it to be
     /// current. Nobody may be told anything of its state before it has been committed or confirmed.
     async fn begin_unchecked(
@@ -225,6 +235,15 @@ pub trait Transaction: Send + Sync {
 
     /// The volume's size as this attempt sees it.
     fn page_count(&self) -> u32;
+
+    /// Set if it runs in a chained turn.
+    fn chain_role(&self) -> Option<fencepost_core::ChainRole> {
+        None
+    }
+
+    /// Notes what its client has shown it of that turn's chain, before it ends. Its base then has those
+    /// commits. Outside such a turn it does nothing.
+    fn build_on(&mut self, _built_on: fencepost_core::BuiltOn) {}
 
     /// The commits that it keeps on top of its durable state: those that it began with, and those that
     /// a read has fetched since. Other attempts may have the same.

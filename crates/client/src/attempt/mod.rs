@@ -5,10 +5,10 @@ mod saved;
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_cache::{self as cache, Held};
-use fencepost_core::Proposal;
 use fencepost_core::limits::{PAGES_MAX, READ_PAGES_MAX, REQUEST_TIME_MAX};
+use fencepost_core::{BuiltOn, ChainRole, Proposal};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
 use crate::commit::size_bytes;
@@ -159,8 +159,9 @@ impl Client {
             let session = this.node.session(this.by).await?;
             let (name, have) = (volume.as_str().into(), held.map(have));
             let number = waiter.map_or(0, NonZeroU64::get);
+            let (asked_for, chainable) = (pages.to_vec(), !uses_cache && turn.is_none());
             let begin =
-                Begin { volume: name, pages: pages.to_vec(), turn_ms, have, waiter: number };
+                Begin { volume: name, pages: asked_for, turn_ms, have, waiter: number, chainable };
             let asked = Instant::now();
             let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { deadline.start_by() };
             let previewed = waiter.and(held).map(|held| Previewed::new(self, volume, held));
@@ -199,6 +200,18 @@ impl Client {
 impl Attempt {
     pub(crate) fn set_deadline(&mut self, deadline: Deadline) {
         self.place.deadline = Some(deadline);
+    }
+
+    /// In a chained turn, waits for the attempts ahead, and moves on to the state that they leave.
+    pub(crate) async fn follow_chain(&mut self) {
+        let (Some((seat, _)), Pages::Sent(sent, _)) =
+            (self.ticket.seat.as_deref_mut(), &mut self.pages)
+        else {
+            return;
+        };
+        Box::pin(seat.wait()).await;
+        sent.iter_mut().for_each(|(number, page)| seat.show(*number, page));
+        self.base = seat.built_on().base(self.base);
     }
 
     /// The state that this attempt sees.
@@ -245,10 +258,14 @@ impl Attempt {
     pub async fn read(&mut self, pages: &[PageNo]) -> Result<Vec<Page>> {
         let (place, number) = (&self.place, self.ticket.number());
         let Pages::Cached(view) = &mut self.pages else {
-            return match pages.iter().map(|page| self.cached(*page)).collect() {
-                Some(sent) => Ok(sent),
-                None => Box::pin(place.fetch(number, pages)).await,
-            };
+            if let Some(sent) = pages.iter().map(|page| self.cached(*page)).collect() {
+                return Ok(sent);
+            }
+            let mut fetched = Box::pin(place.fetch(number, pages)).await?;
+            if let Some((seat, _)) = self.ticket.seat.as_deref() {
+                pages.iter().zip(&mut fetched).for_each(|(number, page)| seat.show(*number, page));
+            }
+            return Ok(fetched);
         };
         self.coming.receive(view, pages).await?;
         let queued = &mut self.queued;
@@ -322,7 +339,7 @@ impl Attempt {
         let kind = finish::Kind::Confirm(proto::Reads { pages: listed });
         // A confirmation saves nothing, so it cannot be in doubt.
         let reply = place
-            .finish(ticket, kind, &next, place.deadline().answer_by())
+            .finish(ticket, kind, None, &next, place.deadline().answer_by())
             .await
             .map_err(Fault::before_sending);
         let reply = reply.map_err(|fault| place.failed(fault))?;
@@ -394,7 +411,7 @@ impl Place {
         let outcome = if fits_a_message(&proposal) {
             let kind = finish::Kind::Commit(self.session.request(&proposal));
             let by = deadline.answer_to_upload_by(size_bytes(&proposal));
-            let failure = match self.finish(ticket, kind, &next, by).await {
+            let failure = match self.finish(ticket, kind, Some(&proposal), &next, by).await {
                 Ok(reply @ (Reply::Commit(_) | Reply::Attempt(..))) => {
                     return self.outcome(reply, &next);
                 }
@@ -437,17 +454,31 @@ impl Place {
 
     fn finish(
         &self,
-        ticket: Ticket,
+        mut ticket: Ticket,
         kind: finish::Kind,
+        proposal: Option<&Proposal>,
         next: &Next,
         by: Instant,
     ) -> impl Future<Output = Result<Reply, Fault>> {
+        let mut seat = ticket.seat.take();
         let mut finish = Finish { attempt: ticket.spend(), kind: Some(kind), ..Finish::default() };
         if let Some((retry, held)) = next {
             (finish.retry_ms, finish.retry_pages) = (milliseconds(retry.turn), retry.pages.clone());
             finish.retry_have = held.as_ref().map(have);
         }
-        self.session.finish(&self.volume, finish, by)
+        finish.built_on = seat.as_deref().map(|(seat, page_count)| {
+            let BuiltOn { count, last, extends } =
+                proposal.map_or_else(|| seat.built_on(), |it| seat.commit(it, *page_count));
+            proto::BuiltOn {
+                count,
+                last: last.map(|id| id.to_string()).unwrap_or_default(),
+                extends,
+            }
+        });
+        let answer = self.session.finish(&self.volume, finish, by);
+        seat.iter_mut().for_each(|seat| seat.0.pass_on());
+        // The chain stays for attempts of its turn that have yet to arrive.
+        answer.inspect(|_| drop(seat))
     }
 
     fn outcome(self, reply: Reply, next: &Next) -> Result<Outcome> {
@@ -469,11 +500,16 @@ impl Place {
         held: Option<&Held>,
         previewed: Option<cache::View>,
     ) -> Result<Attempt, Fault> {
-        let Reply::Attempt(ticket, attempt) = reply else { return Err(Fault::misfit()) };
+        let Reply::Attempt(mut ticket, attempt) = reply else { return Err(Fault::misfit()) };
         let (Client { cache, upkeep, .. }, volume) = (&self.client, &self.volume);
         let base = proto::base(attempt.base, attempt.tip, &attempt.checksum)?;
         let (coming, queued, saving_took) = Default::default();
         let Some(held) = held else {
+            if let Some(tip) = base.tip.filter(|_| attempt.chained) {
+                let role = if attempt.opens_chain { ChainRole::Opens } else { ChainRole::Joins };
+                let seat = self.session.chains.seat(tip.turn, role);
+                ticket.seat = Some(Box::new((seat, attempt.page_count)));
+            }
             let sent = asked.iter().copied().zip(check_pages(attempt.pages, asked.len())?);
             let pages = Pages::Sent(sent.collect(), attempt.page_count);
             return Ok(Attempt { place: self, ticket, base, pages, coming, queued, saving_took });

@@ -13,7 +13,14 @@ const TICK: Duration = Duration::from_millis(10);
 fn session() -> Session {
     let (outbox, waiting) = Default::default();
     let _router = AbortOnDropHandle::new(tokio::spawn(async {}));
-    Session { url: "node".into(), outbox, takes_packed_writes: true, waiting, _router }
+    Session {
+        url: "node".into(),
+        outbox,
+        takes_packed_writes: true,
+        waiting,
+        chains: Default::default(),
+        _router,
+    }
 }
 
 /// Runs `sales`, and answers each start when it has been at the node for `takes`.

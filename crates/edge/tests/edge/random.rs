@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
-use fencepost_core::{Error, Head, Lsn, Result};
+use fencepost_core::{BuiltOn, Chainer, CommitId, Error, Head, Lsn, Result};
 use fencepost_edge::*;
 use fencepost_wire::peers::Path;
 use fencepost_wire::requests::{Answer, Question};
@@ -21,6 +21,7 @@ struct Run {
     edge: Edge,
     node: Node,
     now: Duration,
+    chainer: Chainer,
     clients: BTreeMap<AttemptId, Client>,
     /// Without a question, a wait for a link.
     open: Vec<(QuestionId, Option<Question>)>,
@@ -82,6 +83,9 @@ impl Run {
 
     fn go_on(&mut self, attempt: AttemptId) {
         let retry = RETRY.filter(|_| self.dice.random_bool(0.8));
+        let last = self.clients.keys().next().map(|first| CommitId::from_random(first.0.into()));
+        let count = self.dice.random_range(0..4_u32).saturating_sub(2);
+        let built_on = BuiltOn { count, last, extends: self.dice.random() };
         let call = match (&self.clients[&attempt], self.dice.random_range(0..10)) {
             (_, 0) => {
                 self.clients.remove(&attempt);
@@ -92,11 +96,12 @@ impl Run {
                 hold: ms(300),
                 waiter: NonZeroU64::MIN.saturating_add(attempt.0 % 3),
             },
-            (Client::Runs(view), 3) => Call::Confirm { proposal: sale(view, 0), retry },
+            (Client::Runs(view), 3) => Call::Confirm { proposal: sale(view, 0), retry, built_on },
             (Client::Runs(view), roll) => Call::Commit {
                 proposal: sale(view, attempt.0 as u32),
                 retry,
                 ran_for: ms(roll * 8),
+                built_on,
             },
         };
         self.call(attempt, call);
@@ -149,7 +154,8 @@ impl Run {
                 let busy = Start::Busy([0].into_iter().collect());
                 let start = [Start::Durable, Start::Durable, busy, Start::Turn(ms(200))];
                 let start = start.into_iter().nth(pick % 4).unwrap();
-                self.call(AttemptId(number), Call::Begin(shop(), Head::default(), start));
+                let chainer = Some(self.chainer).filter(|_| pick < 600);
+                self.call(AttemptId(number), Call::Begin(shop(), Head::default(), start, chainer));
             }
             3..10 if let Some(&attempt) = self.clients.keys().cycle().nth(pick) => {
                 self.go_on(attempt)
@@ -177,6 +183,7 @@ fn every_call_gets_one_reply_in_time_no_doubt_ends_as_a_refusal_and_nothing_is_l
             edge,
             node: Node::new(),
             now,
+            chainer: Chainer::default(),
             clients,
             open,
         };

@@ -3,8 +3,8 @@
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Base, Changes, Commit, CommitId, Head, Lane, PageNo, Proposal, Resize, Result, Shard, Tenure,
-    VolumeName, Write,
+    Base, BuiltOn, Chainer, Changes, Commit, CommitId, Head, Lane, PageNo, Proposal, Resize,
+    Result, Shard, Tenure, VolumeName, Write,
 };
 use fencepost_edge::*;
 use fencepost_wire::peers::Path;
@@ -107,6 +107,8 @@ pub struct Rig {
     pub node: Node,
     /// What the node would keep to show to waiting clients.
     pub preview: Vec<Arc<Commit>>,
+    /// Whose each transaction is.
+    pub chainers: [Option<Chainer>; 4],
     now: Duration,
     /// The last view of each transaction.
     views: [Option<View>; 4],
@@ -116,8 +118,8 @@ pub struct Rig {
 
 impl Rig {
     pub fn new() -> Self {
-        let (edge, preview, now, views, questions) = Default::default();
-        Self { edge, node: Node::new(), preview, now, views, questions }
+        let (edge, preview, chainers, now, views, questions) = Default::default();
+        Self { edge, node: Node::new(), preview, chainers, now, views, questions }
     }
 
     pub fn call(&mut self, attempt: u64, call: Call) -> String {
@@ -125,12 +127,27 @@ impl Rig {
     }
 
     pub fn begin(&mut self, attempt: u64, start: Start) -> String {
-        self.call(attempt, Call::Begin(shop(), Head::default(), start))
+        let chainer = self.chainers.get(attempt as usize).copied().flatten();
+        self.call(attempt, Call::Begin(shop(), Head::default(), start, chainer))
     }
 
     pub fn sell(&mut self, attempt: u64, page: PageNo, ran_for: Duration) -> String {
         let proposal = sale(self.views[attempt as usize].as_ref().unwrap(), page);
-        self.call(attempt, Call::Commit { proposal, retry: RETRY, ran_for })
+        self.call(
+            attempt,
+            Call::Commit { proposal, retry: RETRY, ran_for, built_on: BuiltOn::default() },
+        )
+    }
+
+    /// Sells the page with the attempt's number on top of the chain of these earlier ones.
+    pub fn sell_on(&mut self, attempt: u64, earlier: &[PageNo], extends: bool) -> String {
+        let mut view = self.views[attempt as usize].clone().unwrap();
+        let (count, last) =
+            (earlier.len() as u32, earlier.last().map(|it| sale(&view, *it).id.clone()));
+        view.base.tip.as_mut().unwrap().position = count;
+        let (proposal, built_on) =
+            (sale(&view, attempt as PageNo), BuiltOn { count, last, extends });
+        self.call(attempt, Call::Commit { proposal, retry: RETRY, ran_for: ms(1), built_on })
     }
 
     pub fn abandon(&mut self, attempt: u64) -> String {
@@ -174,7 +191,9 @@ impl Rig {
         }
         Some(match output {
             Output::Reply(AttemptId(id), Ok(Reply::Run(view))) => {
+                let role = view.chain_role;
                 match self.views[id as usize].insert(view).base.tip {
+                    _ if let Some(role) = role => format!("{id} {role:?}").to_lowercase(),
                     Some(tip) => format!("{id} runs on the tip and {} more", tip.position),
                     None => format!("{id} runs"),
                 }

@@ -5,8 +5,8 @@ use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use fencepost_core::limits::REQUEST_TIME_MAX;
 use fencepost_core::{
-    Base, Changes, Commit, CommitId, Error, Have, Head, Page, PageNo, PageSet, Proposal, Resize,
-    Result, Tenure, Tip, VolumeName,
+    Base, BuiltOn, ChainRole, Chainer, Changes, Commit, CommitId, Error, Have, Head, Page, PageNo,
+    PageSet, Proposal, Resize, Result, Tenure, Tip, VolumeName,
 };
 use fencepost_edge::{Call, Reply, Start, View};
 use fencepost_history::Priority;
@@ -38,6 +38,8 @@ struct Attempt {
     deadline: Instant,
     /// Whether its writer would rather hear of a conflict than wait for another's turn.
     is_optimistic: bool,
+    /// What it has seen of a chained turn.
+    built_on: BuiltOn,
 }
 
 impl Transactions {
@@ -49,7 +51,8 @@ impl Transactions {
         // On a silent link a commit would be left in doubt, where a request for a turn just fails.
         self.routes.link_now(volume.shard()).filter(|link| link.hears_directly())?;
         let (replica, head) = self.admitted(volume)?;
-        let begun = self.enter(replica, head, Start::Durable, Instant::now() + REQUEST_TIME_MAX);
+        let begun =
+            self.enter(replica, head, Start::Durable, Instant::now() + REQUEST_TIME_MAX, None);
         let mut attempt = begun.now_or_never()?.ok()?;
         // As after a peek, the base names a tenure, and a turn that nobody holds.
         attempt.view.base.tip =
@@ -63,12 +66,13 @@ impl Transactions {
         volume: &VolumeName,
         turn: Option<Duration>,
         first_pages: &[PageNo],
+        chainer: Option<Chainer>,
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
         let (replica, head) = self.await_start(volume).await?;
         let start = match turn {
             Some(hold) => {
-                let turn = self.enter(replica, head, Start::Turn(hold), deadline);
+                let turn = self.enter(replica, head, Start::Turn(hold), deadline, None);
                 return Box::pin(self.current_turn(volume, hold, deadline, turn)).await;
             }
             None if replica.foresight.lock().expects_conflict(first_pages) => {
@@ -76,7 +80,7 @@ impl Transactions {
             }
             None => Start::Durable,
         };
-        Ok(self.enter(replica, head, start, deadline).await?)
+        Ok(self.enter(replica, head, start, deadline, chainer).await?)
     }
 
     pub async fn begin_unchecked(
@@ -86,7 +90,7 @@ impl Transactions {
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
         let (replica, head) = self.await_start(volume).await?;
-        Ok(self.enter(replica, head, Start::Turn(hold), deadline).await?)
+        Ok(self.enter(replica, head, Start::Turn(hold), deadline, None).await?)
     }
 
     /// Waits for `turn`, and for further ones until one has every commit acknowledged so far.
@@ -113,7 +117,8 @@ impl Transactions {
             if let Some(current) = attempt.filter(|attempt| attempt.view.reaches(&head)) {
                 return Ok(current);
             }
-            attempt = Some(self.enter(replica.clone(), head, Start::Turn(hold), deadline).await?);
+            attempt =
+                Some(self.enter(replica.clone(), head, Start::Turn(hold), deadline, None).await?);
         }
     }
 
@@ -141,9 +146,11 @@ impl Transactions {
         head: Head,
         start: Start,
         deadline: Instant,
+        chainer: Option<Chainer>,
     ) -> Result<Box<Attempt>> {
         let mut entry = self.driver.entry();
-        let reply = entry.call(Call::Begin(replica.volume.clone(), head, start), deadline).await?;
+        let reply =
+            entry.call(Call::Begin(replica.volume.clone(), head, start, chainer), deadline).await?;
         let (node, view, whole) = (self.clone(), view_of(reply), OnceCell::new());
         Ok(Box::new(Attempt {
             node,
@@ -154,6 +161,7 @@ impl Transactions {
             began: Instant::now(),
             deadline,
             is_optimistic: false,
+            built_on: BuiltOn::default(),
         }))
     }
 }
@@ -220,6 +228,17 @@ impl Attempt {
 impl Transaction for Attempt {
     fn base(&self) -> Base {
         self.view.base
+    }
+
+    fn chain_role(&self) -> Option<ChainRole> {
+        self.view.chain_role
+    }
+
+    fn build_on(&mut self, built_on: BuiltOn) {
+        if self.view.chain_role.is_some() {
+            self.view.base = built_on.base(self.view.base);
+            self.built_on = built_on;
+        }
     }
 
     fn held(&self) -> [&[Arc<Commit>]; 2] {
@@ -305,7 +324,8 @@ impl Transaction for Attempt {
             true => Box::pin(self.node.prepare(proposal, deadline)).await?,
             false => Arc::new(proposal.checked()?),
         };
-        let commit = Call::Commit { proposal: proposal.clone(), retry, ran_for };
+        let built_on = std::mem::take(&mut self.built_on);
+        let commit = Call::Commit { proposal: proposal.clone(), retry, ran_for, built_on };
         match (self.entry.call(commit, deadline).await?, unuploaded) {
             (Reply::Run(view), _) => Ok(Outcome::Again(self.again(view))),
             (Reply::Saved(lsn), _) => {
@@ -344,7 +364,8 @@ impl Transaction for Attempt {
             resize: Resize::Fit,
             attributes: Default::default(),
         });
-        match self.entry.call(Call::Confirm { proposal, retry }, deadline).await? {
+        let built_on = std::mem::take(&mut self.built_on);
+        match self.entry.call(Call::Confirm { proposal, retry, built_on }, deadline).await? {
             Reply::Run(view) => Ok(Outcome::Again(self.again(view))),
             Reply::Saved(lsn) => Ok(Outcome::Done(lsn)),
             Reply::Stale => {

@@ -155,6 +155,31 @@ async fn sales_wait_out_an_outage_but_not_past_their_timeout() {
     assert_eq!(stock(&client, "shop").await, SALES);
 }
 
+#[tokio::test]
+async fn chained_sales_of_one_page_run_without_a_round_trip_between_them() {
+    let mut options = fencepost_cluster::Options::new(env!("CARGO_BIN_EXE_fencepost"), 1);
+    options.node_args.push("--chain-turns".into());
+    let cluster = fencepost_cluster::Cluster::start(options).await.unwrap();
+    let round_trip = Duration::from_millis(20);
+    let distance =
+        fencepost_cluster::Distance::start(cluster.node(0).advertised(), round_trip).unwrap();
+    let till = Client::new(&format!("http://{}", distance.address())).unwrap();
+    let sell = async |_| {
+        let sale = till.transact("shop", async |tx| add(tx, 0, 1).await.map(|_| Instant::now()));
+        sale.await.map(|sold| (sold.lsn, sold.value)).unwrap()
+    };
+    // On a busy machine, a round's turns may all lapse.
+    let sold = std::cell::Cell::new(0);
+    until(async || {
+        let mut sales = join_all((0..48).map(sell)).await;
+        sales.sort();
+        sold.set(sold.get() + 48);
+        sales.windows(2).any(|pair| pair[1].1 - pair[0].1 < round_trip / 2)
+    })
+    .await;
+    assert_eq!(stock(&till, "shop").await, sold.get());
+}
+
 /// A busy machine makes the round trip as long. See journal/bugs/backlog-fails-its-sales.md.
 #[tokio::test]
 #[should_panic(expected = "the known miss")]

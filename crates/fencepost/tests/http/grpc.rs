@@ -83,6 +83,7 @@ impl Session {
     pub async fn finish(&mut self, commit: proto::CommitRequest) -> Result<Answer, Error> {
         let (attempt, kind) = (self.number, Some(finish::Kind::Commit(commit)));
         self.call(Call::Finish(proto::Finish {
+            built_on: None,
             retry_have: None,
             attempt,
             kind,

@@ -4,7 +4,8 @@ use std::task::{Context, Poll, ready};
 use std::{num::NonZeroU64, pin::Pin, time::Duration};
 
 use fencepost_core::{
-    Base, CommitId, Error, Have, Lsn, Page, PageNo, PageSet, Proposal, Result, VolumeName,
+    Base, BuiltOn, ChainRole, Chainer, CommitId, Error, Have, Lsn, Page, PageNo, PageSet, Proposal,
+    Result, VolumeName,
 };
 use fencepost_service::{At, CommitsSince, Outcome, Transaction};
 use futures::future::{BoxFuture, FutureExt};
@@ -70,6 +71,15 @@ impl Attempt {
         self.transaction.commits_since(have).await
     }
 
+    pub fn chain_role(&self) -> Option<ChainRole> {
+        self.transaction.chain_role()
+    }
+
+    pub fn built_on(mut self, built_on: BuiltOn) -> Self {
+        self.transaction.build_on(built_on);
+        self
+    }
+
     pub fn page_count(&self) -> u32 {
         self.transaction.page_count()
     }
@@ -82,12 +92,27 @@ impl Caller {
         turn: Option<Duration>,
         first_pages: &[PageNo],
     ) -> Result<Attempt> {
+        self.begin_as(volume, turn, first_pages, None).await
+    }
+
+    /// The same for a client that may be able to run its transactions in a chained turn.
+    pub async fn begin_as(
+        &self,
+        volume: VolumeName,
+        turn: Option<Duration>,
+        first_pages: &[PageNo],
+        chainer: Option<Chainer>,
+    ) -> Result<Attempt> {
         self.grant().may_read(&volume)?;
         read_bytes(first_pages)?;
         // A reader gets no short turn on them.
         let first_pages = if self.grant().may_write(&volume).is_ok() { first_pages } else { &[] };
         let token = turn.map(|_| self.admit_turn(&volume)).transpose()?;
-        let transaction = self.answer(0, self.service().begin(&volume, turn, first_pages)).await?;
+        let begin = match chainer.filter(|_| turn.is_none()) {
+            Some(chainer) => self.service().begin_chainable(&volume, first_pages, chainer),
+            None => self.service().begin(&volume, turn, first_pages),
+        };
+        let transaction = self.answer(0, begin).await?;
         self.open(volume, transaction, token)
     }
 

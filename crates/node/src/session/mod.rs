@@ -58,6 +58,7 @@ struct Admitted {
 
 pub struct Session {
     caller: Caller,
+    chainer: fencepost_core::Chainer,
     /// For calls that run or whose answers are unsent.
     budget: Budget,
     attempts: Attempts,
@@ -95,6 +96,7 @@ impl Session {
             sweep_at: now + SWEEP_GAP,
             ended: Some(caller.ended().boxed()),
             failure: None,
+            chainer: Default::default(),
             caller,
         })
     }
@@ -181,15 +183,16 @@ impl Session {
             Some(Kind::Finish(request)) => {
                 let open = self.attempts.finish(request.attempt, call.number)?;
                 let retry = Wanted::new(request.retry_ms, request.retry_pages, request.retry_have)?;
+                let built_on = work::built_on(request.built_on)?;
                 let invalid =
                     || Error::Invalid("a finish needs a commit or reads to confirm".into());
                 match request.kind.ok_or_else(invalid)? {
                     finish::Kind::Commit(commit) => {
                         let proposal = commit.into_proposal(new_id)?;
-                        work::commit(&self.caller, open, proposal, retry, call.began)?
+                        work::commit(&self.caller, open, (proposal, built_on), retry, call.began)?
                     }
                     finish::Kind::Confirm(reads) => {
-                        work::confirm(self.caller.clone(), open, reads.into(), retry)
+                        work::confirm(self.caller.clone(), open, (reads.into(), built_on), retry)
                     }
                 }
             }
@@ -215,7 +218,8 @@ impl Session {
             let unadmitted = self.unadmitted.clone();
             queued.inspect(move |_| drop(unadmitted))
         });
-        self.run(call, work::begin(self.caller.clone(), volume, wanted, waiter, admitted));
+        let chainer = request.chainable.then_some(self.chainer);
+        self.run(call, work::begin(self.caller.clone(), volume, wanted, chainer, waiter, admitted));
         Ok(())
     }
 

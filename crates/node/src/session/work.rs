@@ -3,7 +3,10 @@
 use std::task::{Context, Poll, ready};
 use std::{mem, num::NonZeroU64, pin::Pin, time::Duration};
 
-use fencepost_core::{CommitId, Error, Page, PageNo, PageSet, Proposal, Result, VolumeName};
+use fencepost_core::{
+    BuiltOn, ChainRole, Chainer, CommitId, Error, Page, PageNo, PageSet, Proposal, Result,
+    VolumeName,
+};
 use fencepost_proto::{self as proto, answer, call};
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use tokio::time::Instant;
@@ -87,24 +90,32 @@ impl Work {
 pub fn commit(
     caller: &Caller,
     open: Open,
-    proposal: Proposal,
+    (proposal, built_on): (Proposal, BuiltOn),
     retry: Wanted,
     began: Instant,
 ) -> Result<Work> {
     if let Open::Alone(attempt) = open {
+        let attempt = attempt.built_on(built_on);
         return Ok(Work::Commit(caller.send_in(attempt, proposal, retry.turn, began)?, retry));
     }
     let (caller, id) = (caller.clone(), proposal.id.clone());
     let after_reads = async move {
-        let ending = caller.send_in(open.take().await?, proposal, retry.turn, began)?.await?;
+        let attempt = open.take().await?.built_on(built_on);
+        let ending = caller.send_in(attempt, proposal, retry.turn, began)?.await?;
         Ok(retry.after(ending))
     };
     Ok(Work::Other(Box::pin(after_reads), Some(id)))
 }
 
-pub fn confirm(caller: Caller, open: Open, reads: PageSet, retry: Wanted) -> Work {
+pub fn confirm(
+    caller: Caller,
+    open: Open,
+    (reads, built_on): (PageSet, BuiltOn),
+    retry: Wanted,
+) -> Work {
     Work::of(async move {
-        let ending = caller.confirm(open.take().await?, reads, retry.turn).await?;
+        let ending =
+            caller.confirm(open.take().await?.built_on(built_on), reads, retry.turn).await?;
         Ok(retry.after(ending))
     })
 }
@@ -122,13 +133,14 @@ pub fn begin(
     caller: Caller,
     volume: VolumeName,
     mut wanted: Wanted,
+    chainer: Option<Chainer>,
     waiter: Option<(NonZeroU64, (Previews, u64))>,
     admitted: Option<impl Future<Output = Result<()>> + Send + 'static>,
 ) -> Work {
     Work::of(async move {
         OptionFuture::from(admitted).await.transpose()?;
         let attempt = match wanted.turn.zip(waiter) {
-            None => caller.begin(volume, wanted.turn, &wanted.pages).await?,
+            None => caller.begin_as(volume, wanted.turn, &wanted.pages, chainer).await?,
             Some((hold, (waiter, to))) => {
                 let turn =
                     Box::pin(caller.wait_for_turn(volume.clone(), hold, waiter, &wanted.pages));
@@ -163,8 +175,24 @@ pub fn offer(caller: Caller, attempt: Attempt, Wanted { pages, updates, .. }: Wa
 pub fn offered(attempt: Attempt, pages: Vec<Page>, update: Option<proto::Update>) -> Done {
     let (base, page_count) = (attempt.base(), attempt.page_count());
     let (tip, checksum) = (base.tip.map(Into::into), proto::checksum_bytes(base.checksum));
-    let offer = proto::Attempt { base: base.lsn.0, tip, page_count, pages, update, checksum };
+    let role = attempt.chain_role();
+    let (chained, opens_chain) = (role.is_some(), role == Some(ChainRole::Opens));
+    let offer = proto::Attempt {
+        base: base.lsn.0,
+        tip,
+        page_count,
+        pages,
+        update,
+        checksum,
+        chained,
+        opens_chain,
+    };
     Done::Answer(answer::Kind::Attempt(offer), Some(attempt))
+}
+
+pub fn built_on(message: Option<proto::BuiltOn>) -> Result<BuiltOn> {
+    let proto::BuiltOn { count, last, extends } = message.unwrap_or_default();
+    Ok(BuiltOn { count, last: (count > 0).then(|| last.parse()).transpose()?, extends })
 }
 
 pub fn without_attempt(caller: Caller, kind: Option<call::Kind>) -> Result<Work> {

@@ -1,9 +1,12 @@
-//! The network between clients and their nodes. It is perfect, or else loses every packet.
+//! The network between clients and their nodes. It is perfect until a test says otherwise.
 
-use std::{cell::RefCell, collections::BTreeMap, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeMap, time::Duration};
 
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::world::dice;
 
 /// The library gives a silent connection up after this long, and each attempt to open another.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -14,6 +17,10 @@ pub struct Paths {
     /// Since when no client has reached these nodes.
     cuts: RefCell<BTreeMap<usize, Instant>>,
     changed: Notify,
+    /// The time that each call and each answer takes.
+    pub delay: Cell<Duration>,
+    /// The share of calls that are overtaken, and as many are lost. The client notices a loss at once.
+    pub trouble: Cell<f64>,
 }
 
 impl Paths {
@@ -33,11 +40,26 @@ impl Paths {
         let since = tokio::select! {
             biased;
             since = self.cut_since(node) => since,
-            answer = call => return Some(answer),
+            answer = self.carry(call) => return answer,
         };
         let tries = since.elapsed().div_duration_f64(SILENCE_MAX) as u32 + 1;
         sleep_until(since + SILENCE_MAX * tries).await;
         None
+    }
+
+    async fn carry<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+        let delay = self.delay.get();
+        if delay.is_zero() {
+            return Some(call.await);
+        }
+        let is_hit = || dice::within(0.0..1.0) < self.trouble.get();
+        sleep(if is_hit() { 2 * delay } else { delay }).await;
+        if is_hit() {
+            return None;
+        }
+        let answer = call.await;
+        sleep(delay).await;
+        Some(answer)
     }
 
     async fn cut_since(&self, node: usize) -> Instant {

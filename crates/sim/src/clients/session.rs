@@ -4,8 +4,8 @@
 use std::cell::{Cell, RefCell};
 use std::{rc::Rc, time::Duration};
 
-use fencepost_client::policy::{Deadline, Ending, Starts};
-use fencepost_core::VolumeName;
+use fencepost_client::policy::{Chains, Deadline, Ending, Starts};
+use fencepost_core::{Chainer, VolumeName};
 use tokio::{sync::oneshot, time::Instant};
 
 type Queued = (VolumeName, oneshot::Sender<(Start, InFlight)>);
@@ -14,6 +14,8 @@ type Queued = (VolumeName, oneshot::Sender<(Start, InFlight)>);
 pub struct Session {
     starts: RefCell<Starts<Queued>>,
     begun: Cell<u64>,
+    pub chainer: Chainer,
+    pub chains: Chains,
 }
 
 /// A start on its way to the node, which reaches it when this is dropped.

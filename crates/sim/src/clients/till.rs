@@ -117,7 +117,12 @@ impl Till {
                 let node = self.node(place)?;
                 let begin = async |engine: &Engine| {
                     drop(start);
-                    let transaction = engine.begin(order.volume, turn, pages).await?;
+                    let transaction = match turn {
+                        None => {
+                            engine.begin_chainable(order.volume, pages, session.chainer).await?
+                        }
+                        Some(_) => engine.begin(order.volume, turn, pages).await?,
+                    };
                     let seen = transaction.read(pages).await?;
                     Ok(Attempt { place, node: node.clone(), transaction, seen, rerun: None })
                 };
@@ -137,22 +142,39 @@ impl Till {
     async fn commit(
         self: &Rc<Self>,
         order: Order<'_>,
-        Attempt { place, node, transaction, seen, rerun }: Attempt,
+        Attempt { place, node, mut transaction, mut seen, rerun }: Attempt,
         turn: Option<Duration>,
         deadline: Deadline,
     ) -> Result<Option<Attempt>> {
         let (clients, pages) = (&self.clients, order.sale.reads());
+        let mut base = transaction.base();
+        let chains = &self.route[place].1.chains;
+        let mut seat =
+            base.tip.zip(transaction.chain_role()).map(|(tip, role)| chains.seat(tip.turn, role));
+        if let Some(seat) = &mut seat {
+            seat.wait().await;
+            pages.iter().zip(&mut seen).for_each(|(number, page)| seat.show(*number, page));
+            base = seat.built_on().base(base);
+        }
         let mut writes = order.sale.writes(&seen, Content::Records);
         writes.sort_by_key(|write| write.page);
         let proposal = Proposal {
             volume: order.volume.clone(),
             id: CommitId::from_random(u128::from(dice::any()) << 64 | u128::from(dice::any())),
-            base: transaction.base(),
+            base,
             reads: Some(pages.iter().copied().collect()),
             changes: Changes::of(writes).unwrap(),
             resize: Resize::Fit,
             attributes: Default::default(),
         };
+        if let Some(seat) = &mut seat {
+            let built_on = seat.commit(&proposal, transaction.page_count());
+            if built_on.count > 0 {
+                trace::count("till: builds on its chain");
+            }
+            transaction.build_on(built_on);
+            seat.pass_on();
+        }
         let (began, read) = (clients.tick(), pages.iter().copied().zip(seen).collect());
         node.process.processor.spend(Cost::CLIENT);
         trace::count("till: attempt");

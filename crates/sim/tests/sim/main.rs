@@ -3,6 +3,7 @@
 mod addresses;
 mod ailing;
 mod bounds;
+mod chains;
 mod clocks;
 mod cold_start;
 mod compaction;

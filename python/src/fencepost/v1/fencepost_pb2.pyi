@@ -291,18 +291,20 @@ class Call(_message.Message):
     def __init__(self, number: _Optional[int] = ..., head: _Optional[_Union[HeadRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., attempt_read: _Optional[_Union[AttemptRead, _Mapping]] = ..., finish: _Optional[_Union[Finish, _Mapping]] = ..., abandon: _Optional[int] = ..., sync: _Optional[_Union[SyncRequest, _Mapping]] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("volume", "pages", "turn_ms", "have", "waiter")
+    __slots__ = ("volume", "pages", "turn_ms", "have", "waiter", "chainable")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
     TURN_MS_FIELD_NUMBER: _ClassVar[int]
     HAVE_FIELD_NUMBER: _ClassVar[int]
     WAITER_FIELD_NUMBER: _ClassVar[int]
+    CHAINABLE_FIELD_NUMBER: _ClassVar[int]
     volume: str
     pages: _containers.RepeatedScalarFieldContainer[int]
     turn_ms: int
     have: Have
     waiter: int
-    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ..., waiter: _Optional[int] = ...) -> None: ...
+    chainable: bool
+    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ..., waiter: _Optional[int] = ..., chainable: bool = ...) -> None: ...
 
 class AttemptRead(_message.Message):
     __slots__ = ("attempt", "pages")
@@ -313,36 +315,52 @@ class AttemptRead(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., pages: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Finish(_message.Message):
-    __slots__ = ("attempt", "commit", "confirm", "retry_ms", "retry_pages", "retry_have")
+    __slots__ = ("attempt", "commit", "confirm", "retry_ms", "retry_pages", "retry_have", "built_on")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     CONFIRM_FIELD_NUMBER: _ClassVar[int]
     RETRY_MS_FIELD_NUMBER: _ClassVar[int]
     RETRY_PAGES_FIELD_NUMBER: _ClassVar[int]
     RETRY_HAVE_FIELD_NUMBER: _ClassVar[int]
+    BUILT_ON_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     commit: CommitRequest
     confirm: Reads
     retry_ms: int
     retry_pages: _containers.RepeatedScalarFieldContainer[int]
     retry_have: Have
-    def __init__(self, attempt: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., confirm: _Optional[_Union[Reads, _Mapping]] = ..., retry_ms: _Optional[int] = ..., retry_pages: _Optional[_Iterable[int]] = ..., retry_have: _Optional[_Union[Have, _Mapping]] = ...) -> None: ...
+    built_on: BuiltOn
+    def __init__(self, attempt: _Optional[int] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., confirm: _Optional[_Union[Reads, _Mapping]] = ..., retry_ms: _Optional[int] = ..., retry_pages: _Optional[_Iterable[int]] = ..., retry_have: _Optional[_Union[Have, _Mapping]] = ..., built_on: _Optional[_Union[BuiltOn, _Mapping]] = ...) -> None: ...
+
+class BuiltOn(_message.Message):
+    __slots__ = ("count", "last", "extends")
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    LAST_FIELD_NUMBER: _ClassVar[int]
+    EXTENDS_FIELD_NUMBER: _ClassVar[int]
+    count: int
+    last: str
+    extends: bool
+    def __init__(self, count: _Optional[int] = ..., last: _Optional[str] = ..., extends: bool = ...) -> None: ...
 
 class Attempt(_message.Message):
-    __slots__ = ("base", "tip", "page_count", "pages", "update", "checksum")
+    __slots__ = ("base", "tip", "page_count", "pages", "update", "checksum", "chained", "opens_chain")
     BASE_FIELD_NUMBER: _ClassVar[int]
     TIP_FIELD_NUMBER: _ClassVar[int]
     PAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
     UPDATE_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    CHAINED_FIELD_NUMBER: _ClassVar[int]
+    OPENS_CHAIN_FIELD_NUMBER: _ClassVar[int]
     base: int
     tip: Tip
     page_count: int
     pages: _containers.RepeatedScalarFieldContainer[bytes]
     update: Update
     checksum: bytes
-    def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., checksum: _Optional[bytes] = ...) -> None: ...
+    chained: bool
+    opens_chain: bool
+    def __init__(self, base: _Optional[int] = ..., tip: _Optional[_Union[Tip, _Mapping]] = ..., page_count: _Optional[int] = ..., pages: _Optional[_Iterable[bytes]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., checksum: _Optional[bytes] = ..., chained: bool = ..., opens_chain: bool = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ("answers", "begun")
