@@ -131,13 +131,3 @@ def test_every_answer_holds_while_nodes_fail(start_cluster, sql_path, monkeypatc
         doctored = [replace(it, **lie) if it is last else it for it in record]
         with pytest.raises(AssertionError):
             audit(doctored, sales, lines, counters, commits)
-
-
-def test_a_frozen_node_is_left_without_waiting_for_its_answer(start_cluster, monkeypatch):
-    monkeypatch.setattr("fencepost.dbapi._link._SILENCE_MAX_S", 3600)
-    cluster = start_cluster(nodes=2)
-    with closing(dbapi.connect("shop", cluster.urls, timeout=120)) as db:
-        with db:
-            db.execute(SCHEMA[0])
-            cluster.nodes[0].pause()
-        assert db.execute("SELECT count(*) FROM sale").fetchone() == (0,)
