@@ -8,6 +8,8 @@ from urllib.request import urlopen
 
 import pytest
 
+import fencepost
+
 CUSTOMERS = """CREATE TABLE customers(id INTEGER PRIMARY KEY, email TEXT UNIQUE, x, is_listed);"""
 ADD = "INSERT INTO {0}(rowid, email) VALUES (new.id, new.email)"
 DELETE = "DELETE FROM {0} WHERE rowid = old.id"
@@ -193,6 +195,18 @@ def test_it_refuses_a_shop_whose_vacuum_was_left_out(cluster, tmp_path, shop):
         cluster.run("sql", "shop", step)
     cluster.run("sql", "shop", "DELETE FROM sales")
     assert asks_for_vacuum(cluster, "--lsn", "2")
+    assert not asks_for_vacuum(cluster)
+
+
+def test_a_restore_is_no_vacuum_and_that_of_a_till_is(cluster, extension):
+    uri = fencepost.sqlite_uri("shop", cluster.urls)
+    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
+        db.executescript("""PRAGMA secure_delete = OFF; CREATE TABLE t(email);
+            INSERT INTO t VALUES ('xyzzq'), ('bob'); DELETE FROM t WHERE rowid = 1; VACUUM""")
+        db.executemany("INSERT INTO t VALUES (?)", zip(range(5)))
+        cluster.run("restore", "shop", "--lsn", "3")
+        assert asks_for_vacuum(cluster)
+        db.executescript("VACUUM; INSERT INTO t VALUES ('eve'); DELETE FROM t WHERE email = 'bob'")
     assert not asks_for_vacuum(cluster)
 
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use fencepost_core::{Error, Lsn, Result};
+use fencepost_core::{Error, Lsn, Result, rows::Origin};
 use fencepost_dbfile::header::{self, SCHEMA_COOKIE, number};
 use fencepost_dbfile::traces;
 
@@ -50,6 +50,10 @@ impl Volume<'_> {
                     before = middle;
                 }
             }
+            // Such a state has its own past, which no earlier VACUUM has cleared.
+            if matches!(self.origin(after).await?, Some(Origin::Import | Origin::Restore)) {
+                break;
+            }
             if let (Some(old), Some(new)) = (self.at(before).await?, self.at(after).await?)
                 && let (Some(old), Some(new)) = (old.schema().await?, new.schema().await?)
                 && traces::is_vacuum(&old, &new)
@@ -66,6 +70,16 @@ impl Volume<'_> {
         match self.at(lsn).await?.filter(|it| it.page_count() > 0 && age(it) <= AGE_MAX) {
             Some(state) => Ok(Some(number(&state.read(&[0]).await?[0], SCHEMA_COOKIE))),
             None => Ok(None),
+        }
+    }
+
+    async fn origin(&self, lsn: Lsn) -> Result<Option<Origin>> {
+        if let Some(commit) = self.later.iter().find(|it| it.lsn() == lsn) {
+            return Ok(commit.attributes.origin());
+        }
+        match self.history.attributes(self.segments, self.name, Lsn(lsn.0 - 1), lsn).await {
+            Err(Error::Expired { .. }) => Ok(None),
+            found => Ok(found?.first().and_then(|(_, attributes)| attributes.origin())),
         }
     }
 
