@@ -14,8 +14,9 @@ from tests.independent.proxy import Proxy
 import fencepost
 from fencepost import dbapi
 
-# Each round hits every node once. `DBAPI_FAULT_ROUNDS=10` makes a longer test.
-ROUNDS = int(os.environ.get("DBAPI_FAULT_ROUNDS", 1))
+# `DBAPI_FAULTS=long` hits every node three times, each time until all tills have gone on.
+IS_LONG = os.environ.get("DBAPI_FAULTS") == "long"
+ROUNDS = 3 if IS_LONG else 1
 STYLES = ["blind", "counting", "deferred", "lone"] * 3
 SCHEMA = [
     "CREATE TABLE sale(id INTEGER PRIMARY KEY, name TEXT, lines INT)",
@@ -75,16 +76,21 @@ def audit(record, sales, lines, counters, commits):
 
 
 def await_sales(record, tills, count=12):
-    goal = sum(bool(it.lsn) for it in record) + count
-    while sum(bool(it.lsn) for it in record) < goal:
+    start = len(record)
+    while True:
+        saved = [it for it in record[start:] if it.lsn]
+        ended = {it.name.split("-")[0] for it in record[start:]}
+        if len(saved) >= count and (not IS_LONG or len(ended) == len(tills)):
+            return
         [it.result() for it in tills if it.done()]
         time.sleep(0.02)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "cut off"])
 def test_every_answer_holds_while_nodes_fail(start_cluster, sql_path, monkeypatch, fault):
-    # So the driver also gives up on requests that are still running.
-    monkeypatch.setattr("fencepost.dbapi._link._SILENCE_MAX_S", 1.0)
+    if not IS_LONG:
+        # So the driver also gives up on requests that are still running.
+        monkeypatch.setattr("fencepost.dbapi._link._SILENCE_MAX_S", 1.0)
     cluster, proxies = start_cluster(nodes=0, latency="10-40"), [Proxy(0) for _ in range(3)]
     for proxy in proxies:
         cluster.add_node("--advertise", proxy.address)
@@ -131,3 +137,18 @@ def test_every_answer_holds_while_nodes_fail(start_cluster, sql_path, monkeypatc
         doctored = [replace(it, **lie) if it is last else it for it in record]
         with pytest.raises(AssertionError):
             audit(doctored, sales, lines, counters, commits)
+
+
+def test_a_commit_is_settled_while_its_node_stays_frozen(start_cluster, sql_path, monkeypatch):
+    monkeypatch.setattr("fencepost.dbapi._link._SILENCE_MAX_S", 3600)
+    cluster = start_cluster(nodes=2)
+    with closing(dbapi.connect("shop", cluster.urls, timeout=120)) as db:
+        with db:
+            db.execute(SCHEMA[0])
+        with db:
+            db.execute("INSERT INTO sale(name) VALUES ('tea')")
+            cluster.nodes[0].pause()
+        assert db.execute("SELECT count(*) FROM sale").fetchone() == (1,)
+        cluster.nodes[0].resume()
+    with closing(dbapi.connect("shop", cluster.urls[0])) as db:
+        assert db.execute("SELECT count(*) FROM sale").fetchone() == (1,)

@@ -46,6 +46,8 @@ class Handler(BaseHTTPRequestHandler):
             return
         if "bad baton" in fault:
             body = body.replace(b'"baton":"', b'"baton":"AAAA')
+        if "garbled" in fault:
+            body = body[:-1]
         status, lsn, text = relay.forward(self.path, body)
         relay.is_down |= "then down" in fault
         if "interrupt" in fault:
@@ -122,7 +124,15 @@ def test_a_sale_is_saved_once_whatever_is_lost(db, relay, saved, fault, word, mo
 
 def test_settling_survives_the_loss_of_its_own_answers(db, relay, saved):
     db.execute(SELL)
-    relay.faults = [("answer", "COMMIT"), ("answer", "COMMIT"), ("answer", "ROLLBACK")]
+    relay.faults = [("answer", "COMMIT"), ("answer", "ROLLBACK")] * 2
+    db.commit()
+    assert (saved(), db.lsn, relay.faults) == ((9, 0), 2, [])
+
+
+def test_a_refused_resend_does_not_make_a_saved_commit_unsaved(db, relay, saved):
+    db.execute("SELECT zeroblob(4000000)"), db.execute(SELL)
+    for fault in "answer", "garbled", "passed":
+        relay.faults += [(fault, "COMMIT"), ("request", "ROLLBACK")]
     db.commit()
     assert (saved(), db.lsn, relay.faults) == ((9, 0), 2, [])
 

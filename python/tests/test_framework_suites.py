@@ -13,8 +13,8 @@ ROOT = Path(__file__).parents[2]
 SUITES = ROOT / "python/suites"
 DJANGO_TESTS = ROOT / f"target/django-{django.get_version()}/tests"
 QUICK = ["aggregation", "basic", "db_functions", "expressions", "timezones", "transactions"]
-# They need another database or a browser, or test files' permissions, which root passes.
-OTHERS = re.compile("gis_|postgres_|admin_|servers|file_uploads|i18n|utils_tests")
+# They need another database, or test what has nothing to do with one and fails for root.
+OTHERS = re.compile("gis_|postgres_|file_uploads|i18n")
 
 
 def django_apps():

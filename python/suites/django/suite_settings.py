@@ -6,7 +6,7 @@ DATABASES = {
     alias: {"ENGINE": "suite_backend", "NAME": f"django-{os.getpid()}-{alias}"}
     for alias in ("default", "other")
 }
-SECRET_KEY = "of a test"
+SECRET_KEY = "django_tests_secret_key"
 PASSWORD_HASHERS = ["django.contrib.auth.hashers.MD5PasswordHasher"]
 DEFAULT_AUTO_FIELD = "django.db.models.AutoField"
 USE_TZ = False

@@ -26,7 +26,7 @@ class Commit:
     def send(self) -> Answer:
         """Raises a `Refusal` only if nothing is saved, or ever will be."""
         try:
-            return self._link.send(self._baton, [_COMMIT])
+            return self._send(self._link)
         except Refusal as refusal:
             if refusal.code not in (NO_ANSWER, "OUTCOME_UNKNOWN", "ALREADY_SAVED"):
                 raise
@@ -41,15 +41,23 @@ class Commit:
     def _settle(self, link: Link) -> Answer:
         patience = Patience(self._timeout_s)
         while True:
+            if lsn := self._lsn_of_id(link):
+                return Answer(None, [], lsn, 0)
             try:
-                return link.send(self._baton, [_COMMIT])
+                return self._send(link)
             except Refusal as refusal:
                 if refusal.code == "STREAM_EXPIRED":
                     raise
                 unknown = self.error(refusal)
-            if lsn := self._lsn_of_id(link):
-                return Answer(None, [], lsn, 0)
             patience.wait(unknown)
+
+    def _send(self, link: Link) -> Answer:
+        try:
+            return link.send(self._baton, [_COMMIT])
+        except Refusal as refusal:
+            # With the old baton, nodes would go on asking the stream's holder, which may be gone.
+            self._baton = refusal.baton or self._baton
+            raise
 
     def _lsn_of_id(self, link: Link) -> int | None:
         try:

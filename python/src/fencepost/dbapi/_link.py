@@ -4,9 +4,11 @@ import json
 import logging
 import os
 import secrets
+import selectors
 import ssl
 import time
 from collections.abc import Sequence
+from contextlib import closing
 from dataclasses import dataclass
 from functools import lru_cache
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -19,7 +21,10 @@ from ._values import Outcome, rows_of, statement
 # A node answers within 10 s, whatever has failed behind it.
 _SILENCE_MAX_S = 12.0
 _CONNECT_TIME_MAX_S = 3.0
+_PROBE_GAP_S, _PROBE_TIME_MAX_S = 1.0, 2.0
 _PIECE_BYTES = 64 << 10
+# The default one would cost three more system calls for each request.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 # A node that has failed is not chosen again for this long, unless the others fail too.
 _SHUN_S = 30.0
 # A node looks for an id among the commits after its LSN. It remembers those of about a minute at
@@ -40,8 +45,8 @@ class Refusal(Exception):
 
     # That of the commit, for `ALREADY_SAVED`.
     lsn = 0
-    # Whether the node gave no baton with which to go on.
-    ends_stream = False
+    # The one with which the stream goes on, if the node gave any.
+    baton: str | None = None
     took_s = 0.0
 
     def __init__(self, code: str, message: str) -> None:
@@ -177,6 +182,7 @@ class Link:
             http.request(
                 "POST", self._path, pieces, {**self._headers, "Content-Length": str(len(body))}
             )
+            self._await_answer(http)
             response = http.getresponse()
             text = response.read()
             self._http = http
@@ -190,13 +196,35 @@ class Link:
 
     def _connect(self) -> HTTPConnection:
         self._node, self._pid = self._known.node, os.getpid()
-        address, context = self._addresses[self._node], self._contexts[self._node]
-        http = HTTPConnection(address, timeout=_CONNECT_TIME_MAX_S)
-        if context:
-            http = HTTPSConnection(address, timeout=_CONNECT_TIME_MAX_S, context=context)
+        http = self._http_to_node(_CONNECT_TIME_MAX_S)
         http.connect()
         http.sock.settimeout(_SILENCE_MAX_S)
         return http
+
+    def _http_to_node(self, timeout_s: float) -> HTTPConnection:
+        address, context = self._addresses[self._node], self._contexts[self._node]
+        if context:
+            return HTTPSConnection(address, timeout=timeout_s, context=context)
+        return HTTPConnection(address, timeout=timeout_s)
+
+    def _await_answer(self, http: HTTPConnection) -> None:
+        """A probe tells a node that is frozen or cut off from one whose request must wait."""
+        deadline = time.monotonic() + _SILENCE_MAX_S
+        with _Selector() as selector:
+            selector.register(http.sock, selectors.EVENT_READ)
+            while not selector.select(_PROBE_GAP_S):
+                if time.monotonic() > deadline or not (self._lives() or selector.select(0)):
+                    raise TimeoutError("it is silent")
+
+    def _lives(self) -> bool:
+        with closing(self._http_to_node(_PROBE_TIME_MAX_S)) as http:
+            try:
+                http.request("GET", "/healthz")
+                http.getresponse().close()
+            except (OSError, HTTPException) as error:
+                # A node that is stopping takes no connections, but still answers its requests.
+                return not isinstance(error, TimeoutError)
+        return True
 
     def _no_answer(self, error: Exception) -> Refusal:
         message = f"no answer from {self._addresses[self._node]}: {error!s}"
@@ -223,7 +251,7 @@ class Link:
 def _refusal(body: dict[str, Any]) -> Refusal:
     """Raises `KeyError` unless the body is a node's."""
     refusal = Refusal(body["code"], body["message"])
-    refusal.lsn, refusal.ends_stream = body.get("lsn", 0), not body.get("baton")
+    refusal.lsn, refusal.baton = body.get("lsn", 0), body.get("baton")
     # That node's memory is full, as opposed to the request being too large.
     refusal.is_transient |= body["error"] == "overloaded"
     return refusal

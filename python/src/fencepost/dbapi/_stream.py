@@ -26,7 +26,7 @@ class Stream:
             return self.link.send(self.baton, statements, needs)
         except Refusal as refusal:
             # The cluster has since dropped the key that signed it.
-            if self.baton and refusal.code == "INVALID" and refusal.ends_stream:
+            if self.baton and refusal.code == "INVALID" and not refusal.baton:
                 self.baton, refusal.is_transient = None, True
             raise
 

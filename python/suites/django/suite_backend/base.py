@@ -38,6 +38,9 @@ _SKIPS = {
         "backends.sqlite.tests.TestTransactionMode",
         "backends.sqlite.tests.Tests.test_check_database_version_supported",
     },
+    "It closes the main connection unless that was open before, as one in memory always is.": {
+        "backends.sqlite.tests.ThreadSharing",
+    },
     "It times a parser of XML, and so fails on a busy machine.": {
         "serializers.test_deserialization.TestDeserializer.test_crafted_xml_performance",
     },
