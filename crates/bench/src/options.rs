@@ -12,6 +12,7 @@ use crate::traffic::{Census, Content, HOT_PAGES_FACTOR, PAGES_USUAL, Part, Sale}
 const WARMUP_S_MAX: f64 = 60.0;
 const STORES_WARMUP_S: f64 = 20.0;
 const STORES_USUAL: u32 = 200;
+const STORES_ON_THE_WORST_DAY: u32 = 2500;
 const STORES_AT_SCALE_1: f64 = 14_000.0;
 pub(crate) const STORE_MIB_MAX: f64 = 2048.0;
 
@@ -49,9 +50,9 @@ pub struct Options {
     /// Decides the traffic and the volumes' names. [default: new for each run]
     #[arg(long, env = "FENCEPOST_BENCH_SEED")]
     pub seed: Option<u64>,
-    /// Seconds after which a client gives a call up.
-    #[arg(long, env = "FENCEPOST_BENCH_PATIENCE", default_value_t = 30.0, value_parser = between(0.1, 45.0))]
-    pub patience: f64,
+    /// Seconds after which a client gives a call up. [default: 30; for worst-day, 10]
+    #[arg(long, env = "FENCEPOST_BENCH_PATIENCE", value_parser = between(0.1, 45.0))]
+    pub patience: Option<f64>,
     /// Threads for the clients: half for writers, half for subscribers. [default: of each, 1 + 7 x
     /// its share of the scale (8 x with --beside), and at most the nodes or the cores]
     #[arg(long, env = "FENCEPOST_BENCH_THREADS", value_parser = clap::value_parser!(u16).range(2..=1024))]
@@ -112,6 +113,9 @@ pub enum Scenario {
     Restart,
     /// Subscribers that are --behind return at once to restarted, empty nodes.
     Stampede,
+    /// Real stores sell in SQL through a push of prices, the return of subscribers that are
+    /// --behind, and the loss of one of three zones.
+    WorstDay,
     /// Half of the subscribers stop reading for the whole timed part.
     Stalled,
     /// Store requests and objects once the traffic has stopped.
@@ -291,7 +295,8 @@ pub(crate) struct Variations {
 #[command(next_help_heading = "Real stores")]
 pub(crate) struct RealStores {
     /// How many there are. One in 280 is hot, and at least one. With this, the
-    /// scenarios of failures have real stores too. [default: 200, 2 for chores, 1 for late, or 14,000 x scale]
+    /// scenarios of failures have real stores too. [default: 200, 2 for chores, 1 for late, 2,500 for
+    /// worst-day, or 14,000 x scale]
     #[arg(long, env = "FENCEPOST_BENCH_STORES", conflicts_with = "scale", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub stores: Option<u32>,
     /// Subscribers take each sale's rows in place of its bytes, and check them. Not with chores.
@@ -300,15 +305,15 @@ pub(crate) struct RealStores {
     /// Those that take rows take the bytes too.
     #[arg(long, env = "FENCEPOST_BENCH_WITH_BYTES", value_parser = BoolishValueParser::new())]
     pub with_bytes: bool,
-    /// The size of a hot store.
-    #[arg(long, env = "FENCEPOST_BENCH_HOT_MIB", default_value_t = 300.0, value_parser = between(1.0, STORE_MIB_MAX))]
-    pub hot_mib: f64,
-    /// The size of one of the other stores.
-    #[arg(long, env = "FENCEPOST_BENCH_LARGEST_MIB", default_value_t = STORE_MIB_MAX, value_parser = between(1.0, STORE_MIB_MAX))]
-    pub largest_mib: f64,
-    /// The median size of the rest.
-    #[arg(long, env = "FENCEPOST_BENCH_MEDIAN_MIB", default_value_t = 32.0, value_parser = between(1.0, STORE_MIB_MAX))]
-    pub median_mib: f64,
+    /// The size of a hot store. [default: 300; for worst-day, 32]
+    #[arg(long, env = "FENCEPOST_BENCH_HOT_MIB", value_parser = between(1.0, STORE_MIB_MAX))]
+    pub hot_mib: Option<f64>,
+    /// The size of one of the other stores. [default: 2,048; for worst-day, 16]
+    #[arg(long, env = "FENCEPOST_BENCH_LARGEST_MIB", value_parser = between(1.0, STORE_MIB_MAX))]
+    pub largest_mib: Option<f64>,
+    /// The median size of the rest. [default: 32; for worst-day, 2]
+    #[arg(long, env = "FENCEPOST_BENCH_MEDIAN_MIB", value_parser = between(1.0, STORE_MIB_MAX))]
+    pub median_mib: Option<f64>,
     /// How many tills a hot store has.
     #[arg(long, env = "FENCEPOST_BENCH_TILLS", default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub tills: u16,
@@ -318,6 +323,10 @@ pub(crate) struct RealStores {
     /// The tills send each sale to their node as one batch of SQL over HTTP, and need no extension.
     #[arg(long, env = "FENCEPOST_BENCH_SQL_OVER_HTTP", value_parser = BoolishValueParser::new())]
     pub sql_over_http: bool,
+    /// Over HTTP, hot stores and a tenth of the others send a sale statement by statement.
+    /// [default: only for worst-day]
+    #[arg(long, env = "FENCEPOST_BENCH_INTERACTIVE", value_name = "YES|NO", num_args = 0..=1, default_missing_value = "yes", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pub interactive: Option<bool>,
     /// The share of saved sales over HTTP that are sent again, and must be refused as saved.
     #[arg(long, env = "FENCEPOST_BENCH_REPEAT", value_name = "SHARE", default_value_t = 0.01, value_parser = between(0.0, 1.0))]
     pub repeat: f64,
@@ -343,7 +352,7 @@ pub(crate) struct Knobs {
     /// tens of restarts.
     #[arg(long, env = "FENCEPOST_BENCH_TRIALS", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub trials: u16,
-    /// stampede: the seconds for which subscribers are away.
+    /// stampede, worst-day: the seconds for which subscribers are away.
     #[arg(long, env = "FENCEPOST_BENCH_BEHIND", default_value_t = 60.0, value_parser = between(1.0, 86_400.0))]
     pub behind: f64,
     /// stampede: seconds between the restart and the subscribers' return.
@@ -355,6 +364,9 @@ pub(crate) struct Knobs {
     /// stampede: subscribers have as many nodes again to themselves, and only those restart.
     #[arg(long, env = "FENCEPOST_BENCH_APART", value_parser = BoolishValueParser::new())]
     pub apart: bool,
+    /// worst-day: the seconds for which a zone is cut off.
+    #[arg(long, env = "FENCEPOST_BENCH_CUT_FOR", value_name = "SECONDS", default_value_t = 40.0, value_parser = between(1.0, 86_400.0))]
+    pub cut_for: f64,
     /// idle: the seconds to wait after the traffic, and then to count for.
     #[arg(long, env = "FENCEPOST_BENCH_QUIET", default_value_t = 60.0, value_parser = between(0.1, 86_400.0))]
     pub quiet: f64,
@@ -381,12 +393,39 @@ impl Options {
     /// Whether the volumes are SQLite databases, and the sales SQL.
     pub(crate) fn has_stores(&self) -> bool {
         matches!(self.scenario, Scenario::Stores | Scenario::Chores | Scenario::Late)
+            || self.is_worst_day()
             || self.stores.stores.is_some()
+    }
+
+    pub(crate) fn is_worst_day(&self) -> bool {
+        self.scenario == Scenario::WorstDay
+    }
+
+    /// Whether tills send SQL over HTTP.
+    pub(crate) fn sends_sql(&self) -> bool {
+        self.stores.sql_over_http || self.is_worst_day()
+    }
+
+    pub(crate) fn is_interactive(&self) -> bool {
+        self.stores.interactive.unwrap_or(self.is_worst_day())
+    }
+
+    pub(crate) fn patience_s(&self) -> f64 {
+        self.patience.unwrap_or(if self.is_worst_day() { 10.0 } else { 30.0 })
+    }
+
+    /// The sizes of a hot store, of the largest of the others, and of their median.
+    pub(crate) fn stores_mib(&self) -> [f64; 3] {
+        let [hot, largest, median] =
+            if self.is_worst_day() { [32.0, 16.0, 2.0] } else { [300.0, STORE_MIB_MAX, 32.0] };
+        let RealStores { hot_mib, largest_mib, median_mib, .. } = self.stores;
+        [hot_mib.unwrap_or(hot), largest_mib.unwrap_or(largest), median_mib.unwrap_or(median)]
     }
 
     /// Whether subscribers take rows. They can check only those of sales, so chores have none.
     pub(crate) fn takes_rows(&self) -> bool {
-        self.stores.rows && self.has_stores() && self.scenario != Scenario::Chores
+        let is_asked_for = self.stores.rows || self.is_worst_day();
+        is_asked_for && self.has_stores() && self.scenario != Scenario::Chores
     }
 
     /// What a subscriber of rows asks for.
@@ -398,6 +437,7 @@ impl Options {
         let usual = match self.scenario {
             Scenario::Late => 1,
             Scenario::Chores => 2,
+            Scenario::WorstDay => STORES_ON_THE_WORST_DAY,
             _ => STORES_USUAL,
         };
         let stores = f64::from(self.stores.stores.unwrap_or(usual));

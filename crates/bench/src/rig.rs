@@ -14,6 +14,8 @@ use crate::{Options, Scenario, access::Access, options::cores};
 
 /// How many other nodes a client falls back on.
 const SPARE_NODES: usize = 7;
+/// Nodes go to the zones in turn.
+pub const ZONES: usize = 3;
 
 pub struct Rig {
     pub options: Options,
@@ -131,7 +133,7 @@ impl Rig {
         store: Option<Control>,
         Access { token, ca_file }: Access,
     ) -> Result<Self> {
-        let timeout = Duration::from_secs_f64(options.patience);
+        let timeout = Duration::from_secs_f64(options.patience_s());
         let access = fencepost_client::Options { token, ca_file, timeout };
         // Kept within what JSON readers hold exactly.
         let seed = options.seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
@@ -163,13 +165,16 @@ impl Rig {
         self.route_numbers(node).map(|node| self.urls[node].clone()).collect()
     }
 
-    /// The same nodes, by number.
+    /// The same nodes, by number. Those in other zones come first, if a zone is going to fail.
     pub fn route_numbers(&self, node: usize) -> impl Iterator<Item = usize> {
         let mut rng = SmallRng::seed_from_u64(self.seed ^ node as u64);
         let others = self.urls.len() - 1;
         let steps = rand::seq::index::sample(&mut rng, others, others.min(SPARE_NODES));
-        let nodes = std::iter::once(node).chain(steps.into_iter().map(move |step| node + 1 + step));
-        nodes.map(|node| node % self.urls.len())
+        let mut spares = Vec::from_iter(steps.iter().map(|step| (node + 1 + step) % (others + 1)));
+        if self.options.is_worst_day() {
+            spares.sort_by_key(|spare| spare % ZONES == node % ZONES);
+        }
+        std::iter::once(node).chain(spares)
     }
 
     /// A new connection to one node.

@@ -41,6 +41,7 @@ pub struct Sample {
     pub lateness: u32,
     /// From the till's start until it sent its first commit, and its last. Both are 0 if unknown.
     pub sent: [u32; 2],
+    /// Its till's own node, even if the till had moved to another.
     pub node: u16,
     pub attempts: u16,
     pub pages_written: u8,
@@ -100,7 +101,7 @@ impl Writers {
             http: rig.options.traffic.http.then(|| (rig.http.clone(), routes(), places())),
             shows_unsaved: !rig.options.traffic.saved_only,
             content: rig.options.content(),
-            patience: clock::micros(rig.options.patience),
+            patience: clock::micros(rig.options.patience_s()),
             repeated_share: rig.options.stores.repeat,
             samples: chain.ledgers.iter().map(|_| Mutex::default()).collect(),
             recent: Mutex::default(),
@@ -164,12 +165,14 @@ impl Writers {
     /// Tells whether the sale was acknowledged.
     async fn sell(&self, due: Micros, arrival: Arrival, room: bool) -> bool {
         let lateness = clock::now() - due;
-        let mut saved = None;
+        let (mut saved, mut node) = (None, arrival.node);
         let (result, pages_written) = match &self.chain.stores {
             _ if !room => (Err("not_sent"), 0),
             Some(stores) => {
                 let sale = stores.store(arrival.volume).sell(arrival.seed, due + self.patience);
-                let sold = Box::pin(sale).await.map(|sold| {
+                let (tills_node, sold) = Box::pin(sale).await;
+                node = tills_node.unwrap_or(node);
+                let sold = sold.map(|sold| {
                     saved = sold.saved;
                     Sold::untimed(sold.attempts)
                 });
@@ -196,7 +199,7 @@ impl Writers {
             at_till,
             lateness: lateness.try_into().unwrap_or(u32::MAX),
             sent: sent.map(|sent| sent.try_into().unwrap_or(u32::MAX)),
-            node: arrival.node as u16,
+            node: node as u16,
             attempts: attempts.try_into().unwrap_or(u16::MAX),
             pages_written,
             broadcast: arrival.broadcast,

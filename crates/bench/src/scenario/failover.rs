@@ -69,7 +69,7 @@ pub async fn run(options: &Options, failure: Failure, report: &mut Report) -> Re
 }
 
 /// The node whose lanes have the most commits, and the shards of each.
-async fn busiest(rig: &mut Rig) -> Result<(usize, Vec<Vec<Shard>>)> {
+pub async fn busiest(rig: &mut Rig) -> Result<(usize, Vec<Vec<Shard>>)> {
     let lanes = rig.lanes().await?;
     let addresses = rig.cluster_mut().nodes().iter().map(|node| node.advertised().to_string());
     let carried = addresses.map(|address| -> Vec<_> {

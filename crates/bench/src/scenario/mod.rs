@@ -12,6 +12,7 @@ mod stampede;
 mod stores;
 mod thin;
 mod transfer;
+mod worst_day;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -39,6 +40,11 @@ pub async fn run(options: &Options) -> Result<Report> {
     }
     ensure!(options.has_stores() || !options.stores.flat_out, "--flat-out is for real stores");
     ensure!(options.has_stores() || !options.stores.at_home, "--at-home is for real stores");
+    let may_interact = options.has_stores() && options.sends_sql();
+    ensure!(
+        may_interact || !options.is_interactive(),
+        "--interactive is for real stores with --sql-over-http"
+    );
     if let Some(path) = &options.running.save {
         let mergeable = [Scenario::Steady, Scenario::Stores, Scenario::Overload, Scenario::Stalled];
         ensure!(
@@ -63,6 +69,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::Stop => failover::run(options, Failure::Stop, &mut report).await?,
         Scenario::LoseLog => lose_log::run(options, &mut report).await?,
         Scenario::Stampede => stampede::run(options, &mut report).await?,
+        Scenario::WorstDay => worst_day::run(options, &mut report).await?,
         Scenario::Idle => idle::run(options, &mut report).await?,
         Scenario::History => return history::run(options, &mut report).await.map(|()| report),
         Scenario::Transfer => return transfer::run(options, &mut report).await.map(|()| report),

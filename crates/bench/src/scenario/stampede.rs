@@ -45,12 +45,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     eprintln!("the subscribers return");
     let (missed, reads_before) = (load.subscribers.owed(Micros::MAX), reads(&rig).await?);
     let returned = clock::now();
-    load.subscribers.arrive();
-    let mut caught_up = false;
-    while !caught_up && clock::now() < returned + CATCH_UP_MAX {
-        load.watch(&rig, 0.1).await;
-        caught_up = load.subscribers.owed(returned.max(clock::now() - LAG_MAX)) == 0;
-    }
+    let caught_up = bring_subscribers_back(&mut load, &rig).await;
     let (catch_up, reads) = (returned..clock::now(), reads(&rig).await? - reads_before);
     // A backlog of sales must clear while new ones come.
     while load.unanswered() > 2 * usual_unanswered + UNANSWERED_FEW
@@ -74,6 +69,17 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.figure("catch_up_commit_p99_ms", during_ms);
     report.figure("catch_up_commit_p99_ratio", during_ms / usual_ms);
     Ok(run)
+}
+
+/// Lets all subscribers return, and tells whether they caught up in time.
+pub async fn bring_subscribers_back(load: &mut Load, rig: &Rig) -> bool {
+    let (returned, mut caught_up) = (clock::now(), false);
+    load.subscribers.arrive();
+    while !caught_up && clock::now() < returned + CATCH_UP_MAX {
+        load.watch(rig, 0.1).await;
+        caught_up = load.subscribers.owed(returned.max(clock::now() - LAG_MAX)) == 0;
+    }
+    caught_up
 }
 
 /// The most sales that waited at once, of those that were due from `since` on and were saved.

@@ -42,7 +42,7 @@ impl Stores {
                 let (store, seed) = (self.all[number].clone(), rng.random());
                 let node = number % rig.urls.len();
                 let mut till = self.wiring.http_till(&store.ledger.name, node);
-                let deadline = clock::now() + clock::micros(rig.options.patience);
+                let deadline = clock::now() + clock::micros(rig.options.patience_s());
                 let sold = spawned(async move { store.sell_at(&mut till, seed, deadline).await });
                 sold.await?.map_err(|code| anyhow!("a sale of the backlog failed with {code}"))?;
             }

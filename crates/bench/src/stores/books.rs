@@ -29,6 +29,8 @@ pub struct Books {
     pub repeated: u64,
     /// Sales whose outcome was unknown until they were sent again.
     pub settled: u64,
+    /// Where head office was told that its one price update is saved.
+    pub repriced_at: Option<Lsn>,
 }
 
 /// A line as the database holds it: its item, quantity and price.
@@ -42,6 +44,7 @@ impl Books {
             verdict: Verdict::default(),
             repeated: 0,
             settled: 0,
+            repriced_at: None,
         }
     }
 
@@ -168,9 +171,8 @@ impl Books {
             }
             match receipt {
                 Receipt::Saved { read, lsn } => {
-                    let prices = expected.iter().map(|[.., price]| price);
                     if let Some(read) = read
-                        && !read.iter().eq([&id].into_iter().chain(prices))
+                        && *read != basket.answer(id, updates)
                     {
                         let what = format!("sale {id} of {expected:?} read {read:?}");
                         verdict.report(Rule::Serializable, what);
@@ -179,6 +181,13 @@ impl Books {
                 }
                 Receipt::Refused => verdict.report(Rule::Refused, format!("sale {id} had failed")),
                 Receipt::Unknown => {}
+            }
+        }
+        if let Some(at) = self.repriced_at {
+            let is_in_place =
+                |after: &i64| lsns.iter().all(|(id, lsn)| (id > after) == (*lsn > at));
+            if !matches!(price_updates, [after_sale] if is_in_place(after_sale)) {
+                verdict.report(Rule::Once, format!("the price update is not once at LSN {at}"));
             }
         }
         if !lsns.values().is_sorted_by(|one, next| one < next) {
@@ -270,6 +279,18 @@ mod tests {
         assert_eq!(day.broken(), []);
         day.fail(10, Cause::AlreadySaved(Lsn(2)));
         assert_eq!(day.broken(), [Rule::Linear]);
+    }
+
+    #[test]
+    fn a_price_update_must_be_where_head_office_was_told() {
+        let mut day = Day::new();
+        day.books.repriced_at = Some(Lsn(2));
+        assert_eq!(day.broken(), []);
+        day.books.repriced_at = Some(Lsn(1));
+        assert_eq!(day.broken(), [Rule::Once]);
+        day.books.repriced_at = Some(Lsn(2));
+        run(&day.file, &day.books.shop.price_update()).unwrap();
+        assert_eq!(day.broken(), [Rule::Once]);
     }
 
     #[test]

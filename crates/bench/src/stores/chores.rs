@@ -204,7 +204,7 @@ impl Stores {
             self.busy_and_largest(),
             connect,
             Some(&client),
-            clock::micros(rig.options.patience),
+            clock::micros(rig.options.patience_s()),
         )
         .await
     }
@@ -216,7 +216,7 @@ impl Stores {
         rig: &Rig,
         volume: &Volume,
     ) -> Result<(Shift, Vec<(Micros, Micros)>)> {
-        let (timeout, patience) = (rig.access.timeout, clock::micros(rig.options.patience));
+        let (timeout, patience) = (rig.access.timeout, clock::micros(rig.options.patience_s()));
         let [busy, largest] = self.busy_and_largest();
         let (busy_file, largest_file) = tokio::try_join!(make(busy.shop), make(largest.shop))?;
         let connect = async |store: &Store| {
@@ -228,7 +228,7 @@ impl Stores {
             let till = tills.push_mut(connect(busy).await?);
             till.run(&batch(&["PRAGMA journal_mode = WAL"])).await?;
         }
-        let local = Store::new(Ledger::new(volume.name.clone()), busy.shop, Tills::new(tills));
+        let local = Store::new(rig, Ledger::new(volume.name.clone()), busy.shop, Tills::new(tills));
 
         let (origin, mut sales) = (clock::now(), JoinSet::new());
         let pace = Pace { rate: rig.options.traffic.rate, ..Pace::default() };
@@ -238,7 +238,7 @@ impl Stores {
                 tokio::time::sleep(clock::until(due)).await;
                 sales.spawn(async move {
                     let sold = local.sell(arrival.seed, due + patience).await;
-                    (due, sold.map_or(NEVER, |_| clock::now() - due))
+                    (due, sold.1.map_or(NEVER, |_| clock::now() - due))
                 });
             }
         };

@@ -1,8 +1,10 @@
-//! A till that sends each batch to a node as one request of SQL over HTTP.
+//! A till that sends each batch to a node as one request of SQL over HTTP, or else each statement.
 
 use std::borrow::Cow;
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use fencepost_core::{Lsn, VolumeName};
 use reqwest::header::{CONTENT_TYPE, HeaderValue};
@@ -11,25 +13,41 @@ use serde_json::Value;
 use thread_local::ThreadLocal;
 use url::Url;
 
-use super::sql::{Arg, Cause, Done, Failure, Outcome, Rows, Statement};
+use super::sql::{Arg, Cause, Done, Failure, Outcome, Rows, Statement, is_interactive};
 use crate::http::Http;
+
+/// `BEGIN` and the sale's id go with its first read, as libSQL's clients can send them.
+const FIRST_REQUEST_STATEMENTS: usize = 3;
 
 /// The connections that all tills share, as the libSQL clients of one process do. A request takes
 /// an idle one, or opens another. Each thread has its own, so that no request wakes another thread.
 pub struct Connections {
     access: fencepost_client::Options,
     pools: ThreadLocal<Http>,
+    /// After this a request's outcome counts as unknown. Without it, tills wait as nodes do.
+    silence_max: Option<Duration>,
+    /// How often the tills were told to go back to their own nodes.
+    recalls: AtomicU32,
 }
 
 impl Connections {
-    pub fn new(access: &fencepost_client::Options) -> Arc<Self> {
-        Arc::new(Self { access: access.clone(), pools: ThreadLocal::new() })
+    pub fn new(access: &fencepost_client::Options, silence_max: Option<Duration>) -> Arc<Self> {
+        let (pools, recalls) = Default::default();
+        Arc::new(Self { access: access.clone(), pools, silence_max, recalls })
+    }
+
+    pub fn recall(&self) {
+        self.recalls.fetch_add(1, Relaxed);
     }
 
     async fn post(&self, url: Url, body: Vec<u8>) -> Result<bytes::Bytes, Failure> {
         let pool = self.pools.get_or_try(|| Http::new(&self.access));
         let request = pool.map_err(|why| Failure::new(Cause::Refused, why))?.post(url);
-        let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        let mut request =
+            request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(silence_max) = self.silence_max {
+            request = request.timeout(silence_max);
+        }
         let exchange = async { request.body(body).send().await?.bytes().await };
         exchange.await.map_err(|error| {
             Failure::new(
@@ -42,8 +60,10 @@ impl Connections {
 
 pub struct HranaTill {
     connections: Arc<Connections>,
-    /// It uses the first, until that node fails.
     urls: Vec<Url>,
+    /// It takes the next URL after each.
+    failures: usize,
+    recalls_seen: u32,
 }
 
 impl HranaTill {
@@ -54,25 +74,89 @@ impl HranaTill {
             url.set_path(&format!("{root}/v1/volumes/{volume}/sql/v3/pipeline"));
             url
         };
-        Self { connections, urls: route.iter().map(url).collect() }
+        Self { connections, urls: route.iter().map(url).collect(), failures: 0, recalls_seen: 0 }
     }
 
-    pub async fn run(&mut self, batch: &[Statement]) -> Outcome {
-        let body = pipeline(batch).expect("writing to memory cannot fail");
-        let answer = self.connections.post(self.urls[0].clone(), body).await;
-        let outcome = answer.and_then(|body| outcome(&body));
+    pub async fn run(&mut self, statements: &[Statement]) -> Outcome {
+        let recalls = self.connections.recalls.load(Relaxed);
+        if std::mem::replace(&mut self.recalls_seen, recalls) != recalls {
+            self.failures = 0;
+        }
+        let outcome = if is_interactive(statements) {
+            self.converse(statements).await
+        } else {
+            self.send(&mut None, statements, &[], Stream::Close).await
+        };
         if let Err(Failure { cause: Cause::Unreachable | Cause::Unknown, .. }) = outcome {
-            self.urls.rotate_left(1);
+            self.failures += 1;
         }
         outcome
     }
+
+    /// Sends a transaction in many requests, of which the last is its `COMMIT`.
+    async fn converse(&self, statements: &[Statement]) -> Outcome {
+        let (first, rest) = statements.split_at(FIRST_REQUEST_STATEMENTS);
+        let (middle, commit) = rest.split_at(rest.len() - 1);
+        let (mut baton, mut rows) = (None, Vec::new());
+        for request in [first].into_iter().chain(middle.chunks(1)) {
+            match self.send(&mut baton, request, &rows, Stream::KeepOpen).await {
+                Ok(done) => rows.extend(done.rows),
+                Err(mut failure) => {
+                    self.roll_back(baton);
+                    if failure.cause == Cause::Unknown {
+                        failure.cause = Cause::Unreachable;
+                    }
+                    return Err(failure);
+                }
+            }
+        }
+        let done = self.send(&mut baton, commit, &rows, Stream::Close).await?;
+        Ok(Done { rows, ..done })
+    }
+
+    /// It does not wait for the node, which may be the one that failed.
+    fn roll_back(&self, baton: Option<String>) {
+        let Some(baton) = baton else { return };
+        let body = serde_json::json!({"baton": baton, "requests": [{"type": "close"}]});
+        let (connections, url) = (self.connections.clone(), self.url());
+        tokio::spawn(async move { connections.post(url, body.to_string().into()).await });
+    }
+
+    async fn send(
+        &self,
+        baton: &mut Option<String>,
+        batch: &[Statement],
+        told: &[Rows],
+        stream: Stream,
+    ) -> Outcome {
+        let body = pipeline(baton, batch, told, stream).expect("writing to memory cannot fail");
+        outcome(&self.connections.post(self.url(), body).await?, baton)
+    }
+
+    fn url(&self) -> Url {
+        self.urls[self.failures % self.urls.len()].clone()
+    }
+}
+
+/// What a request does with its stream at the end. Closing rolls back what is left open.
+#[derive(Clone, Copy, PartialEq)]
+enum Stream {
+    KeepOpen,
+    Close,
 }
 
 /// The request that libSQL's Rust types give, written without building them. Each statement runs if
-/// the one before it has. Closing the stream rolls back what is left open.
-fn pipeline(batch: &[Statement]) -> std::io::Result<Vec<u8>> {
+/// the one before it has. `told` has the answers to the transaction's earlier statements.
+fn pipeline(
+    baton: &Option<String>,
+    batch: &[Statement],
+    told: &[Rows],
+    stream: Stream,
+) -> std::io::Result<Vec<u8>> {
     let mut json = Vec::with_capacity(384 * batch.len());
-    json.extend(br#"{"baton":null,"requests":[{"type":"batch","batch":{"steps":["#);
+    json.extend(br#"{"baton":"#);
+    serde_json::to_writer(&mut json, baton)?;
+    json.extend(br#","requests":[{"type":"batch","batch":{"steps":["#);
     for (number, Statement { sql, args }) in batch.iter().enumerate() {
         match number.checked_sub(1) {
             None => json.extend(br#"{"condition":null"#),
@@ -85,6 +169,11 @@ fn pipeline(batch: &[Statement]) -> std::io::Result<Vec<u8>> {
             json.extend((place > 0).then_some(b','));
             match arg {
                 Arg::Integer(value) => write!(json, r#"{{"type":"integer","value":"{value}""#)?,
+                Arg::Told { statement, row } => {
+                    // An answer that lacks it makes a line that fails the audit.
+                    let value = || told.get(*statement)?.get(*row)?.first()?.as_i64();
+                    write!(json, r#"{{"type":"integer","value":"{}""#, value().unwrap_or(-1))?;
+                }
                 Arg::Text(value) => {
                     json.extend(br#"{"type":"text","value":"#);
                     serde_json::to_writer(&mut json, value)?;
@@ -94,7 +183,11 @@ fn pipeline(batch: &[Statement]) -> std::io::Result<Vec<u8>> {
         }
         json.extend(br#"],"named_args":[],"want_rows":true,"replication_index":null}}"#);
     }
-    json.extend(br#"],"replication_index":null}},{"type":"close"}]}"#);
+    json.extend(br#"],"replication_index":null}}"#);
+    if stream == Stream::Close {
+        json.extend(br#",{"type":"close"}"#);
+    }
+    json.extend(b"]}");
     Ok(json)
 }
 
@@ -102,6 +195,7 @@ fn pipeline(batch: &[Statement]) -> std::io::Result<Vec<u8>> {
 /// of theirs twice.
 #[derive(Deserialize)]
 struct Answer {
+    baton: Option<String>,
     /// Only a request that failed as a whole has these four, whatever its status.
     error: Option<String>,
     code: Option<String>,
@@ -164,16 +258,19 @@ impl TryFrom<TypedCell<'_>> for Cell {
     }
 }
 
-fn outcome(body: &[u8]) -> Outcome {
+/// Keeps the stream's next baton in `baton`.
+fn outcome(body: &[u8], baton: &mut Option<String>) -> Outcome {
     let unknown = |why: &dyn ToString| Failure::new(Cause::Unknown, why.to_string());
     let body = str::from_utf8(body).map_err(|why| unknown(&why))?;
     let answer: Answer = serde_json::from_str(body).map_err(|why| unknown(&why))?;
+    *baton = answer.baton;
     if let Some(error) = &answer.error {
         let cause = match (error.as_str(), answer.code.as_deref()) {
             ("already_saved", _) => answer.lsn.map_or(Cause::Unknown, Cause::AlreadySaved),
             ("outcome_unknown", _) => Cause::Unknown,
             ("unavailable", _) => Cause::Unreachable,
-            ("conflict" | "overloaded", _) | (_, Some("STREAM_EXPIRED")) => Cause::Busy,
+            ("overloaded", _) => Cause::Overloaded,
+            ("conflict", _) | (_, Some("STREAM_EXPIRED")) => Cause::Busy,
             _ => Cause::Refused,
         };
         return Err(Failure::new(cause, answer.message.as_ref().unwrap_or(error)));
@@ -184,10 +281,8 @@ fn outcome(body: &[u8]) -> Outcome {
         let is_corrupt = ["SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_CONSTRAINT"]
             .iter()
             .any(|primary| code.starts_with(primary));
-        return Err(Failure::new(
-            if is_corrupt { Cause::Corrupt } else { Cause::Refused },
-            message,
-        ));
+        let cause = if is_corrupt { Cause::Corrupt } else { Cause::Refused };
+        return Err(Failure::new(cause, message));
     }
     let values = |cells: Vec<Cell>| cells.into_iter().map(|Cell(value)| value).collect();
     let rows = |step: Step| -> Rows { step.rows.into_iter().map(values).collect() };
@@ -214,8 +309,9 @@ mod tests {
         let batch =
             StreamRequest::Batch(hrana::BatchStreamReq { batch: theirs.into_iter().collect() });
         let requests = vec![batch, StreamRequest::Close(hrana::CloseStreamReq {})];
+        let ours = pipeline(&None, &[Statement::new("BEGIN", &[]), ours], &[], Stream::Close);
         assert_eq!(
-            String::from_utf8(pipeline(&[Statement::new("BEGIN", &[]), ours]).unwrap()).unwrap(),
+            String::from_utf8(ours.unwrap()).unwrap(),
             serde_json::to_string(&hrana::PipelineReqBody { baton: None, requests }).unwrap()
         );
     }
@@ -226,12 +322,14 @@ mod tests {
         for (head, cause) in [
             (r#""error":"already_saved","lsn":9"#, Cause::AlreadySaved(Lsn(9))),
             (r#""error":"outcome_unknown""#, Cause::Unknown),
-            (r#""error":"overloaded","code":"SQLITE_NOMEM""#, Cause::Busy),
+            (r#""error":"overloaded","code":"SQLITE_NOMEM""#, Cause::Overloaded),
+            (r#""error":"conflict","code":"SQLITE_BUSY""#, Cause::Busy),
             (r#""error":"unavailable""#, Cause::Unreachable),
             (r#""error":"invalid","code":"INVALID""#, Cause::Refused),
             (r#""baton":null"#, Cause::Unknown),
         ] {
-            let failure = outcome(format!("{{{results},{head}}}").as_bytes()).unwrap_err();
+            let failure =
+                outcome(format!("{{{results},{head}}}").as_bytes(), &mut None).unwrap_err();
             assert_eq!(failure.cause, cause, "{head}");
         }
     }

@@ -4,6 +4,7 @@ mod backlog;
 mod books;
 mod chores;
 mod hrana;
+mod prices;
 mod rows;
 mod sales;
 mod shop;
@@ -55,6 +56,8 @@ const SIZE_SIGMA: f64 = 0.5;
 const ROOM_MIB: f64 = 96.0;
 /// How long a sale keeps a till, when all is well.
 const SALE_S: f64 = 0.08;
+/// With `--interactive`, one ordinary store in this many is.
+const INTERACTIVE_ONE_IN: usize = 10;
 /// Tills that connect at once. More would open connections over HTTP that no sale needs.
 const CONNECTING_MAX: usize = 512;
 
@@ -70,6 +73,8 @@ pub struct Store {
     books: Mutex<Books>,
     deliveries: Mutex<Deliveries>,
     tills: Tills,
+    /// Whether a sale counts as failed if it is saved after its deadline.
+    has_strict_deadlines: bool,
 }
 
 impl Stores {
@@ -88,7 +93,9 @@ impl Stores {
             let (wiring, clients) = (&wiring, &clients);
             async move {
                 let (volume, ledger) = pair;
-                let shop = draw_shop(rig, volume, Some(number) == largest);
+                let mut shop = draw_shop(rig, volume, Some(number) == largest);
+                shop.is_interactive = rig.options.is_interactive()
+                    && (volume.heat != Heat::Ordinary || number.is_multiple_of(INTERACTIVE_ONE_IN));
                 let client = clients[volume.writers[0]].clone();
                 volume.pages = spawned(import(shop, ledger.clone(), client)).await??;
                 let nodes = volume.writers.iter().copied().cycle();
@@ -96,12 +103,12 @@ impl Stores {
                 let name = &volume.name;
                 let tills = volume.writers.iter().enumerate().map(|(till, &node)| async move {
                     match neighbours.beside(node) {
-                        Some(part) => Ok(wiring.till_beside(part, name, till)),
+                        Some(part) => Ok(wiring.till_beside(part, name, till, node)),
                         None => wiring.till(name, node).await,
                     }
                 });
                 let tills = Tills::new(try_join_all(tills).await?);
-                anyhow::Ok((number, Store::new(ledger.clone(), shop, tills)))
+                anyhow::Ok((number, Store::new(rig, ledger.clone(), shop, tills)))
             }
         });
         let mut all: Vec<_> = stream::iter(loads).buffer_unordered(cores()).try_collect().await?;
@@ -134,6 +141,11 @@ impl Stores {
         }));
     }
 
+    /// Has the tills that moved to other nodes go back to their own, as a load balancer would.
+    pub fn recall_tills(&self) {
+        self.wiring.recall();
+    }
+
     /// How many sales were sent again, by the figures' names.
     pub fn resendings(&self) -> BTreeMap<String, u64> {
         let sum =
@@ -162,14 +174,19 @@ fn spawned<T: Send + 'static>(
 }
 
 fn draw_shop(rig: &Rig, volume: &Volume, is_largest: bool) -> Shop {
-    let (sizes, seed) = (&rig.options.stores, xxh3_64(volume.name.as_str().as_bytes()));
+    let [hot_mib, largest_mib, median_mib] = rig.options.stores_mib();
+    let seed = xxh3_64(volume.name.as_str().as_bytes());
     let spread = LogNormal::new(0.0, SIZE_SIGMA).expect("sigma is positive");
     let mib = match volume.heat {
-        Heat::Hot | Heat::Contended => sizes.hot_mib,
-        Heat::Ordinary if is_largest => sizes.largest_mib,
-        Heat::Ordinary => sizes.median_mib * SmallRng::seed_from_u64(!seed).sample(spread),
+        Heat::Hot | Heat::Contended => hot_mib,
+        Heat::Ordinary if is_largest => largest_mib,
+        Heat::Ordinary => median_mib * SmallRng::seed_from_u64(!seed).sample(spread),
     };
-    Shop::new(seed, (mib.min(STORE_MIB_MAX - ROOM_MIB) * f64::from(1 << 20)) as u64)
+    let mut shop = Shop::new(seed, (mib.min(STORE_MIB_MAX - ROOM_MIB) * f64::from(1 << 20)) as u64);
+    if rig.options.is_worst_day() {
+        shop.repriced = prices::PUSHED;
+    }
+    shop
 }
 
 /// An ordinary store gets enough tills that a customer seldom waits for one.
@@ -211,9 +228,10 @@ async fn import(shop: Shop, ledger: Arc<Ledger>, client: Client) -> Result<u32> 
 }
 
 impl Store {
-    fn new(ledger: Arc<Ledger>, shop: Shop, tills: Tills) -> Arc<Self> {
+    fn new(rig: &Rig, ledger: Arc<Ledger>, shop: Shop, tills: Tills) -> Arc<Self> {
         let (books, deliveries) = (Mutex::new(Books::new(shop)), Mutex::default());
-        Arc::new(Self { ledger, shop, books, deliveries, tills })
+        let has_strict_deadlines = rig.options.is_worst_day();
+        Arc::new(Self { ledger, shop, books, deliveries, tills, has_strict_deadlines })
     }
 
     /// Exports the final snapshot through one node, and holds the books against it. Holds that

@@ -1,6 +1,6 @@
 //! The rows that a store's sales make: whether they are right, and what it costs to derive them.
 
-use std::collections::{BTreeMap, HashMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, HashMap, btree_map::Entry};
 use std::hash::{Hash, Hasher};
 use std::{mem::discriminant, pin::pin};
 
@@ -48,28 +48,42 @@ impl Source for Remembered<'_> {
 
 /// For each LSN, the rows that its first subscriber got.
 #[derive(Default)]
-pub struct Deliveries(BTreeMap<Lsn, Delivery>);
+pub struct Deliveries {
+    all: BTreeMap<Lsn, Delivery>,
+    /// Feeds are in order, so a sale comes after the updates whose prices it has.
+    price_updates: Vec<Lsn>,
+}
 
 struct Delivery {
     digest: u64,
-    /// The sale's id and receipt.
-    sale: [i64; 2],
+    /// The sale's id and receipt. A price update has none.
+    sale: Option<[i64; 2]>,
 }
 
 impl Deliveries {
-    /// The first rows for an LSN must be exactly those of one sale, and all later ones the same.
+    /// The first rows for an LSN must be exactly those of one sale or of a price update, and all
+    /// later ones the same.
     fn accept(&mut self, shop: &Shop, lsn: Lsn, rows: &[Row], digest: u64) -> bool {
-        match self.0.entry(lsn) {
+        match self.all.entry(lsn) {
             Entry::Occupied(first) => first.get().digest == digest,
             Entry::Vacant(place) => {
-                sale_of(shop, rows).map(|sale| place.insert(Delivery { digest, sale })).is_some()
+                let updates = self.price_updates.iter().filter(|update| **update < lsn).count();
+                let sale = sale_of(shop, rows, updates);
+                if sale.is_none() {
+                    if !is_price_update(shop, rows, updates) {
+                        return false;
+                    }
+                    self.price_updates.push(lsn);
+                }
+                place.insert(Delivery { digest, sale });
+                true
             }
         }
     }
 
     /// The id and the receipt in the rows of each LSN.
     pub fn sales(&self) -> BTreeMap<Lsn, [i64; 2]> {
-        self.0.iter().map(|(lsn, delivery)| (*lsn, delivery.sale)).collect()
+        self.all.iter().filter_map(|(lsn, delivery)| Some((*lsn, delivery.sale?))).collect()
     }
 }
 
@@ -158,8 +172,8 @@ async fn decode(source: &dyn Source, commits: &[std::sync::Arc<Commit>]) -> Resu
 }
 
 /// The id and the receipt of the sale that makes exactly these rows.
-fn sale_of(shop: &Shop, rows: &[Row]) -> Option<[i64; 2]> {
-    let of = |table, op| rows.iter().filter(move |row| &*row.table == table && row.op() == op);
+fn sale_of(shop: &Shop, rows: &[Row], price_updates: usize) -> Option<[i64; 2]> {
+    let of = |table, op| rows_of(rows, table, op);
     let [id, receipt] = integers(&of("sales", Op::Insert).next()?.after, ["id", "receipt"]);
     let lines = Vec::from_iter(
         of("lines", Op::Insert)
@@ -177,12 +191,28 @@ fn sale_of(shop: &Shop, rows: &[Row]) -> Option<[i64; 2]> {
             *totals.entry(item.barcode).or_default() += count;
         }
         let bought = (1..).zip(basket.lines);
-        let bought = bought
-            .map(|(line, (item, count))| [id, line, item.barcode, count, item.price_after(0)]);
+        let bought = bought.map(|(line, (item, count))| {
+            [id, line, item.barcode, count, item.price_after(price_updates)]
+        });
         bought.eq(lines.iter().copied()) && totals.into_iter().eq(sold.iter().copied())
     };
     let has_no_others = rows.len() == 1 + lines.len() + sold.len();
     (has_no_others && Basket::seeds(receipt).into_iter().any(fits)).then_some([id, receipt])
+}
+
+/// Whether these are exactly the rows of the price update that follows so many others.
+fn is_price_update(shop: &Shop, rows: &[Row], earlier: usize) -> bool {
+    let changed = rows_of(rows, "items", Op::Update)
+        .map(|row| [&row.before, &row.after].map(|record| integers(record, ["barcode", "price"])));
+    let expected = BTreeSet::from_iter(shop.repriced_items().map(|item| {
+        [earlier, earlier + 1].map(|updates| [item.barcode, item.price_after(updates)])
+    }));
+    let notes = rows_of(rows, "price_updates", Op::Insert).count();
+    notes == 1 && rows.len() == 1 + expected.len() && changed.eq(expected)
+}
+
+fn rows_of<'a>(rows: &'a [Row], table: &'a str, op: Op) -> impl Iterator<Item = &'a Row> {
+    rows.iter().filter(move |row| &*row.table == table && row.op() == op)
 }
 
 /// A value of another type becomes one that no check expects.
@@ -207,6 +237,32 @@ mod tests {
             columns,
             values: values.iter().map(|(_, value)| Value::Integer(*value)).collect(),
         })
+    }
+
+    #[test]
+    fn a_price_update_has_each_of_its_prices_and_comes_once() {
+        let mut shop = Shop::new(7, 100_000);
+        shop.repriced = 3;
+        let row = |table: &str, before, after| Row {
+            table: table.into(),
+            key: record(&[]).unwrap(),
+            before,
+            after,
+        };
+        let mut items = Vec::from_iter(shop.repriced_items());
+        items.sort_by_key(|item| item.barcode);
+        let rises = items.iter().map(|item| {
+            let at = |updates| {
+                record(&[("barcode", item.barcode), ("price", item.price_after(updates))])
+            };
+            row("items", at(0), at(1))
+        });
+        let rows = Vec::from_iter(rises.chain([row("price_updates", None, record(&[]))]));
+        let mut deliveries = Deliveries::default();
+        let mut accepts =
+            |lsn, rows: &[Row]| deliveries.accept(&shop, Lsn(lsn), rows, digest(rows));
+        assert!(!accepts(2, &rows[1..]) && !accepts(2, &rows[..3]));
+        assert!(accepts(2, &rows) && accepts(2, &rows) && !accepts(3, &rows));
     }
 
     #[test]

@@ -17,10 +17,19 @@ pub struct Sold {
 }
 
 impl Store {
-    /// Sells the basket of this seed at the next free till, or gives the code of the failure.
-    pub async fn sell(&self, seed: u64, deadline: Micros) -> Result<Sold, &'static str> {
-        let sell = async |till: &mut Till| self.sell_at(till, seed, deadline).await;
-        self.tills.with(clock::until(deadline), sell).await.ok_or("no_free_till")?
+    /// Sells the basket of this seed at the next free till, or gives the code of the failure. It
+    /// also gives that till's own node.
+    pub async fn sell(
+        &self,
+        seed: u64,
+        deadline: Micros,
+    ) -> (Option<usize>, Result<Sold, &'static str>) {
+        let sell = async |till: &mut Till| {
+            let sold = self.sell_at(till, seed, deadline).await;
+            let is_too_late = sold.is_ok() && self.has_strict_deadlines && clock::now() > deadline;
+            (till.node, if is_too_late { Err("too_late") } else { sold })
+        };
+        self.tills.with(clock::until(deadline), sell).await.unwrap_or((None, Err("no_free_till")))
     }
 
     pub(super) async fn sell_at(
@@ -105,9 +114,11 @@ async fn send(
         }
         let Err(Failure { cause, .. }) = &mut outcome else { return (outcome, sendings) };
         match *cause {
-            Cause::Busy | Cause::Unreachable if span.end < deadline => {}
+            Cause::Busy | Cause::Overloaded | Cause::Unreachable if span.end < deadline => {}
             Cause::Unknown if has_id && span.end < deadline => sendings.had_doubt = true,
-            Cause::Busy | Cause::Unreachable | Cause::Refused if sendings.had_doubt => {
+            Cause::Busy | Cause::Overloaded | Cause::Unreachable | Cause::Refused
+                if sendings.had_doubt =>
+            {
                 *cause = Cause::Unknown;
                 return (outcome, sendings);
             }
@@ -120,7 +131,7 @@ async fn send(
     }
 }
 
-fn saved_at(outcome: &Outcome) -> Option<Lsn> {
+pub fn saved_at(outcome: &Outcome) -> Option<Lsn> {
     match outcome {
         Ok(done) => done.lsn,
         Err(Failure { cause: Cause::AlreadySaved(lsn), .. }) => Some(*lsn),

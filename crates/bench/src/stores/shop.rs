@@ -1,5 +1,7 @@
 //! One store's SQLite database, and its sales. All of it is drawn from a seed.
 
+use std::collections::BTreeMap;
+
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::Zipf;
 use rusqlite::{Connection, params};
@@ -39,6 +41,8 @@ const HEADER: &str = "INSERT INTO sales(receipt, time, payment)
 const PRICE: &str = "SELECT price FROM items WHERE barcode = ?";
 const LINE: &str = "INSERT INTO lines
     SELECT last_insert_rowid(), ?1, barcode, name, ?2, price FROM items WHERE barcode = ?3";
+const LINE_AS_TOLD: &str = "INSERT INTO lines
+    SELECT ?4, ?1, barcode, name, ?2, ?5 FROM items WHERE barcode = ?3";
 
 /// What an item and a past sale take in the file, with their index entries. Measured.
 const ITEM_BYTES: u64 = 174;
@@ -47,7 +51,7 @@ const SALE_BYTES: u64 = 750;
 const ITEMS: std::ops::RangeInclusive<u64> = 20_000..=60_000;
 const LINES_MAX: usize = 12;
 const ZIPF_EXPONENT: f64 = 0.8;
-/// A price update changes this many items, the best seller and every other one after it.
+/// How many items a price update changes, by default.
 const REPRICED: u64 = 10_000;
 const PRICE_RISE: i64 = 7;
 const AISLES: u64 = 120;
@@ -70,6 +74,11 @@ pub struct Shop {
     items: u64,
     /// They have the ids from 1 up to this.
     pub past_sales: i64,
+    /// A price update changes this many items, from the best seller on. It takes every other one
+    /// if there are enough.
+    pub repriced: u64,
+    /// Whether its tills wait for one statement's answer before they send the next.
+    pub is_interactive: bool,
 }
 
 /// One thing on the shelves, as the database is made.
@@ -89,13 +98,15 @@ pub struct Basket {
     pub receipt: i64,
     /// Each item with its quantity.
     pub lines: Vec<(Item, i64)>,
+    is_interactive: bool,
 }
 
 impl Shop {
     /// A store whose file has about this size.
     pub fn new(seed: u64, bytes: u64) -> Self {
         let items = SmallRng::seed_from_u64(seed).random_range(ITEMS).min(bytes / 2 / ITEM_BYTES);
-        Self { seed, items, past_sales: ((bytes - items * ITEM_BYTES) / SALE_BYTES) as i64 }
+        let past_sales = ((bytes - items * ITEM_BYTES) / SALE_BYTES) as i64;
+        Self { seed, items, past_sales, repriced: REPRICED, is_interactive: false }
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {
@@ -108,7 +119,9 @@ impl Shop {
         let place = (self.seed % BARCODE_RANGE + rank * BARCODE_STEP) % BARCODE_RANGE;
         let [barcode, price, stock] =
             [BARCODE_MIN + place, 29 + (traits >> 32) % 2500, 100 + (traits >> 48) % 900];
-        let rise = if rank % 2 == 1 && rank < 2 * REPRICED { PRICE_RISE } else { 0 };
+        let step = if self.items >= 2 * self.repriced { 2 } else { 1 };
+        let rises = (rank - 1).is_multiple_of(step) && rank <= step * self.repriced;
+        let rise = if rises { PRICE_RISE } else { 0 };
         Item { rise, barcode: barcode as i64, price: price as i64, stock: stock as i64, traits }
     }
 
@@ -117,7 +130,8 @@ impl Shop {
         let ranks = Zipf::new(self.items as f64, ZIPF_EXPONENT).expect("there are items");
         let lines = (0..rng.random_range(1..=LINES_MAX))
             .map(|_| (self.item(rng.sample(ranks) as u64), rng.random_range(1..=3)));
-        Basket { lines: lines.collect(), receipt: (seed >> 1) as i64 }
+        let (receipt, is_interactive) = ((seed >> 1) as i64, self.is_interactive);
+        Basket { lines: lines.collect(), receipt, is_interactive }
     }
 
     /// The sales that the database starts with, by id.
@@ -126,10 +140,15 @@ impl Shop {
         (1..=self.past_sales).map(move |id| (id, self.basket(seed(id))))
     }
 
-    /// Raises the prices of 10,000 scattered items, and notes which sale was the last before that.
+    /// The items whose prices an update raises.
+    pub fn repriced_items(&self) -> impl Iterator<Item = Item> {
+        self.items().filter(|item| item.rise > 0)
+    }
+
+    /// Raises the prices of scattered items, and notes which sale was the last before that.
     pub fn price_update(&self) -> Vec<Statement> {
         let sql = "UPDATE items SET price = price + ? WHERE barcode = ?";
-        let rises = self.items().filter(|item| item.rise > 0);
+        let rises = self.repriced_items();
         let note = Statement::new("INSERT INTO price_updates SELECT max(id) FROM sales", &[]);
         rises.map(|item| Statement::new(sql, &[item.rise, item.barcode])).chain([note]).collect()
     }
@@ -145,7 +164,7 @@ impl Shop {
         }
         let mut sales = file.prepare("INSERT INTO sales VALUES (?, ?, ?, ?)")?;
         let mut lines = file.prepare("INSERT INTO lines VALUES (?, ?, ?, ?, ?, ?)")?;
-        for (id, Basket { receipt, lines: bought }) in self.past() {
+        for (id, Basket { receipt, lines: bought, .. }) in self.past() {
             let payment =
                 format!("card {receipt:019} approved, reference {receipt:X}, chip and PIN");
             sales.execute(params![id, receipt, FIRST_SALE_TIME + id, payment])?;
@@ -186,20 +205,59 @@ impl Basket {
         [0, 1].map(|bit| (receipt as u64) << 1 | bit)
     }
 
-    /// The sale as one transaction, which an `id` makes safe to send again. The integers of its
-    /// answer are the sale's rowid, and then each line's price.
+    /// The sale as one transaction, which an `id` makes safe to send again.
     pub fn sale(&self, id: Option<String>) -> Vec<Statement> {
-        let mut batch = Vec::with_capacity(4 + 2 * self.lines.len());
-        batch.push(Statement::new("BEGIN IMMEDIATE", &[]));
-        batch.extend(id.map(|id| Statement { sql: ID.into(), args: vec![Arg::Text(id)] }));
-        batch.push(Statement::new(HEADER, &[self.receipt]));
-        for (line, (item, quantity)) in (1..).zip(&self.lines) {
-            batch.push(Statement::new(PRICE, &[item.barcode]));
-            batch.push(Statement::new(LINE, &[line, *quantity, item.barcode]));
+        let mut sale = begin(id);
+        if self.is_interactive {
+            self.read_and_then_write(&mut sale);
+        } else {
+            sale.push(Statement::new(HEADER, &[self.receipt]));
+            for (line, (item, quantity)) in (1..).zip(&self.lines) {
+                sale.push(Statement::new(PRICE, &[item.barcode]));
+                sale.push(Statement::new(LINE, &[line, *quantity, item.barcode]));
+            }
         }
-        batch.push(Statement::new("COMMIT", &[]));
-        batch
+        sale.push(Statement::new("COMMIT", &[]));
+        sale
     }
+
+    /// The till reads all prices, gets the sale's rowid, and writes each line with those.
+    fn read_and_then_write(&self, sale: &mut Vec<Statement>) {
+        let barcodes = Vec::from_iter(self.items().into_keys());
+        let places = vec!["?"; barcodes.len()].join(", ");
+        let sql = format!("SELECT price FROM items WHERE barcode IN ({places}) ORDER BY barcode");
+        let [prices, header] = [sale.len(), sale.len() + 1];
+        sale.extend([Statement::new(sql, &barcodes), Statement::new(HEADER, &[self.receipt])]);
+        for (line, (item, quantity)) in (1..).zip(&self.lines) {
+            let row = barcodes.partition_point(|barcode| *barcode < item.barcode);
+            let told =
+                [Arg::Told { statement: header, row: 0 }, Arg::Told { statement: prices, row }];
+            let mut insert = Statement::new(LINE_AS_TOLD, &[line, *quantity, item.barcode]);
+            insert.args.extend(told);
+            sale.push(insert);
+        }
+    }
+
+    /// The integers that the sale's statements answer with, if it gets this rowid.
+    pub fn answer(&self, id: i64, price_updates: usize) -> Vec<i64> {
+        let price = |item: &Item| item.price_after(price_updates);
+        if self.is_interactive {
+            self.items().into_values().map(price).chain([id]).collect()
+        } else {
+            [id].into_iter().chain(self.lines.iter().map(|(item, _)| price(item))).collect()
+        }
+    }
+
+    /// By barcode.
+    fn items(&self) -> BTreeMap<i64, &Item> {
+        self.lines.iter().map(|(item, _)| (item.barcode, item)).collect()
+    }
+}
+
+/// The start of a transaction that writes.
+pub fn begin(id: Option<String>) -> Vec<Statement> {
+    let id = id.map(|id| Statement { sql: ID.into(), args: vec![Arg::Text(id)] });
+    [Statement::new("BEGIN IMMEDIATE", &[])].into_iter().chain(id).collect()
 }
 
 #[cfg(test)]

@@ -17,12 +17,25 @@ pub struct Statement {
 pub enum Arg {
     Integer(i64),
     Text(String),
+    /// The integer in a row of an earlier statement's answer.
+    Told {
+        statement: usize,
+        row: usize,
+    },
 }
 
 impl Statement {
     pub fn new(sql: impl Into<Cow<'static, str>>, args: &[i64]) -> Self {
         Self { sql: sql.into(), args: args.iter().copied().map(Arg::Integer).collect() }
     }
+}
+
+/// Whether some need the answers of others, so that they cannot be sent together.
+pub fn is_interactive(statements: &[Statement]) -> bool {
+    statements
+        .iter()
+        .flat_map(|statement| &statement.args)
+        .any(|arg| matches!(arg, Arg::Told { .. }))
 }
 
 /// Statements without arguments.
@@ -59,6 +72,8 @@ pub struct Failure {
 pub enum Cause {
     /// Nothing was saved, and the transaction may run again.
     Busy,
+    /// The same, as the node or the shop's lane has too much to do.
+    Overloaded,
     /// The same, as the node cannot be reached or cannot serve.
     Unreachable,
     /// A sending with the same id was saved at this LSN, and its results are lost.
@@ -81,6 +96,7 @@ impl Cause {
     pub fn code(self) -> &'static str {
         match self {
             Self::Busy => "sqlite_busy",
+            Self::Overloaded => "overloaded",
             Self::Unreachable => "unavailable",
             Self::AlreadySaved(_) => "already_saved",
             Self::Refused => "sqlite_error",

@@ -20,9 +20,14 @@ use crate::ledger::{Ledger, RETRY_GAP};
 use crate::load::Neighbour;
 use crate::rig::Rig;
 
+/// On the worst day, a sale's time is enough for this many sendings that get no answer.
+const SENDINGS_MIN: u32 = 3;
+
 /// One client of a store's database.
 pub struct Till {
     line: Line,
+    /// The node that it uses while all is well. A till on a local file has none.
+    pub node: Option<usize>,
     /// Whether it sends SQL over HTTP.
     pub sends_sql: bool,
     /// The LSN of its last answer that had one.
@@ -39,7 +44,7 @@ enum Line {
 
 impl Till {
     pub fn sqlite(worker: Worker) -> Self {
-        Self { line: Line::Sqlite(worker.into()), sends_sql: false, seen: None }
+        Self { line: Line::Sqlite(worker.into()), node: None, sends_sql: false, seen: None }
     }
 
     /// An id for its next sale, if it sends SQL: the last LSN that it saw, and a nonce. A till that
@@ -91,25 +96,37 @@ impl Wiring {
             distances.push(distance);
         }
         let route = |node| rig.route_numbers(node).map(|node| urls[node].clone()).collect();
+        // A till that must have its sale saved in time cannot wait for a node that is cut off.
+        let silence_max = rig.options.is_worst_day().then(|| rig.access.timeout / SENDINGS_MIN);
         Ok(Self {
             extension: extension(&rig.options)?,
             shows_unsaved: !rig.options.traffic.saved_only,
             routes: (0..urls.len()).map(route).collect(),
-            connections: Connections::new(&rig.access),
+            connections: Connections::new(&rig.access, silence_max),
             access: rig.access.clone(),
             _distances: distances,
         })
     }
 
+    pub fn recall(&self) {
+        self.connections.recall();
+    }
+
     pub fn http_till(&self, volume: &VolumeName, node: usize) -> Till {
         let till = HranaTill::new(self.connections.clone(), &self.routes[node], volume);
-        Till { line: Line::Http(till), sends_sql: true, seen: None }
+        Till { line: Line::Http(till), node: Some(node), sends_sql: true, seen: None }
     }
 
     /// The volume's till of this number, which another part runs.
-    pub fn till_beside(&self, part: &Arc<Neighbour>, volume: &VolumeName, number: usize) -> Till {
+    pub fn till_beside(
+        &self,
+        part: &Arc<Neighbour>,
+        volume: &VolumeName,
+        number: usize,
+        node: usize,
+    ) -> Till {
         let line = Line::Beside(part.clone(), volume.clone(), number);
-        Till { line, sends_sql: self.extension.is_none(), seen: None }
+        Till { line, node: Some(node), sends_sql: self.extension.is_none(), seen: None }
     }
 
     /// A new till, which connects when it is first used.
@@ -136,7 +153,7 @@ impl Wiring {
         }
         let extension = self.extension.clone();
         let worker = Worker::start(Database { name, extension, busy_timeout: *timeout }).await?;
-        Ok(Till::sqlite(worker))
+        Ok(Till { node: Some(node), ..Till::sqlite(worker) })
     }
 }
 
@@ -169,7 +186,7 @@ impl GuestTills {
 
 /// The library that `--extension` names, or the one beside the nodes' binary, if tills need it.
 pub fn extension(options: &Options) -> Result<Option<PathBuf>> {
-    if options.stores.sql_over_http {
+    if options.sends_sql() {
         return Ok(None);
     }
     let library = format!("libfencepost_sqlite{}", std::env::consts::DLL_SUFFIX);

@@ -173,6 +173,7 @@ impl ToSql for Arg {
     fn to_sql(&self, to: Assign) -> rusqlite::Result<()> {
         match self {
             Self::Integer(integer) => integer.to_sql(to),
+            Self::Told { .. } => unreachable!("only tills that send SQL sell interactively"),
             Self::Text(text) => text.to_sql(to),
         }
     }

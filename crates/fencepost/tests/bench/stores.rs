@@ -109,6 +109,20 @@ async fn shops_in_sql_are_checked_through_a_stampede() {
     assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
 }
 
+#[tokio::test]
+async fn the_worst_day_reports_each_phase_and_checks_its_prices_and_rows() {
+    let day = "--scenario worst-day --stores 11 --nodes 3 --latency 0 --patience 45";
+    let short = "--warmup 1 --seconds 1 --behind 1 --cut-for 2";
+    let figures = clean_run(&format!("{SMALL} {day} {short}")).await;
+    for phase in ["usual", "away", "cut", "cut_healthy", "heal"] {
+        assert_numbers(&figures, &format!("{phase}_p99_ms {phase}_longest_ms {phase}_failed"));
+    }
+    assert_numbers(&figures, "push_s push_failed return_s return_failed price_update_p999_ms");
+    assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
+    // A sale that was in the lost zone waited for the end of the cut.
+    assert!(figures["cut_longest_ms"].as_f64() > Some(1000.0), "{figures}");
+}
+
 /// What a proxy does to every fifth sending of a sale.
 #[derive(Clone, Copy, PartialEq)]
 enum Mishap {
