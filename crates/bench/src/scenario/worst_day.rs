@@ -18,6 +18,8 @@ use crate::{Options, Report};
 const CACHED_SHARE: f64 = 0.75;
 /// A small run's caches are no smaller than this, and so hold more.
 const CACHE_MIB_MIN: f64 = 64.0;
+/// The phase of the cut begins this early, so that it has the sales that the cut finds under way.
+const CUT_LEAD_S: f64 = 1.0;
 
 /// Each phase's name, with the time at which it began and the bucket's reads until then.
 #[derive(Default)]
@@ -48,6 +50,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
 
     let lost = busiest(&mut rig).await?.0 % ZONES;
     phases.begin("cut", &rig).await?;
+    load.watch(&rig, CUT_LEAD_S).await;
     cut_off(&mut rig, lost).await?;
     load.watch(&rig, options.knobs.cut_for).await;
 
@@ -92,7 +95,7 @@ async fn cut_off(rig: &mut Rig, zone: usize) -> Result<()> {
         outside.iter().for_each(|other| cluster.links().between(node, *other, Link::BlackHole));
         hangs.push(Fault::new(FaultKind::Hang).client(cluster.node(node).name()));
     }
-    Ok(cluster.control().set_faults(&hangs).await?)
+    cluster.control().set_faults(&hangs).await
 }
 
 impl Phases {
