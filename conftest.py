@@ -133,10 +133,26 @@ class Cluster(ExitStack):
 
     def run(self, *args: str | Path) -> str:
         """Runs the binary against this cluster, and returns what it prints."""
-        env = {"FENCEPOST_NODE": ",".join(self.urls), "FENCEPOST_STORE": self.store_url, **self.env}
-        done = subprocess.run([BINARY, *args], env=env, capture_output=True, text=True)
+        done = subprocess.run(
+            [BINARY, *args], env=self._command_env(), capture_output=True, text=True
+        )
         assert done.returncode == 0, done.stderr
         return done.stdout
+
+    def set_transactions(self, mode: str, prefix: str = "") -> None:
+        """Must come before any writers have queued, as it does not wait for the nodes to follow."""
+        command = [str(BINARY), "transactions", mode, "--prefix", prefix]
+        output, errors = subprocess.PIPE, subprocess.STDOUT
+        with subprocess.Popen(command, env=self._command_env(), stdout=output, stderr=errors) as it:
+            assert it.stdout and it.stdout.readline().startswith((b"Waiting", b"all volumes"))
+            it.kill()
+
+    def make_busy(self, volume: str) -> None:
+        """Has a shop's writers seem to queue on each node for 30 s, so that its transactions are
+        concurrent if its setting allows. A lone `BEGIN IMMEDIATE` keeps nobody waiting."""
+        body = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": "BEGIN IMMEDIATE"}}]})
+        for url in self.urls * 2:
+            HTTP.open(f"{url}/v1/volumes/{volume}/sql/v3/pipeline", body.encode()).close()
 
     def set_store_faults(self, *faults: dict[str, object]) -> None:
         """Replaces the store's faults, such as `{"kind": "hang"}`. With none, it heals."""
@@ -166,6 +182,13 @@ class Cluster(ExitStack):
         """How many puts have reached the store, those that a fault hit too."""
         with HTTP.open(f"{self.store.url}/_control/stats") as answer:
             return int(json.load(answer)["puts"])
+
+    def _command_env(self) -> dict[str, str]:
+        return {
+            "FENCEPOST_NODE": ",".join(self.urls),
+            "FENCEPOST_STORE": self.store_url,
+            **self.env,
+        }
 
     def _spawn_node(self, node_args: Sequence[str]) -> None:
         name = f"node-{len(self.nodes)}"
@@ -205,9 +228,13 @@ def extension(binary: Path) -> Path:
 
 @pytest.fixture(scope="session")
 def cluster(binary: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """Three nodes that tests share, and so must not break."""
+    """Three nodes that tests share, and so must not break. A volume's name may start with the mode
+    of its transactions."""
     with Cluster(tmp_path_factory.mktemp("cluster")) as shared:
-        yield shared.start(3, "2-8")
+        shared.start(3, "2-8")
+        for mode in ("serial", "concurrent"):
+            shared.set_transactions(mode, prefix=f"{mode}-")
+        yield shared
 
 
 @pytest.fixture

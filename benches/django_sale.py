@@ -161,6 +161,7 @@ def main() -> None:
     parser.add_argument("--binary", default="target/release/fencepost")
     parser.add_argument("--postgres", help="the folder of its programs, to time it instead")
     parser.add_argument("--latency", default="20-80", help="the bucket's, in milliseconds")
+    parser.add_argument("--mode", choices=["serial", "concurrent"], help="of its transactions")
     parser.add_argument("--rtt", type=float, default=0, help="a till's round trip, likewise")
     parser.add_argument("--tills", type=int, default=40)
     parser.add_argument("--zipf", type=float, default=0, help="0.8 gives the shop best sellers")

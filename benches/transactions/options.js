@@ -12,6 +12,7 @@ Its each_ms has one transaction's mean time, the nodes' CPU for it, its runs of 
   --binary PATH    The fencepost program, whose three nodes it starts [target/release/fencepost]
   --latency MS-MS  The time of a request to their bucket [20-80]
   --suffix TEXT    Added to the shop's URL, such as unsaved/
+  --mode MODE      Sets its transactions to serial or concurrent
   --spread         Tills use all three nodes, and not only the shop's home
   --own-fetch      Tills use Node's fetch, which takes more CPU than the nodes do
   --postgres DIR   Times the PostgreSQL whose programs are there, with commits of 50 ms
@@ -35,6 +36,7 @@ export function parseOptions(args) {
       binary: { type: "string", default: "target/release/fencepost" },
       latency: { type: "string", default: "20-80" },
       suffix: { type: "string", default: "" },
+      mode: { type: "string" },
       spread: { type: "boolean", default: false },
       "own-fetch": { type: "boolean", default: false },
       postgres: { type: "string" },

@@ -20,18 +20,21 @@ const RECEIVER_DELAY_MS = 25;
 const CLOCK_TICKS_PER_SECOND = 100;
 
 /** @param {import("./options.js").Options} options @returns {Promise<Server>} */
-export async function startFencepost({ binary, latency, suffix }) {
+export async function startFencepost({ binary, latency, suffix, mode }) {
   const args = ["dev", "--port", "0", "--latency", latency];
   const dev = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"] });
   await once(dev, "spawn");
   /** @type {{url: string, pid: string}[]} */
   const nodes = [];
+  const env = { ...process.env };
   for await (const line of createInterface(dev.stdout)) {
+    for (const [, name, value] of line.matchAll(/ (AWS_\w+)=(\S+)/g)) env[name] = value;
     const [, url, pid] = /^node\S* +(\S+) +pid (\d+)/.exec(line) ?? [];
     if (url) nodes.push({ url, pid });
     if (line.includes("Ready")) break;
   }
   if (nodes.length === 0) throw new Error(`${binary} started no nodes`);
+  if (mode) execFileSync(binary, ["transactions", mode, "--store", "s3://fencepost/dev"], { env });
   return {
     urls: nodes.map((node) => `${node.url}/v1/volumes/shop/sql/${suffix}`),
     seconds: () => secondsOf(nodes),

@@ -17,8 +17,16 @@ def other(cluster):
 
 
 @pytest.fixture(params=["serial", "concurrent"])
-def sql_path(request, monkeypatch):
+def sql_path(request):
     """Runs a test of the DB-API driver on each of a node's two ways with transactions."""
-    if request.param == "concurrent":
-        monkeypatch.setattr("fencepost.dbapi._connection._ROUTE", "sql/concurrent")
     return request.param
+
+
+@pytest.fixture
+def volume(volume, request):
+    if "sql_path" not in request.fixturenames:
+        return volume
+    mode = request.getfixturevalue("sql_path")
+    if mode == "concurrent":
+        request.getfixturevalue("cluster").make_busy(f"{mode}-{volume}")
+    return f"{mode}-{volume}"

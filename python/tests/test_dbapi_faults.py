@@ -95,6 +95,7 @@ def test_every_answer_holds_while_nodes_fail(start_cluster, sql_path, monkeypatc
     for proxy in proxies:
         cluster.add_node("--advertise", proxy.address)
         proxy._node = ("127.0.0.1", cluster.nodes[-1].port)
+    cluster.set_transactions(sql_path)
     with closing(dbapi.connect("shop", cluster.urls)) as db, db:
         [db.execute(sql) for sql in SCHEMA]
 

@@ -19,8 +19,18 @@ const BANS: &str = "bans/";
 pub const BEFORE_LOGS: &[&str] = &["consumers/"];
 /// Read after them, so that `expiry/` covers all that the segments have lost to retention, and
 /// no consumer lacks its count of partitions.
-pub const AFTER_LOGS: &[&str] =
-    &[IDENTITY, GUARDED, REVOKED, "retention", "plan", "time-zone", "partitions/", EXPIRY, BANS];
+pub const AFTER_LOGS: &[&str] = &[
+    IDENTITY,
+    GUARDED,
+    REVOKED,
+    "retention",
+    "plan",
+    "time-zone",
+    "transactions",
+    "partitions/",
+    EXPIRY,
+    BANS,
+];
 /// These say what must not happen, so they never go back in time.
 const LASTING: [&str; 4] = [IDENTITY, GUARDED, REVOKED, BANS];
 

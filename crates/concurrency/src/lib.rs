@@ -7,6 +7,7 @@
 //!
 //! | part | rule |
 //! |---|---|
+//! | [`Admission`] | They run while the node has reserved the volume, which it hands over between them. |
 //! | [`Claims`] | Nobody commits a change to what an open transaction was told. |
 //! | the order | A transaction that draws an id or the time takes a *place*. Commits go by place. |
 //! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
@@ -16,6 +17,7 @@
 //!
 //! `journal/concurrent-transactions.md` has the reasons, and `tests/scheduler.rs` checks the rules.
 
+mod admission;
 mod changes;
 mod claims;
 mod demand;
@@ -28,6 +30,7 @@ mod recent;
 mod rivals;
 mod scheduler;
 
+pub use admission::{Admission, Errand};
 pub use claims::{Claim, Claims, Item, MEMBERS, Question, Tree};
 pub use exposure::Exposure;
 pub use habits::Habits;

@@ -16,7 +16,7 @@ use crate::sending::{Purpose, Sending, Sent, Wait};
 use crate::step::{Owner, Step};
 use crate::table::{Holder, LeaseRequest};
 use crate::{AttemptId, Call, Output, QuestionId, Reply, Start, View, out_of_time};
-use crate::{turns::Turns, volumes::Volumes};
+use crate::{turns::Turns, volumes::Queue, volumes::Volumes};
 
 /// An attempt that runs for less than this is quick enough for a peek. A transaction that has not
 /// run yet may keep others waiting for as long.
@@ -33,7 +33,7 @@ const HELD_ELSEWHERE_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Attempt {
     id: AttemptId,
-    volume: VolumeName,
+    queue: Queue,
     state: State,
     /// By when the call under way must be answered.
     deadline: Duration,
@@ -66,11 +66,11 @@ enum State {
 }
 
 impl Attempt {
-    pub fn new(id: AttemptId, volume: VolumeName) -> Self {
+    pub fn new(id: AttemptId, queue: Queue) -> Self {
         let (deadline, seat, turn, losses, peeks, is_peeker, waiter) = Default::default();
         Self {
             id,
-            volume,
+            queue,
             state: State::Running,
             deadline,
             seat,
@@ -86,7 +86,7 @@ impl Attempt {
     }
 
     pub fn volume(&self) -> &VolumeName {
-        &self.volume
+        &self.queue.volume
     }
 
     pub fn has_ended(&self) -> bool {
@@ -134,7 +134,7 @@ impl Attempt {
             Call::Settle(proposal) => {
                 // It belongs to a turn, but goes past the turn's chain.
                 if let Some(tip) = proposal.base.tip {
-                    volumes.with(&self.volume, step, |turns, _| turns.spoil(tip.turn));
+                    volumes.with(&self.queue, step, |turns, _| turns.spoil(tip.turn));
                 }
                 (proposal, Purpose::Settle)
             }
@@ -149,7 +149,7 @@ impl Attempt {
     }
 
     fn is_chain_broken(&self, volumes: &Volumes) -> bool {
-        let turn = volumes.get(&self.volume).zip(self.seat);
+        let turn = volumes.get(&self.queue).zip(self.seat);
         self.built_on.count > 0
             && !turn.is_some_and(|(turns, turn)| turns.has_chain(turn, &self.built_on))
     }
@@ -211,7 +211,7 @@ impl Attempt {
             State::Sending(_) => self.send(volumes, step),
             State::Queued(_) if is_over => {
                 if let Some(waiter) = self.waiter {
-                    volumes.with(&self.volume, step, |turns, step| {
+                    volumes.with(&self.queue, step, |turns, step| {
                         turns.keep_place(self.id, waiter, step)
                     });
                 }
@@ -219,7 +219,10 @@ impl Attempt {
             }
             State::Queued(held_elsewhere_at) => {
                 *held_elsewhere_at = None;
-                step.output(Output::Queued { volume: self.volume.clone(), is_behind_others: true });
+                step.output(Output::Queued {
+                    volume: self.volume().clone(),
+                    is_behind_others: true,
+                });
             }
             State::Peeking(..) => self.finish(Err(out_of_time()), volumes, step),
             State::Running | State::Ended => unreachable!("it has no timer"),
@@ -241,11 +244,11 @@ impl Attempt {
     }
 
     fn begin(&mut self, head: Head, start: Start, volumes: &mut Volumes, step: &mut Step) {
-        if volumes.get(&self.volume).is_some_and(Turns::is_crowded) {
+        if volumes.get(&self.queue).is_some_and(Turns::is_crowded) {
             return self.finish(Err(crowded()), volumes, step);
         }
         match start {
-            Start::Turn(hold) => {
+            Start::Turn(hold) | Start::ReservedTurn(hold) => {
                 self.queue(self.request(PageSet::all(), PageSet::all(), hold), volumes, step)
             }
             // On a detour a turn costs more than the attempt that it would save.
@@ -253,7 +256,7 @@ impl Attempt {
                 match self.peek_from(|| pages.clone(), volumes, step) {
                     Some(after) => {
                         let peek = Question::Peek(
-                            self.volume.clone(),
+                            self.volume().clone(),
                             Excerpt { pages: pages.clone(), after },
                         );
                         self.state = State::Peeking(step.ask(Owner::Attempt(self.id), peek), pages);
@@ -275,7 +278,7 @@ impl Attempt {
             return sending.wait = Wait::Link(step.await_link(owner));
         };
         let place = self.seat.filter(|_| self.turn.is_some()).and_then(|turn| {
-            volumes.with(&self.volume, step, |turns, _| {
+            volumes.with(&self.queue, step, |turns, _| {
                 turns.chain(turn, &sending.proposal, &self.built_on)
             })
         });
@@ -291,7 +294,7 @@ impl Attempt {
             let (proposal, waiter) =
                 (sending.proposal.clone(), NonZeroU64::MIN | step.world.random());
             let request = self.request_to_write(&proposal, hold);
-            volumes.with(&self.volume, step, |turns, step| turns.join_early(waiter, request, step));
+            volumes.with(&self.queue, step, |turns, step| turns.join_early(waiter, request, step));
             self.waiter = Some(waiter);
         }
         // Only now, as the question must be on the link before the turn's next commit or its release.
@@ -307,22 +310,22 @@ impl Attempt {
         }
         let is_saved = matches!(outcome, Ok(Sent::Saved(_)));
         if let Some(turn) = self.turn.take().filter(|_| !is_saved) {
-            volumes.with(&self.volume, step, |turns, _| turns.spoil(turn));
+            volumes.with(&self.queue, step, |turns, _| turns.spoil(turn));
         }
         if let Some(waiter) = self.waiter.filter(|_| is_saved) {
-            volumes.with(&self.volume, step, |turns, step| turns.drop_place(waiter, step));
+            volumes.with(&self.queue, step, |turns, step| turns.drop_place(waiter, step));
         }
         match (outcome, purpose) {
             (Ok(Sent::Saved(lsn)), _) => self.finish(Ok(Reply::Saved(lsn)), volumes, step),
             (Ok(Sent::Stale(Some(grant))), Purpose::First { retry: Some(_), ran_for, .. }) => {
-                step.output(Output::Lost(self.volume.clone(), ran_for));
+                step.output(Output::Lost(self.volume().clone(), ran_for));
                 self.run_on_peek(*grant, volumes, step);
             }
             (
                 Ok(Sent::Stale(_)) | Err(Error::Conflict { .. } | Error::Identical { .. }),
                 Purpose::First { retry: Some(hold), ran_for, .. },
             ) => {
-                step.output(Output::Lost(self.volume.clone(), ran_for));
+                step.output(Output::Lost(self.volume().clone(), ran_for));
                 self.queue(self.request_to_write(&proposal, hold), volumes, step);
             }
             (Ok(Sent::Stale(_)), Purpose::Confirm { retry: Some(hold) }) => {
@@ -344,19 +347,19 @@ impl Attempt {
         volumes: &Volumes,
         step: &Step,
     ) -> Option<Head> {
-        let has_room = volumes.get(&self.volume).is_none_or(|turns| {
+        let has_room = volumes.get(&self.queue).is_none_or(|turns| {
             turns.peekers - usize::from(self.is_peeker) < PEEKERS_MAX && turns.is_calm(&pages())
         });
         // On a detour a round trip is so long that a peek would lose again.
         let may = self.peeks < PEEKS_MAX && has_room && step.world.hears_directly(step.shard);
-        may.then(|| step.world.replica(&self.volume)).filter(|replica| !replica.is_late)?.head
+        may.then(|| step.world.replica(self.volume())).filter(|replica| !replica.is_late)?.head
     }
 
     fn run_on_peek(&mut self, grant: Grant, volumes: &mut Volumes, step: &mut Step) {
-        tracing::debug!(volume = %self.volume, "peeked");
+        tracing::debug!(volume = %self.volume(), "peeked");
         self.peeks += 1;
         if !mem::replace(&mut self.is_peeker, true) {
-            volumes.with(&self.volume, step, |turns, _| turns.peekers += 1);
+            volumes.with(&self.queue, step, |turns, _| turns.peekers += 1);
         }
         let view = View::of_grant(grant, step.world.random(), step);
         self.run(view, step);
@@ -366,21 +369,21 @@ impl Attempt {
     fn stop_peeking(&mut self, volumes: &mut Volumes, step: &mut Step) {
         self.peeks = PEEKS_MAX;
         if mem::take(&mut self.is_peeker) {
-            volumes.with(&self.volume, step, |turns, _| turns.peekers -= 1);
+            volumes.with(&self.queue, step, |turns, _| turns.peekers -= 1);
         }
     }
 
     fn queue(&mut self, request: LeaseRequest, volumes: &mut Volumes, step: &mut Step) {
         self.leave_seat(volumes, step);
         self.stop_peeking(volumes, step);
-        let turns = volumes.get(&self.volume);
+        let turns = volumes.get(&self.queue);
         if request.writes.is_empty() && !turns.is_none_or(Turns::has_room_for_reader) {
             return self.finish(Err(crowded()), volumes, step);
         }
         let is_behind_others = turns.is_some_and(Turns::is_busy);
-        step.output(Output::Queued { volume: self.volume.clone(), is_behind_others });
+        step.output(Output::Queued { volume: self.volume().clone(), is_behind_others });
         self.state = State::Queued((!is_behind_others).then_some(step.now + HELD_ELSEWHERE_AFTER));
-        volumes.with(&self.volume, step, |turns, step| {
+        volumes.with(&self.queue, step, |turns, step| {
             if !self.waiter.is_some_and(|waiter| turns.take_place(waiter, self.id, step)) {
                 turns.join(Holder::Attempt(self.id), request, step);
             }
@@ -405,7 +408,7 @@ impl Attempt {
     }
 
     fn leave(&self, volumes: &mut Volumes, step: &mut Step) {
-        volumes.with(&self.volume, step, |turns, step| turns.leave(Holder::Attempt(self.id), step));
+        volumes.with(&self.queue, step, |turns, step| turns.leave(Holder::Attempt(self.id), step));
     }
 
     fn run(&mut self, view: View, step: &mut Step) {

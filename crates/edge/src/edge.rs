@@ -6,7 +6,8 @@ use fencepost_core::{Shard, VolumeName};
 use rustc_hash::FxHashMap;
 
 use crate::step::{Agenda, Owner, Step};
-use crate::{AttemptId, Call, Input, Output, World, attempt::Attempt, volumes::Volumes};
+use crate::volumes::{Queue, Volumes};
+use crate::{AttemptId, Call, Input, Output, Start, World, attempt::Attempt};
 
 /// The transactions of one node.
 #[derive(Default)]
@@ -45,7 +46,8 @@ impl Edge {
 
     /// How many of this node's transactions wait to run on the volume.
     pub fn waiting(&self, volume: &VolumeName) -> usize {
-        self.volumes.get(volume).map_or(0, |turns| turns.waiting())
+        let queues = [false, true].map(|is_reserved| Queue { volume: volume.clone(), is_reserved });
+        queues.iter().filter_map(|queue| self.volumes.get(queue)).map(|it| it.waiting()).sum()
     }
 
     /// Whether it holds nothing and waits for nothing.
@@ -67,8 +69,10 @@ impl Handling<'_> {
                     Call::Settle(proposal) => Some(&proposal.volume),
                     Call::AwaitTurn { .. } | Call::Commit { .. } | Call::Confirm { .. } => None,
                 };
+                let is_reserved = matches!(call, Call::Begin(_, _, Start::ReservedTurn(_), _));
                 let earlier = starts_on.and_then(|volume| {
-                    self.attempts.insert(id, Attempt::new(id, volume.clone()).into())
+                    let queue = Queue { volume: volume.clone(), is_reserved };
+                    self.attempts.insert(id, Attempt::new(id, queue).into())
                 });
                 assert!(earlier.is_none(), "a transaction starts once");
                 self.with_attempt(id, |attempt, volumes, step| {
@@ -80,7 +84,7 @@ impl Handling<'_> {
             }
             Input::Abandon(_) => {}
             Input::ExcerptFellShort(volume) => {
-                self.volumes.with(&volume, &mut self.step, |turns, step| {
+                self.volumes.with(&Queue::ordinary(volume), &mut self.step, |turns, step| {
                     turns.want_whole_commits(step.now)
                 });
             }
@@ -91,9 +95,9 @@ impl Handling<'_> {
                         attempt.answered(answer, volumes, step)
                     });
                 }
-                Some(Owner::Turns(volume)) => {
+                Some(Owner::Turns(queue)) => {
                     self.volumes
-                        .with(&volume, &mut self.step, |turns, step| turns.answered(answer, step));
+                        .with(&queue, &mut self.step, |turns, step| turns.answered(answer, step));
                 }
                 None => {}
             },
@@ -104,8 +108,8 @@ impl Handling<'_> {
                             attempt.linked(outcome, volumes, step)
                         });
                     }
-                    Some(Owner::Turns(volume)) => {
-                        self.volumes.with(&volume, &mut self.step, |turns, step| {
+                    Some(Owner::Turns(queue)) => {
+                        self.volumes.with(&queue, &mut self.step, |turns, step| {
                             turns.linked(outcome, step)
                         });
                     }
@@ -123,8 +127,8 @@ impl Handling<'_> {
         {
             match owner {
                 Owner::Attempt(id) => self.with_attempt(id, Attempt::tick),
-                Owner::Turns(volume) => {
-                    self.volumes.with(&volume, &mut self.step, |turns, step| turns.tick(step))
+                Owner::Turns(queue) => {
+                    self.volumes.with(&queue, &mut self.step, |turns, step| turns.tick(step))
                 }
             }
             self.pass_on_offers();

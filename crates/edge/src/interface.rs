@@ -90,6 +90,8 @@ pub enum Start {
     Busy(PageSet),
     /// In a turn of this length on the whole volume.
     Turn(Duration),
+    /// The same, but inside this node's reservation of the volume, if it has one.
+    ReservedTurn(Duration),
 }
 
 /// What a call comes to. The transaction goes on only after `Run`.

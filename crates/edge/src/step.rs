@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use fencepost_core::{Result, Shard, VolumeName};
+use fencepost_core::{Result, Shard};
 use fencepost_wire::requests::Question;
 use rustc_hash::FxHashMap;
 
-use crate::{AttemptId, Link, Output, QuestionId, View, World};
+use crate::{AttemptId, Link, Output, QuestionId, View, World, volumes::Queue};
 
 /// The pause before asking again, so that a route that is wrong for a while is not a busy loop.
 pub const ASK_AGAIN: Duration = Duration::from_millis(5);
@@ -16,7 +16,7 @@ pub const ASK_AGAIN: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Owner {
     Attempt(AttemptId),
-    Turns(VolumeName),
+    Turns(Queue),
 }
 
 /// What is waited for, and what has yet to be passed on.

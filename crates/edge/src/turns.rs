@@ -15,7 +15,7 @@ use fencepost_wire::requests::{
 
 use crate::step::{ASK_AGAIN, Owner, Step};
 use crate::table::{Holder, LeaseRequest, Pace, Table, Waiter};
-use crate::{AttemptId, Link, Output, QuestionId, View};
+use crate::{AttemptId, Link, Output, QuestionId, View, volumes::Queue};
 
 /// For how long a turn seats writers. Asking for the next costs a round trip, so that is at least so
 /// many of those.
@@ -55,6 +55,7 @@ const WHOLE_GRANTS_FOR: Duration = Duration::from_secs(5);
 /// One volume's queue on this node, and the turn that serves it.
 pub struct Turns {
     volume: VolumeName,
+    is_reserved: bool,
     phase: Phase,
     /// Those who wait for the next turn.
     waiters: Vec<Waiter>,
@@ -100,9 +101,19 @@ struct Kept {
 }
 
 impl Turns {
-    pub fn new(volume: VolumeName) -> Self {
+    pub fn new(Queue { volume, is_reserved }: Queue) -> Self {
         let (waiters, kept, pages, pace, whole_grants_until, peekers) = Default::default();
-        Self { volume, phase: Phase::Idle, waiters, kept, pages, pace, whole_grants_until, peekers }
+        Self {
+            volume,
+            is_reserved,
+            phase: Phase::Idle,
+            waiters,
+            kept,
+            pages,
+            pace,
+            whole_grants_until,
+            peekers,
+        }
     }
 
     /// How many transactions wait for a turn, or for a seat in the one that is held.
@@ -290,8 +301,8 @@ impl Turns {
             step.output(Output::Preview(self.volume.clone(), Vec::new()));
             return self.phase = Phase::Idle;
         }
-        let (replica, owner) =
-            (step.world.replica(&self.volume), Owner::Turns(self.volume.clone()));
+        let queue = Queue { volume: self.volume.clone(), is_reserved: self.is_reserved };
+        let (replica, owner) = (step.world.replica(&self.volume), Owner::Turns(queue));
         if replica.is_late {
             return self.phase = Phase::Resting(step.now + LATE_GAP);
         }
@@ -309,11 +320,11 @@ impl Turns {
             .filter(|_| !is_whole)
             .map(|after| Excerpt { pages: self.pages.clone(), after });
         let (id, lapse) = (step.world.random(), self.lapse(link, step));
-        let question = Question::Turn(
-            self.volume.clone(),
-            self.pages.clone(),
-            TurnTerms { id, lapse, run: self.quickest(), excerpt },
-        );
+        let terms = TurnTerms { id, lapse, run: self.quickest(), excerpt };
+        let question = match self.is_reserved {
+            true => Question::ReservedTurn(self.volume.clone(), terms),
+            false => Question::Turn(self.volume.clone(), self.pages.clone(), terms),
+        };
         let renew_gap = LAPSE.min(lapse) / RENEWALS;
         let turn = Turn {
             id,

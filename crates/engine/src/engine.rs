@@ -11,6 +11,7 @@ use fencepost_core::{
     Attributes, Bulk, Changes, Commit, Have, Head, Lane, Lsn, Page, PageNo, PageSet, Proposal,
     Result, Share, Tenure, VolumeName, Write,
 };
+use fencepost_edge::Start;
 use fencepost_history::{FetchQueue, History};
 use fencepost_service::{
     At, CommitsSince, Feed, Follow, ForkRequest, Homes, LaneStatus, Network, Service, Status,
@@ -283,7 +284,15 @@ impl Service for Engine {
         volume: &VolumeName,
         turn: Duration,
     ) -> Result<Box<dyn Transaction>> {
-        self.transactions.begin_unchecked(volume, turn).await
+        self.transactions.begin_unchecked(volume, Start::Turn(turn)).await
+    }
+
+    async fn begin_reserved(
+        &self,
+        volume: &VolumeName,
+        turn: Duration,
+    ) -> Result<Box<dyn Transaction>> {
+        self.transactions.begin_unchecked(volume, Start::ReservedTurn(turn)).await
     }
 
     fn begin_optimistic(

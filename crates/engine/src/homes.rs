@@ -16,8 +16,8 @@ use fencepost_bucket::Race;
 use fencepost_core::{Commit, CommitId, Error, Lsn, Result, VolumeName};
 use fencepost_outcome::inquiry::{Event, Step};
 use fencepost_outcome::{Inquiry, Permit, Verdict};
-use fencepost_sequencer::{Answer, HOME_LAPSE, Question};
-use fencepost_service::{Activity, Home, Homes};
+use fencepost_sequencer::{Answer, HOME_LAPSE, Question, Request};
+use fencepost_service::{Activity, Home, Homes, Reserved};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex as AsyncMutex;
@@ -324,6 +324,29 @@ impl Homes for Directory {
         match in_time(self.routes.ask(Question::Activity(volume.clone()))).await? {
             Answer::Activity(activity) => Ok(activity),
             other => Err(unexpected(&other)),
+        }
+    }
+
+    async fn reserve(&self, volume: &VolumeName, id: u64) -> Result<Reserved> {
+        // Nodes that reserve it by turns may never reach the rate at which it would get a home.
+        self.entry(volume).known.lock().pace.busy_until = Some(Instant::now() + BUSY_SPAN);
+        match in_time(self.routes.ask(Question::Reserve(volume.clone(), id))).await? {
+            Answer::Reserved(reserved) => Ok(reserved),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    async fn keep(&self, volume: &VolumeName, id: u64) -> Option<Reserved> {
+        match in_time(self.routes.ask(Question::Keep(volume.clone(), id))).await {
+            Ok(Answer::Reserved(reserved)) => Some(reserved),
+            _ => None,
+        }
+    }
+
+    fn release(&self, volume: &VolumeName, id: u64) {
+        // It has ended with its link, if there is none.
+        if let Some(link) = self.routes.link_now(volume.shard()) {
+            link.request(Request::Release(volume.clone(), id));
         }
     }
 

@@ -1,6 +1,9 @@
 //! One volume's queue for turns on its pages.
 //!
 //! Turns only save wasted attempts. The conflict check still decides every commit.
+//!
+//! A node that has SQL transactions open side by side holds a *reservation* for them. That keeps other
+//! writers waiting as a turn on all pages does, while the node's own commits take turns inside it.
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
@@ -27,6 +30,15 @@ const EXTRA_WAIT_MAX: Duration = Duration::from_millis(100);
 /// With this many waiting for a turn on some pages, whoever only peeks at them would lose.
 const WAITERS_CONTENDED: usize = 3;
 
+/// A reservation that is not renewed for this long is over, so a frozen node holds nobody up for longer.
+const RESERVATION_LAPSE: Duration = Duration::from_millis(500);
+
+struct Reservation {
+    id: u64,
+    link: LinkId,
+    lapses_at: Duration,
+}
+
 struct Held {
     id: u64,
     link: LinkId,
@@ -41,8 +53,10 @@ struct Held {
 
 /// Who waits in the queue.
 pub(crate) enum Waiter {
-    /// A node that asked for a turn.
-    Node(Asker, TurnTerms),
+    /// A node that asked for a turn, which may be one inside its own reservation.
+    Node { asker: Asker, terms: TurnTerms, is_inside: bool },
+    /// A node that asked for a reservation with this id.
+    Reserver(Asker, u64),
     /// A commit that would have spoiled somebody's turn.
     Commit(Submission),
 }
@@ -50,12 +64,13 @@ pub(crate) enum Waiter {
 #[derive(Default)]
 pub(crate) struct Turns {
     held: Vec<Held>,
+    reservation: Option<Reservation>,
     queue: VecDeque<(PageSet, Waiter)>,
 }
 
 impl Turns {
     pub fn is_empty(&self) -> bool {
-        self.held.is_empty() && self.queue.is_empty()
+        self.held.is_empty() && self.reservation.is_none() && self.queue.is_empty()
     }
 
     pub fn enqueue(&mut self, pages: PageSet, waiter: Waiter) {
@@ -71,7 +86,7 @@ impl Turns {
         let is_late = |(_, waiter): &(PageSet, Waiter)| waiter.is_parked_for(PARKED_MAX, now);
         match self.queue.remove(self.queue.iter().position(is_late)?)? {
             (_, Waiter::Commit(late)) => Some(late),
-            (_, Waiter::Node(..)) => unreachable!("only commits are parked"),
+            _ => unreachable!("only commits are parked"),
         }
     }
 
@@ -79,14 +94,20 @@ impl Turns {
     /// small requests cannot keep passing a large one. A node then holds its turn.
     pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
         self.queue.make_contiguous().sort_by_key(|(_, waiter)| Reverse(waiter.rank(now)));
-        let is_ready = |(index, (pages, _)): (usize, &(PageSet, Waiter))| {
+        let is_ready = |(index, (pages, waiter)): (usize, &(PageSet, Waiter))| {
+            if let Some(reservation) = &self.reservation {
+                return waiter.is_inside(reservation) && self.held.is_empty();
+            }
             let ahead = self.queue.range(..index).map(|(pages, _)| pages);
             let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
             !rivals.any(|rival| rival.overlaps(pages))
         };
         let (pages, waiter) =
             self.queue.remove(self.queue.iter().enumerate().position(is_ready)?)?;
-        if let Waiter::Node(asker, TurnTerms { id, lapse, .. }) = waiter {
+        if let Waiter::Reserver(Asker { link, .. }, id) = waiter {
+            self.reservation = Some(Reservation { id, link, lapses_at: now + RESERVATION_LAPSE });
+        }
+        if let Waiter::Node { asker, terms: TurnTerms { id, lapse, .. }, .. } = waiter {
             let lapses_at = now + lapse;
             self.held.push(Held {
                 id,
@@ -104,6 +125,9 @@ impl Turns {
     /// Whether the proposal would change pages on which another writer holds a turn.
     pub fn blocks(&self, proposal: &Proposal) -> bool {
         let own = proposal.base.tip.map(|tip| tip.turn);
+        if self.reservation.is_some() {
+            return !self.held.iter().any(|inside| Some(inside.id) == own);
+        }
         self.held.iter().filter(|held| Some(held.id) != own).any(|held| match proposal.resize {
             Resize::Fit => proposal.changes.overlaps(&held.pages),
             Resize::To(_) | Resize::Delete => !held.pages.is_empty(),
@@ -115,18 +139,21 @@ impl Turns {
     /// transactions joined it, it would never drain.
     pub fn are_contended(&self, pages: &PageSet) -> bool {
         let rivals = self.queue.iter().filter(|(wanted, _)| wanted.overlaps(pages));
-        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4) || self.lock_the_volume()
+        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4)
+            || self.lock_the_volume()
+            || self.reservation.is_some()
     }
 
     /// The links that hold turns, and how many wait.
     pub fn holders(&self) -> (Vec<LinkId>, usize) {
-        (self.held.iter().map(|held| held.link).collect(), self.queue.len())
+        let holders = self.held.iter().map(|held| held.link).collect();
+        (self.reservation.as_ref().map_or(holders, |it| vec![it.link]), self.queue.len())
     }
 
     /// The links whose nodes wait for a turn.
     pub fn waiting_nodes(&self) -> Vec<LinkId> {
         let link = |(_, waiter): &(PageSet, Waiter)| match waiter {
-            Waiter::Node(asker, _) => Some(asker.link),
+            Waiter::Node { asker, .. } | Waiter::Reserver(asker, _) => Some(asker.link),
             Waiter::Commit(_) => None,
         };
         self.queue.iter().filter_map(link).collect()
@@ -159,7 +186,7 @@ impl Turns {
     /// Adds pages to a turn that has not been granted yet, and to its excerpt. It keeps its place.
     pub fn widen(&mut self, turn: u64, more: &Excerpt, quickest: Duration) {
         for (pages, waiter) in &mut self.queue {
-            if let Waiter::Node(_, TurnTerms { id, excerpt, run, .. }) = waiter
+            if let Waiter::Node { terms: TurnTerms { id, excerpt, run, .. }, .. } = waiter
                 && *id == turn
             {
                 (*pages, *run) = (pages.union(&more.pages), quickest);
@@ -176,22 +203,38 @@ impl Turns {
         }
     }
 
+    /// Renews a reservation, and says whether another writer waits for it. `None` if it is lost.
+    pub fn keep(&mut self, id: u64, now: Duration) -> Option<bool> {
+        let held = self.reservation.as_mut().filter(|it| it.id == id)?;
+        held.lapses_at = now + RESERVATION_LAPSE;
+        Some(self.queue.iter().any(|(_, waiter)| !waiter.is_inside(held)))
+    }
+
+    /// Ends a turn or a reservation, or the wait for one.
     pub fn release(&mut self, turn: u64) {
+        self.reservation.take_if(|it| it.id == turn);
         self.held.retain(|held| held.id != turn);
-        self.queue
-            .retain(|(_, waiter)| !matches!(waiter, Waiter::Node(_, terms) if terms.id == turn));
+        self.queue.retain(|(_, waiter)| match waiter {
+            Waiter::Node { terms: TurnTerms { id, .. }, .. } | Waiter::Reserver(_, id) => {
+                *id != turn
+            }
+            Waiter::Commit(_) => true,
+        });
     }
 
     /// When the first of the turns that are held will end, unless it is renewed.
     pub fn lapse_at(&self) -> Option<Duration> {
-        self.held.iter().map(|held| held.lapses_at).min()
+        let reserved_until = self.reservation.as_ref().map(|it| it.lapses_at);
+        self.held.iter().map(|held| held.lapses_at).chain(reserved_until).min()
     }
 
     pub fn lapse(&mut self, now: Duration) {
+        self.reservation.take_if(|it| now >= it.lapses_at);
         self.held.retain(|held| now < held.lapses_at);
     }
 
     pub fn forget_link(&mut self, link: LinkId) {
+        self.reservation.take_if(|it| it.link == link);
         self.held.retain(|held| held.link != link);
         self.queue.retain(|(_, waiter)| waiter.asker().link != link);
     }
@@ -199,6 +242,7 @@ impl Turns {
     /// Ends every turn, and returns who was waiting.
     pub fn dissolve(&mut self) -> impl Iterator<Item = Asker> {
         self.held.clear();
+        self.reservation = None;
         self.queue.drain(..).map(|(_, waiter)| waiter.asker())
     }
 
@@ -210,12 +254,20 @@ impl Turns {
 impl Waiter {
     fn rank(&self, now: Duration) -> u128 {
         let waited = now.saturating_sub(self.asker().asked_at);
+        let of_node = |run| {
+            rank_in_queue(waited, run)
+                .max(rank_in_queue(waited.saturating_sub(EXTRA_WAIT_MAX), Duration::ZERO))
+        };
         match self {
-            Self::Node(_, terms) => rank_in_queue(waited, terms.run)
-                .max(rank_in_queue(waited.saturating_sub(EXTRA_WAIT_MAX), Duration::ZERO)),
+            Self::Node { terms, .. } => of_node(terms.run),
+            Self::Reserver(..) => of_node(Duration::MAX),
             Self::Commit(_) if waited >= PARKED_IN_LINE_MAX => u128::MAX,
             Self::Commit(_) => rank_in_queue(waited, Duration::ZERO),
         }
+    }
+
+    fn is_inside(&self, reservation: &Reservation) -> bool {
+        matches!(self, Self::Node { asker, is_inside: true, .. } if asker.link == reservation.link)
     }
 
     fn is_parked_for(&self, time: Duration, now: Duration) -> bool {
@@ -224,7 +276,7 @@ impl Waiter {
 
     fn asker(&self) -> Asker {
         match self {
-            Self::Node(asker, ..) => *asker,
+            Self::Node { asker, .. } | Self::Reserver(asker, _) => *asker,
             Self::Commit(submission) => submission.asker,
         }
     }

@@ -6,6 +6,8 @@ use async_trait::async_trait;
 use fencepost_core::{Commit, CommitId, Lsn, Result, VolumeName};
 use fencepost_outcome::{Inquiry, Permit};
 
+use crate::Reserved;
+
 /// Another node that runs a volume's SQL.
 #[derive(Clone, Debug)]
 pub struct Home {
@@ -50,6 +52,16 @@ pub trait Homes: Send + Sync {
 
     /// Who is at work on a volume, as its sequencer sees it.
     async fn activity(&self, volume: &VolumeName) -> Result<crate::Activity>;
+
+    /// Waits until all other writers of the volume are kept waiting, but for those of
+    /// [`begin_reserved`](crate::Service::begin_reserved) on this node. The id must be new.
+    async fn reserve(&self, volume: &VolumeName, id: u64) -> Result<Reserved>;
+
+    /// Renews a reservation, which lapses within a second otherwise. With `None` it is lost.
+    async fn keep(&self, volume: &VolumeName, id: u64) -> Option<Reserved>;
+
+    /// Ends a reservation, or the wait for one.
+    fn release(&self, volume: &VolumeName, id: u64);
 
     /// A permit from the volume's sequencer, whichever node is the home.
     async fn permit(&self, volume: &VolumeName) -> Result<Permit>;

@@ -22,7 +22,7 @@ use fencepost_core::{
 use futures::stream::BoxStream;
 
 pub use fencepost_outcome::Permit;
-pub use fencepost_wire::{Activity, Versions};
+pub use fencepost_wire::{Activity, Versions, requests::Reserved};
 pub use homes::{Home, Homes};
 pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
 pub use pauses::Pauses;
@@ -179,6 +179,15 @@ pub trait Service: Send + Sync {
         turn: Duration,
     ) -> Result<Box<dyn Transaction>> {
         self.begin(volume, Some(turn), &[]).await
+    }
+
+    /// The same, but it does not wait for this node's own [reservation](Homes::reserve) to end.
+    async fn begin_reserved(
+        &self,
+        volume: &VolumeName,
+        turn: Duration,
+    ) -> Result<Box<dyn Transaction>> {
+        self.begin_unchecked(volume, turn).await
     }
 
     /// Starts a transaction on this node's latest state, for a writer that expects no rival and will

@@ -11,12 +11,12 @@
 //! lock: it is dropped as [blocked](Failure::blocked), and its request starts again after the wait,
 //! with a replay on a later snapshot.
 //!
-//! Only a URL that ends in `/sql/concurrent/` begins such transactions. That takes a hot shop from 16
-//! sales a second to several hundred. It is off by default because it has had no independent check,
-//! and because serial transactions and the extension ignore its locks and ids, and so can fail its
-//! sales. Use it where all of a shop's writers do. See `journal/concurrent-transactions.md`.
+//! A transaction is concurrent if the volume's [mode](crate::modes) allows it, and its writers queue.
+//! Other writers ignore its locks and ids, so the node's [reservation](crate::reservation) keeps them
+//! out. See `journal/concurrent-transactions.md`.
 
 mod footprint;
+mod membership;
 mod observing;
 mod pins;
 mod rowids;
@@ -30,11 +30,14 @@ use fencepost_core::{Head, Lsn};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant};
 
+use crate::limits::RUN_TIME_MAX;
 use crate::meters::METERS;
+use crate::modes::allow_concurrent;
+use crate::reservation::Reservation;
 use crate::session::{Ending, Session};
-use crate::source::Turn;
+use crate::source::{Remote, Turn};
 use crate::sqlite::memory::Charge;
 use crate::streams::Stream;
 use crate::transcript::Transcript;
@@ -43,6 +46,7 @@ use crate::words::leave_open;
 use crate::{Failure, Request, Terms};
 use footprint::Footprint;
 pub use footprint::Outcome;
+use membership::Membership;
 use pins::Pins;
 use rowids::Rowids;
 pub use shared::Concurrency;
@@ -56,8 +60,9 @@ const LOSSES_MAX: u8 = 4;
 pub struct Concurrent {
     volume: Arc<Volume>,
     kind: Kind,
-    /// Whether its own URL asked for this.
-    has_opted_in: bool,
+    reservation: Arc<Reservation>,
+    /// Its first number, by which the reservation knows it.
+    member: TransactionNo,
     state: Mutex<State>,
 }
 
@@ -66,13 +71,22 @@ enum Stage {
     OnSnapshot,
     /// Its running request needs a turn.
     InTurn,
+    /// The same, but it needs no pins and no locks, as it waits until all the others have finished.
+    Alone,
     /// An earlier request has left it open in a turn, so it can neither wait nor start again.
     Serial,
+}
+
+impl Stage {
+    fn is_unordered(self) -> bool {
+        matches!(self, Self::Alone | Self::Serial)
+    }
 }
 
 struct State {
     number: TransactionNo,
     stage: Stage,
+    membership: Membership,
     /// What it had run before the running request, and the snapshot that it had read.
     earlier: Option<Transcript>,
     snapshot: Option<Head>,
@@ -97,34 +111,42 @@ struct State {
 }
 
 impl Concurrent {
-    /// The transaction that a request goes on with or begins, unless that is an ordinary one.
-    pub fn of(
+    /// The transaction that a request begins, unless that is an ordinary one.
+    pub async fn begin(
         request: &Request,
+        remote: &Remote,
         volume: &Arc<Volume>,
         stream: &Stream,
-        open: Option<&Session>,
-    ) -> Result<Option<Arc<Self>>, Failure> {
-        if let Some(open) = open {
-            let Some(this) = open.concurrent.clone() else { return Ok(None) };
-            return this.resume(request, open).map(|()| Some(this));
-        }
+    ) -> Option<Arc<Self>> {
         let is_plain = request.may_write.is_ok()
             && stream.expired.is_none()
             && stream.settings.state.shows_autocommit()
             && !matches!(request.terms, Terms::Replay(_));
-        if !is_plain || !(request.is_concurrent || volume.concurrency.is_in_use()) {
-            return Ok(None);
-        }
-        let kind = match leave_open(&request.requests) {
-            false if request.will_write => Kind::Batch,
-            true if request.is_concurrent && request.intent.starts_with_begin => {
-                if request.will_write { Kind::Immediate } else { Kind::Deferred }
-            }
-            _ => return Ok(None),
+        let is_under_way = volume.reservation.get().is_some_and(|it| it.takes_batches());
+        let is_wanted = || {
+            (is_under_way || volume.do_writers_queue(stream.writer.as_ref()))
+                && !request.shows_unsaved
+                && remote.service.homes().is_some()
         };
+        let kind = match is_plain.then(|| leave_open(&request.requests))? {
+            false if request.will_write && is_under_way => Kind::Batch,
+            true if request.intent.starts_with_begin
+                && is_wanted()
+                && allow_concurrent(&request.volume).await =>
+            {
+                if request.will_write {
+                    Kind::Immediate
+                } else {
+                    Kind::Deferred
+                }
+            }
+            _ => return None,
+        };
+        let member = volume.concurrency.begin(kind);
         let state = State {
-            number: volume.concurrency.begin(kind, request.is_concurrent),
+            number: member,
             stage: if kind == Kind::Batch { Stage::InTurn } else { Stage::OnSnapshot },
+            membership: Membership::None,
             earlier: None,
             snapshot: None,
             durable: Lsn::EMPTY,
@@ -141,24 +163,52 @@ impl Concurrent {
             losses: 0,
             saved: None,
         };
-        let (volume, has_opted_in) = (volume.clone(), request.is_concurrent);
-        Ok(Some(Self { volume, kind, has_opted_in, state: state.into() }.into()))
+        let reservation = volume.reservation.get_or_init(|| Reservation::new(remote.clone()));
+        let (volume, reservation) = (volume.clone(), reservation.clone());
+        Some(Self { volume, reservation, member, kind, state: state.into() }.into())
     }
 
-    fn resume(&self, request: &Request, open: &Session) -> Result<(), Failure> {
-        let state = &mut *self.state.lock();
-        let has_lost_place = self.volume.concurrency.with(|it| {
-            it.scheduler.set_silent(state.number, None);
-            it.scheduler.has_lost_place(state.number)
-        });
-        if has_lost_place && !request.intent.only_rolls_back {
+    /// The transaction that a request goes on with, unless that is an ordinary one. If it must start
+    /// again, its connection is taken away.
+    pub fn resume(
+        request: &Request,
+        open: &mut Option<Box<Session>>,
+    ) -> Result<Option<Arc<Self>>, Failure> {
+        let Some(session) = open else { return Ok(None) };
+        let Some(this) = session.concurrent.clone() else { return Ok(None) };
+        let state = &mut *this.state.lock();
+        let is_evicted = !request.intent.only_rolls_back
+            & this.volume.concurrency.with(|it| {
+                it.scheduler.set_silent(state.number, None);
+                it.scheduler.has_lost_place(state.number)
+            });
+        if is_evicted && state.began.elapsed() >= RUN_TIME_MAX {
             return Err(rival("evicted", "it kept others waiting while its client was silent"));
         }
+        // Its next turn comes after all who are admitted, so none of them may wait for it.
+        if is_evicted || session.has_given_way() {
+            this.step_out(state);
+        }
         match state.stage {
-            Stage::OnSnapshot => state.earlier = open.transcript.clone(),
+            // It goes on as a serial one that has given way, if it gets the same results without pins.
+            Stage::OnSnapshot if is_evicted => {
+                (state.stage, state.earlier) = (Stage::Alone, session.transcript.take());
+                *open = None;
+            }
+            Stage::OnSnapshot => state.earlier = session.transcript.clone(),
             _ => (state.stage, state.earlier) = (Stage::Serial, None),
         }
-        Ok(())
+        Ok(Some(this.clone()))
+    }
+
+    pub fn number(&self) -> TransactionNo {
+        self.state.lock().number
+    }
+
+    /// Those for whose locks or places it waits.
+    pub fn blockers(&self) -> Vec<TransactionNo> {
+        let state = self.state.lock();
+        self.volume.concurrency.with(|it| it.scheduler.blockers(state.number))
     }
 
     pub fn is_batch(&self) -> bool {
@@ -182,6 +232,7 @@ impl Concurrent {
     /// Waits for whatever its next run needs.
     pub async fn await_next_run(&self) -> Result<(), Failure> {
         loop {
+            self.await_admission().await;
             let (wait, since) = (self.state.lock().wait.take(), Instant::now());
             let verdict =
                 OptionFuture::from(wait.map(|it| self.volume.concurrency.verdict(it))).await;
@@ -242,7 +293,7 @@ impl Concurrent {
         let state = &mut *self.state.lock();
         let is_writing = session.connection.is_writing();
         match state.stage {
-            Stage::Serial => {}
+            Stage::Alone | Stage::Serial => {}
             Stage::InTurn => {
                 let source = session.connection.disk().source.as_ref();
                 self.check_order(state, source.and_then(|it| it.turn.as_ref()))?;
@@ -273,6 +324,7 @@ impl Concurrent {
         let state = &mut *self.state.lock();
         state.is_sent = true;
         state.pins.note_told();
+        self.reservation.note_sent(self.member);
         self.volume.concurrency.with(|it| {
             if state.footprint.teach(&mut it.habits) {
                 it.scheduler.reconsider();
@@ -286,12 +338,15 @@ impl Concurrent {
     }
 
     /// Its client is about to be answered. `saved` is the commit that the request has made.
-    pub fn note_answer(&self, saved: Option<Lsn>) {
+    pub fn note_answer(&self, saved: Option<Lsn>, patience: Duration) {
         let state = &mut *self.state.lock();
         (state.saved, state.earlier) = (saved, None);
         state.footprint.note_answer();
         state.pins.note_told();
-        self.volume.concurrency.note_silent(state.number, state.began);
+        // One that began too long ago counts as silent whenever it is between two requests.
+        let until = (Instant::now() + patience).min(state.began + RUN_TIME_MAX);
+        self.volume.concurrency.note_silent(state.number, until);
+        self.note_silent(state, until);
     }
 
     fn ask(&self, state: &mut State, need: Need) -> Result<(), Failure> {
@@ -314,7 +369,7 @@ impl Concurrent {
         let Some(turn) = turn else { return Ok(()) };
         let tip = Tip { tenure: turn.tenure(), state: turn.state };
         match self.volume.concurrency.with(|it| it.scheduler.standing_on(state.number, tip)) {
-            _ if state.stage == Stage::Serial => Ok(()),
+            _ if state.stage.is_unordered() => Ok(()),
             Standing::Next => Ok(()),
             Standing::Behind => Err(Failure::blocked()),
             Standing::Overtaken if self.start_afresh(state) => Err(Failure::blocked()),
@@ -354,7 +409,8 @@ impl State {
 impl Drop for Concurrent {
     fn drop(&mut self) {
         let State { number, footprint, saved, .. } = self.state.get_mut();
-        self.volume.concurrency.end(*number, self.has_opted_in, footprint.first(), *saved);
+        self.volume.concurrency.end(*number, self.kind, footprint.first(), *saved);
+        self.reservation.leave(self.member);
     }
 }
 

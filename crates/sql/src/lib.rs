@@ -16,19 +16,21 @@
 //! | `runner::seats` | One turn for a busy shop's next sales. |
 //! | `likely` | The pages that are fetched for a transaction whose statements are not known yet. |
 //! | `volumes`, `streams` | What is kept between requests. |
-//! | `transcript`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
+//! | `transcript`, `deletions`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
 //! | `concurrent` | Open transactions that run side by side on snapshots, and commit by a replay. |
+//! | `reservation`, `modes` | Keeping other writers out meanwhile, and the setting that allows it all. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
 //! | `mixing` | Keeping sales out of a commit that migrates. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words`, `nesting` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
 //! | `time_zone` | The cluster's setting for `localtime`. |
-//! | `costs` | Each volume's costliest statements. |
+//! | `costs`, `open` | Each volume's costliest statements, and its open transactions. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
 
 mod concurrent;
 pub mod costs;
+mod deletions;
 mod disk;
 mod failure;
 mod ids;
@@ -36,12 +38,15 @@ mod likely;
 pub mod limits;
 pub mod meters;
 mod mixing;
+pub mod modes;
 mod nesting;
+mod open;
 mod patience;
 mod pauses;
 mod pipeline;
 mod read_ahead;
 mod recovery;
+mod reservation;
 mod runner;
 mod session;
 mod source;
@@ -58,6 +63,7 @@ pub use failure::{Failure, PAST_ONLY_READS};
 pub use libsql_hrana::proto as hrana;
 pub use mixing::{alters, table_after};
 pub use nesting::Nesting;
+pub use open::{Ended, OpenTransaction};
 pub use recovery::{Terms, only_reads};
 pub use runner::{Attach, Reply, Request, Runner, set_spare_memory};
 pub use streams::{Baton, Number, Settings};

@@ -25,6 +25,7 @@ pub(crate) struct Meters {
     reruns: Counters,
     replays: Counters,
     rivals: Counters,
+    pub reservations: Counter,
     pub gave_way: Counter,
     pub expired: Counter,
     open: Gauge,
@@ -42,7 +43,8 @@ impl Meters {
     fn new() -> Self {
         // From 0.1 ms to 6.6 s.
         let times: fn() -> _ = || Histogram::new(exponential_buckets(0.0001, 2.0, 17));
-        let (requests, reruns, replays, rivals, gave_way, expired, open) = Default::default();
+        let (requests, reruns, replays, rivals, reservations, gave_way, expired, open) =
+            Default::default();
         let (turn_waits, waits, runs) = (times(), Family::new_with_constructor(times), times());
         let this = Self {
             requests,
@@ -52,6 +54,7 @@ impl Meters {
             reruns,
             replays,
             rivals,
+            reservations,
             gave_way,
             expired,
             open,
@@ -62,6 +65,9 @@ impl Meters {
         }
         for cause in ["conflict", "unforeseen_write", "cold", "long", "no_turn", "no_core"] {
             _ = this.reruns.get_or_create(&[("cause", cause)]);
+        }
+        for need in ["gate", "locks", "order", "ids"] {
+            _ = this.waits.get_or_create(&[("for", need)]);
         }
         for outcome in ["same", "changed", "impossible"] {
             _ = this.replays.get_or_create(&[("outcome", outcome)]);
@@ -134,6 +140,7 @@ pub fn register(registry: &mut Registry) {
         reruns,
         replays,
         rivals,
+        reservations,
         gave_way,
         expired,
         open,
@@ -146,6 +153,7 @@ pub fn register(registry: &mut Registry) {
     sql.register("reruns", "Requests that started again", reruns.clone());
     sql.register("replays", "Open transactions that met a later state", replays.clone());
     sql.register("rivals", "Concurrent transactions that failed for another", rivals.clone());
+    sql.register("reservations", "Times that it has reserved a volume", reservations.clone());
     sql.register("gave_way", "Turns taken from silent transactions", gave_way.clone());
     sql.register("expired", "Transactions whose clients never came back", expired.clone());
     sql.register("open_transactions", "Transactions that wait for their clients", open.clone());

@@ -12,6 +12,7 @@
 mod attempt;
 pub mod cores;
 mod pool;
+mod runs;
 mod seats;
 mod settling;
 pub mod threads;
@@ -24,14 +25,15 @@ use fencepost_outcome::stream::Intent;
 use fencepost_service::{Service, Transaction};
 use futures::FutureExt;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Duration, Instant, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Failure;
 use crate::concurrent::Concurrent;
 use crate::hrana::{StreamRequest, StreamResult};
-use crate::ids::{Id, Ids};
+use crate::ids::Ids;
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
+use crate::open::{Ended, OpenTransaction, TurnState};
 use crate::pauses::Pauses;
 use crate::recovery::Terms;
 use crate::session::Session;
@@ -41,18 +43,12 @@ use crate::sqlite::stop_late_statements;
 use crate::streams::{Baton, Number, Stream, Streams, gone};
 use crate::volumes::{Volume, Volumes};
 use crate::words::{leave_open, run_no_query};
-use attempt::{Attempt, BRIEF_TIME_MAX, Misses, Ran};
+use attempt::{Attempt, BRIEF_TIME_MAX, Ran};
 pub use pool::set_spare_memory;
+use runs::Runs;
 pub use seats::{Seat, Seats};
 use threads::{Kind, Threads};
 pub use write_queue::WriteQueue;
-
-/// After this many prefetch runs, a request waits for pages in its turn. It may want others at each
-/// run, as with `random()`, or more than the caches hold.
-const PREFETCH_RUNS_MAX: usize = 3;
-
-/// The part of a request's time that a wait for a core leaves for its commit.
-const COMMIT_TIME: Duration = Duration::from_millis(500);
 
 /// One pipeline.
 pub struct Request {
@@ -68,8 +64,6 @@ pub struct Request {
     pub will_write: bool,
     /// Whether its open transaction is answered at once, even from commits that may yet be lost.
     pub shows_unsaved: bool,
-    /// Whether a transaction that it begins is [concurrent](crate::concurrent).
-    pub is_concurrent: bool,
     /// Whether its client may start a new stream unasked, whenever no transaction is open.
     pub may_drop_stream: bool,
     /// The id of its commit, if it makes one.
@@ -141,6 +135,16 @@ impl Runner {
         }
     }
 
+    /// The volume's transactions that are open on this node, from the oldest.
+    pub fn open_transactions(&self, volume: &VolumeName) -> Vec<OpenTransaction> {
+        self.volumes.peek(volume).map(|it| it.open.list()).unwrap_or_default()
+    }
+
+    /// Rolls one of those back. With `None` there is no such transaction here.
+    pub fn end_transaction(&self, volume: &VolumeName, id: &str) -> Option<Ended> {
+        Some(self.streams.end_for_operator(&self.volumes.peek(volume)?.open.find(id)?))
+    }
+
     /// Sees to it that a transaction which another node holds can never commit, and says whether
     /// that is done. The work goes on if the result is dropped.
     pub fn forbid(
@@ -193,107 +197,22 @@ impl Runner {
     ) -> Result<Reply, Failure> {
         let is_in_turn = open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let volume = self.volumes.get(&request.volume);
-        let concurrent = Concurrent::of(request, &volume, stream, open.as_deref())?;
-        let replayable = concurrent.as_deref().filter(|it| it.can_replay());
         let will_queue = request.will_write && request.may_write.is_ok() && !is_in_turn;
+        if will_queue && stream.writer.is_none() {
+            stream.writer = Some(volume.note_writer());
+        }
+        let concurrent = match open {
+            Some(_) => Concurrent::resume(request, &mut open)?,
+            None => Concurrent::begin(request, &remote, &volume, stream).await,
+        };
+        if stream.entry.is_none() && leave_open(&request.requests) {
+            stream.entry = Some(volume.open.add());
+        }
+        stream.entry.as_ref().inspect(|it| it.note_request(request, concurrent.as_ref()));
         if let Some(ticket) = stream.ticket.as_mut().filter(|_| will_queue) {
             timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
         }
-        let (mut writes, mut prefetch_runs, mut may_inherit) = (request.will_write, 0, true);
-        let next = |open, misses| Attempt {
-            request: request.clone(),
-            remote: remote.clone(),
-            volume: volume.clone(),
-            attach: self.attach.clone(),
-            streams: self.streams.clone(),
-            stream: stream.clone(),
-            open,
-            deadline,
-            misses,
-            may_inherit: true,
-            is_batch: false,
-            may_be_brief: false,
-            may_be_optimistic: false,
-            claim: None,
-            concurrent: concurrent.clone().filter(|_| misses != Misses::Prefetch),
-        };
-        if open.is_some() && replayable.is_none() {
-            // Its client has seen some results already, and must decide afresh if it is lost.
-            return self.attempt(next(open, Misses::Wait), writes).await;
-        }
-        // An open transaction keeps the pages that it has read, and goes on apart.
-        let is_batch = replayable.is_some() || !leave_open(&request.requests);
-        let mut may_be_brief = is_batch;
-        // A held stream must know its commit's tenure, or look for a ban.
-        let mut may_skip_turn = stream.ticket.is_none() && writes && replayable.is_none();
-        let mut claim = None;
-        loop {
-            if let Some(concurrent) = replayable {
-                if !concurrent.is_on_snapshot() {
-                    request.may_write.clone()?;
-                }
-                let wait = Box::pin(timeout_at(deadline, concurrent.await_next_run()));
-                wait.await.map_err(|_| Failure::late())??;
-            }
-            // A concurrent transaction has fetched its pages on its snapshot.
-            let may_prefetch =
-                prefetch_runs < PREFETCH_RUNS_MAX && replayable.is_none_or(Concurrent::is_batch);
-            let misses = if may_prefetch { Misses::GiveWay } else { Misses::Wait };
-            let may_be_optimistic = std::mem::take(&mut may_skip_turn) && may_be_brief;
-            let attempt = Attempt {
-                may_inherit,
-                is_batch,
-                may_be_brief,
-                may_be_optimistic,
-                claim: claim.take(),
-                ..next(open.take(), misses)
-            };
-            let outcome = self.attempt(attempt, writes).await;
-            let runs_again =
-                replayable.zip(outcome.as_ref().err()).map(|(it, why)| it.runs_again_after(why));
-            match outcome {
-                Err(failure) if runs_again == Some(true) && !failure.is_lost() => {}
-                Err(failure) if failure.is_long() => {
-                    METERS.count_rerun("long");
-                    may_be_brief = false;
-                }
-                Err(failure) if failure.is_crowded() => {
-                    METERS.count_rerun("no_core");
-                    // With less than its whole time left, it would waste the core.
-                    let until = deadline - RUN_TIME_MAX - COMMIT_TIME;
-                    claim =
-                        Some(cores::claim(&request.volume, writes, until).await.ok_or(failure)?);
-                    may_be_brief = false;
-                }
-                Err(failure) if failure.is_worn() => may_inherit = false,
-                Err(failure) if failure.is_cold() => {
-                    METERS.count_rerun("cold");
-                    let prefetch = Box::pin(self.prefetch(next(None, Misses::Prefetch)));
-                    timeout_at(deadline, prefetch).await.map_err(|_| Failure::late())??;
-                    if let Some(id) = failure.searched_id() {
-                        let search = Box::pin(timeout_at(deadline, await_search(&remote, &id)));
-                        // Its real run will meet whatever is wrong.
-                        drop(search.await.map_err(|_| Failure::late())?);
-                    }
-                    (writes, prefetch_runs) = (true, prefetch_runs + 1);
-                }
-                Err(failure) if failure.is_for_want_of_turn() => METERS.count_rerun("no_turn"),
-                Err(failure)
-                    if failure.is_lost()
-                        && runs_again != Some(false)
-                        && Instant::now() < deadline =>
-                {
-                    METERS.count_rerun(if writes { "conflict" } else { "unforeseen_write" });
-                    // Its sender may have recalled it, and then every run would be refused.
-                    if writes && matches!(request.terms, Terms::Within(_)) {
-                        return Err(Failure::declined());
-                    }
-                    // Only writers conflict.
-                    writes = true;
-                }
-                outcome => return outcome,
-            }
-        }
+        Runs { runner: self, request, remote, volume, stream, concurrent, deadline }.run(open).await
     }
 
     /// Fails only if the request is not worth a turn. Other failures are for its real run to find.
@@ -320,6 +239,7 @@ impl Runner {
             volume: volume.clone(),
             ids: self.ids.clone(),
             past: None,
+            is_reserved: false,
         }
     }
 
@@ -356,7 +276,8 @@ impl Runner {
                 run.await.map_err(|_| Failure::late())?
             }
         };
-        let Ran { stream, open, share, results, charge, overdraft, commits, durable } = ran?;
+        let Ran { mut stream, mut open, share, results, charge, overdraft, commits, durable } =
+            ran?;
         drop(first_in_line);
         let lsn = match timeout_at(deadline, durable).await {
             Ok(Err(failure)) if is_optimistic && failure.is_lost() => {
@@ -367,12 +288,15 @@ impl Runner {
             Err(_) => return Err(Failure::late()),
         };
         lsn.inspect(|lsn| volume.note_saved(*lsn));
-        concurrent.inspect(|it| it.note_answer(lsn.filter(|_| commits)));
+        concurrent.inspect(|it| {
+            it.note_answer(lsn.filter(|_| commits), self.streams.patience(&request.volume))
+        });
         // The later it is, the fewer commits must look for a ban.
         let permit = || {
             let asked = self.service.homes().map(|homes| homes.last_permit(&request.volume));
             volume.permit().max(asked.unwrap_or_default())
         };
+        list(&request, &volume, &mut stream, open.as_deref_mut());
         let baton = self.streams.suspend(&request.volume, stream, open, share, permit);
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
@@ -388,8 +312,7 @@ impl Runner {
     async fn run_sql(&self, mut attempt: Attempt, in_new_turn: bool) -> Result<Ran, Failure> {
         let (volume, mut source) = (attempt.volume.clone(), None);
         if in_new_turn {
-            source =
-                Some(turn(&attempt.request, &attempt.remote, &volume, attempt.is_batch).await?);
+            source = Some(turn(&mut attempt).await?);
         }
         let is_in_turn = attempt.open.as_deref_mut().and_then(Session::turn_ends_at).is_some();
         let kind = match &*attempt.request {
@@ -443,21 +366,17 @@ impl Runner {
     }
 }
 
-/// Waits, with neither a turn nor a thread, until a turn can tell at once what became of an id.
-async fn await_search(remote: &Remote, id: &Id) -> Result<(), Error> {
-    remote.ids.find(remote, &*remote.latest().await?, id, u64::MAX).await.map(drop)
-}
-
-async fn turn(
-    request: &Request,
-    remote: &Remote,
-    volume: &Volume,
-    is_batch: bool,
-) -> Result<Source, Failure> {
-    let (asked_at, seats, mut has_booked) = (Instant::now(), &volume.seats, false);
+async fn turn(attempt: &mut Attempt) -> Result<Source, Failure> {
+    let Attempt { request, remote, volume, stream, is_batch, .. } = attempt;
+    let seats = volume
+        .reservation
+        .get()
+        .filter(|_| remote.is_reserved)
+        .map_or(&volume.seats, |it| &it.seats);
+    let (asked_at, mut has_booked) = (Instant::now(), false);
     let seat = || {
         // An open transaction's results leave before the sequencer has checked its state.
-        if !is_batch {
+        if !*is_batch {
             seats.give_up();
             let remote = remote.clone();
             return async move { remote.begin().await }.boxed();
@@ -466,14 +385,29 @@ async fn turn(
         (seat, has_booked) = seats.take(|| seats::queue(remote.clone()));
         seat
     };
+    stream.note_turn(TurnState::Awaited);
     let source = request.terms.turn(remote, seat).await?;
+    stream.note_turn(TurnState::None);
     METERS.got_turn(asked_at);
     let turn = source.turn.as_ref().expect("it is in one");
     volume.note_turn(turn);
     if has_booked {
         seats.note_unsaved(if volume.has_written(&source) { turn.unsaved.len() } else { 0 });
     }
-    Ok(if is_batch { source } else { source.known_current() })
+    Ok(if *is_batch { source } else { source.known_current() })
+}
+
+/// Has the stream's entry stand for the transaction that a request has left `open`, if there is one.
+fn list(request: &Request, volume: &Volume, stream: &mut Stream, open: Option<&mut Session>) {
+    let Some(open) = open else { return stream.entry = None };
+    let is_new = !open.goes_on && request.baton.state().is_held_open();
+    let entry = stream.entry.take().filter(|_| !is_new).unwrap_or_else(|| {
+        let entry = volume.open.add();
+        entry.note_request(request, None);
+        entry
+    });
+    entry.note_answer(open.turn_ends_at().is_some());
+    stream.entry = Some(entry);
 }
 
 /// Counts an optimistic run as lost, unless it commits or runs again anyway. Only a commit proves that

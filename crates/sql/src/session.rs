@@ -15,6 +15,7 @@ use fencepost_outcome::stream::Verb;
 use tokio::time::Instant;
 
 use crate::concurrent::Concurrent;
+use crate::deletions::Deletions;
 use crate::disk::{Changed, Disk, Holds};
 use crate::failure::{Failure, Stop};
 use crate::ids::{Found, Id, ROUND_COMMITS};
@@ -78,6 +79,7 @@ pub struct Session {
     pub is_on_snapshot: bool,
     /// Whether the running statement is one of a transcript.
     pub is_replaying: bool,
+    deletions: Deletions,
 }
 
 /// The last statement of the running request, if a program counts on its transaction to go on.
@@ -155,6 +157,7 @@ impl Session {
             concurrent: None,
             is_on_snapshot: false,
             is_replaying: false,
+            deletions: Deletions::default(),
         })
     }
 
@@ -166,6 +169,11 @@ impl Session {
     /// When its open transaction expires, if that writes.
     pub fn expires_at(&mut self) -> Option<Instant> {
         self.turn_ends_at().or(self.gave_way)
+    }
+
+    /// Whether its open transaction writes, in a turn or on a snapshot.
+    pub fn is_writer(&mut self) -> bool {
+        self.expires_at().is_some() || self.connection.is_writing()
     }
 
     pub fn has_given_way(&self) -> bool {
@@ -333,6 +341,12 @@ impl Session {
         // States with one checksum have the same pages, but their commits may have other ids.
         let id = self.connection.naming().id.borrow().clone();
         id.map_or(Ok(()), |id| self.refuse_if_saved(&id))
+    }
+
+    /// A volume that is made again may give the same results, but is another one.
+    pub fn refuse_if_deleted_since(&mut self, earlier: Lsn) -> Result<(), Failure> {
+        let (disk, upto) = (self.connection.disk(), self.durable);
+        if self.deletions.lie_after(earlier, upto, disk)? { Err(self.lost()) } else { Ok(()) }
     }
 
     pub fn lost(&mut self) -> Failure {
@@ -545,6 +559,7 @@ impl Session {
                 (Ending::Commit(turn, proposal.into()), None)
             }
         };
+        self.transcript.iter_mut().filter(|_| is_locked).for_each(|it| it.state = Some(head.lsn));
         self.connection.disk().source = is_locked.then_some(Source { head, turn });
         Ok(ending)
     }

@@ -23,6 +23,8 @@ pub struct Remote {
     pub ids: Ids,
     /// The state that the running request reads in the place of the head.
     pub past: Option<Lsn>,
+    /// Whether its run is [admitted](crate::reservation), so that other writers wait for it.
+    pub is_reserved: bool,
 }
 
 /// One state. It is durable, unless it was read in a turn.
@@ -99,6 +101,14 @@ impl Remote {
     /// Waits for a turn on the whole volume, with every commit that was acknowledged before the call.
     pub async fn begin(&self) -> Result<Box<dyn Transaction>> {
         self.service.begin(&self.volume, Some(RUN_TIME_MAX), &[]).await
+    }
+
+    /// The same for a turn whose state is shown to nobody before it has been committed or confirmed.
+    pub async fn begin_unchecked(&self) -> Result<Box<dyn Transaction>> {
+        match self.is_reserved {
+            true => self.service.begin_reserved(&self.volume, RUN_TIME_MAX).await,
+            false => self.service.begin_unchecked(&self.volume, RUN_TIME_MAX).await,
+        }
     }
 
     /// The latest state that this node knows, which may be behind. It holds no turn.

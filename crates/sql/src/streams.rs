@@ -13,15 +13,17 @@ use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{IDLE_TIME_MAX, STREAMS_MAX, node_bytes_max};
+use crate::limits::{IDLE_TIME_MAX, RUN_TIME_MAX, STREAMS_MAX, node_bytes_max};
 use crate::meters::{METERS, Open};
+use crate::open::{self, Ended, TurnState};
 use crate::patience::Patience;
 use crate::session::Session;
 use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
+use crate::volumes::Writer;
 use crate::{Failure, Request, only_reads};
 pub use baton::{Baton, Number, Settings};
 pub use gone::Ticket;
@@ -43,6 +45,10 @@ pub struct Stream {
     pub expired: Option<Expired>,
     /// Set once it has been held.
     pub ticket: Option<Ticket>,
+    /// Set while its request or its open transaction writes.
+    pub writer: Option<Writer>,
+    /// That of its open transaction, or of the one that its request seems to leave open.
+    pub entry: Option<Arc<open::Entry>>,
     /// Set while a request has taken it from this node's held streams.
     run: Option<Arc<Run>>,
 }
@@ -57,6 +63,15 @@ pub enum Expired {
 }
 
 impl Stream {
+    /// Whether an operator has ended its transaction.
+    fn is_ended(&self) -> bool {
+        self.entry.as_ref().is_some_and(|it| it.is_ended())
+    }
+
+    pub fn note_turn(&self, turn: TurnState) {
+        self.entry.as_ref().inspect(|it| it.note_turn(turn));
+    }
+
     fn new(settings: Settings) -> Self {
         let texts = FxHashMap::default();
         Self {
@@ -67,6 +82,8 @@ impl Stream {
             durable: Lsn::EMPTY,
             expired: None,
             ticket: None,
+            writer: None,
+            entry: None,
             run: None,
         }
     }
@@ -120,12 +137,17 @@ impl Streams {
         let may_resume = settings.state.may_resume(request.intent);
         let (mut held, now) = (self.take(&request.volume, number, may_resume)?, Instant::now());
         let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
-        if held.take_if(|_| expires_at.is_some_and(|end| now >= end)).is_some() {
+        let is_over =
+            |held: &mut Held| expires_at.is_some_and(|end| now >= end) || held.stream.is_ended();
+        if held.take_if(is_over).is_some() {
             self.note_unsaved(number);
         }
+        let is_writer =
+            held.as_mut().and_then(|it| it.session.as_deref_mut()).is_some_and(Session::is_writer);
         let stream = match held {
             Some(Held { stream, session, since, .. }) => {
-                if expires_at.is_some() {
+                // A longer silence is a stall, for which nobody should learn to wait.
+                if is_writer && now - since < RUN_TIME_MAX {
                     self.patience.lock().learn(&request.volume, now - since, now);
                 }
                 // One that has given way need not run again only to be rolled back.
@@ -219,9 +241,27 @@ impl Streams {
         }
     }
 
+    /// For how long a writer of the volume may be silent while others wait for it.
+    pub fn patience(&self, volume: &VolumeName) -> Duration {
+        self.patience.lock().of(volume, Instant::now())
+    }
+
     /// Ends a stream that this node holds, unless it is another volume's.
     pub fn end(&self, volume: &VolumeName, number: Number) {
         _ = self.take(volume, number, false);
+    }
+
+    /// Rolls a transaction back for an operator.
+    pub fn end_for_operator(&self, entry: &Arc<open::Entry>) -> Ended {
+        entry.end();
+        let is_it = |_: &u128, held: &mut Held| {
+            held.stream.entry.as_ref().is_some_and(|it| Arc::ptr_eq(it, entry))
+        };
+        let Some((_, held)) = self.held.lock().extract_if(is_it).next() else {
+            return Ended::AfterRequest;
+        };
+        self.note_unsaved(held.number);
+        Ended::RolledBack
     }
 
     /// Spares the client's next statements an inquiry, if a request that resumed `stream` has failed.
@@ -288,6 +328,9 @@ impl Streams {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
         stream.run = None;
+        if !session.as_deref_mut().is_some_and(Session::is_writer) {
+            stream.writer = None;
+        }
         let ticket = match stream.ticket.filter(|_| session.as_ref().is_some_and(|it| it.goes_on)) {
             Some(ticket) => ticket.next(),
             None => Ticket::draw(stream.durable, permit()),
@@ -296,7 +339,8 @@ impl Streams {
         let since = Instant::now();
         let expires_at =
             session.as_deref_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
-        let gives_way_at = since + self.patience.lock().of(volume, since);
+        let expires_at = if stream.is_ended() { since } else { expires_at };
+        let gives_way_at = since + self.patience(volume);
         let provisional = session.as_deref_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
         debug_assert_eq!(settings.state.is_held_open(), is_open, "{settings:?}");
@@ -304,8 +348,10 @@ impl Streams {
         let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep_until(gives_way_at.min(expires_at)).await;
-            let turn =
-                this.if_current(number, |mut held| held.get_mut().session.as_mut()?.give_way());
+            let turn = this.if_current(number, |mut held| {
+                let Held { session, stream, .. } = held.get_mut();
+                session.as_mut()?.give_way().inspect(|_| stream.note_turn(TurnState::None))
+            });
             METERS.gave_way.inc_by(turn.is_some().into());
             drop(turn);
             sleep_until(expires_at).await;

@@ -9,6 +9,8 @@ use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::mem::discriminant;
 use std::sync::Arc;
 
+use fencepost_core::Lsn;
+
 use crate::hrana::{self, Stmt, StmtResult, Value};
 use crate::limits::{TRANSCRIPT_BYTES_MAX, TRANSCRIPT_WORK_MAX};
 use crate::sqlite::memory::Charge;
@@ -33,6 +35,8 @@ pub struct Transcript {
     pub last_insert_rowid: i64,
     pub changes: (u64, u64),
     pub defers_keys: bool,
+    /// The state on which its client was last answered.
+    pub state: Option<Lsn>,
     /// Random, so that no writer can choose values whose digests are equal.
     keys: RandomState,
     bytes: usize,
@@ -52,7 +56,17 @@ impl Clone for Transcript {
 impl Transcript {
     pub fn new(last_insert_rowid: i64, changes: (u64, u64), defers_keys: bool) -> Self {
         let (steps, keys, bytes, work, charge) = Default::default();
-        Self { steps, last_insert_rowid, changes, defers_keys, keys, bytes, work, charge }
+        Self {
+            steps,
+            last_insert_rowid,
+            changes,
+            defers_keys,
+            state: None,
+            keys,
+            bytes,
+            work,
+            charge,
+        }
     }
 
     /// `None` once it is too long to keep, or to run again while other writers wait.

@@ -1,6 +1,6 @@
 //! What a node keeps for each volume that has had SQL lately, such as idle connections.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use fencepost_core::{Head, Lsn, VolumeName};
@@ -8,11 +8,13 @@ use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::concurrent::Concurrency;
 use crate::likely::Likely;
 use crate::limits::node_bytes_max;
+use crate::open::Entries;
+use crate::reservation::Reservation;
 use crate::runner::{Seats, WriteQueue, threads};
 use crate::session::Session;
 use crate::source::{Source, Turn};
@@ -23,6 +25,18 @@ use crate::sqlite::memory;
 const READERS_MAX: usize = 8;
 /// A volume without requests is forgotten after this, or after twice this.
 const SWEEP_GAP: Duration = Duration::from_secs(15);
+/// Writers count as queueing for this long after two were under way at once.
+const QUEUE_TIME_KEPT: Duration = Duration::from_secs(2);
+
+/// Counts as one of a volume's writers until its last copy is dropped.
+#[derive(Clone)]
+pub struct Writer {
+    _counted: Arc<Counted>,
+}
+
+struct Counted {
+    _writers: Arc<()>,
+}
 
 pub struct Volumes(Arc<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>);
 
@@ -33,7 +47,12 @@ pub struct Volume {
     pub write_queue: WriteQueue,
     pub seats: Seats,
     pub likely: Likely,
+    pub open: Entries,
     pub concurrency: Concurrency,
+    /// It is made for the first concurrent transaction.
+    pub reservation: OnceLock<Arc<Reservation>>,
+    /// Each [`Writer`] has a reference.
+    writers: Arc<()>,
     state: Mutex<State>,
 }
 
@@ -47,6 +66,7 @@ struct State {
     saved: Lsn,
     is_used: bool,
     permit: Permit,
+    queued_until: Option<Instant>,
 }
 
 impl Volumes {
@@ -56,6 +76,11 @@ impl Volumes {
         Self(volumes)
     }
 
+    /// It counts as no use.
+    pub fn peek(&self, name: &VolumeName) -> Option<Arc<Volume>> {
+        self.0.lock().get(name).cloned()
+    }
+
     pub fn get(&self, name: &VolumeName) -> Arc<Volume> {
         let new = || Volume {
             threads: threads::Share::default(),
@@ -63,7 +88,10 @@ impl Volumes {
             write_queue: WriteQueue::default(),
             seats: Seats::new(),
             likely: Likely::default(),
+            open: Entries::default(),
             concurrency: Concurrency::default(),
+            reservation: OnceLock::new(),
+            writers: Arc::default(),
             state: Mutex::default(),
         };
         let volume = self.0.lock().entry(name.clone()).or_insert_with(|| new().into()).clone();
@@ -75,7 +103,9 @@ impl Volumes {
 async fn sweep(volumes: Weak<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>) {
     while let ((), Some(volumes)) = (sleep(SWEEP_GAP).await, volumes.upgrade()) {
         let is_unused = |_: &VolumeName, volume: &mut Arc<Volume>| {
-            !std::mem::take(&mut volume.state.lock().is_used) && Arc::strong_count(volume) == 1
+            !std::mem::take(&mut volume.state.lock().is_used)
+                && Arc::strong_count(volume) == 1
+                && volume.open.is_empty()
         };
         let unused: Vec<_> = volumes.lock().extract_if(is_unused).collect();
         tokio::task::spawn_blocking(|| drop(unused));
@@ -83,6 +113,24 @@ async fn sweep(volumes: Weak<Mutex<FxHashMap<VolumeName, Arc<Volume>>>>) {
 }
 
 impl Volume {
+    pub fn note_writer(&self) -> Writer {
+        let writer = Writer { _counted: Counted { _writers: self.writers.clone() }.into() };
+        if self.writers() > 1 {
+            self.state.lock().queued_until = Some(Instant::now() + QUEUE_TIME_KEPT);
+        }
+        writer
+    }
+
+    /// Whether a transaction that begins now is likely to meet another writer on this node.
+    pub fn do_writers_queue(&self, own: Option<&Writer>) -> bool {
+        self.writers() > usize::from(own.is_some())
+            || self.state.lock().queued_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn writers(&self) -> usize {
+        Arc::strong_count(&self.writers) - 1
+    }
+
     /// The state in which this node's last writer left the volume, if that is saved and the next one is
     /// not running.
     pub fn last_written(&self) -> Option<Head> {

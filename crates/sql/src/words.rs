@@ -110,6 +110,16 @@ fn judge_all(
     })
 }
 
+/// The text of the last statement or script that the requests run, unless that is stored.
+pub fn last_statement(requests: &[StreamRequest]) -> Option<&str> {
+    requests.iter().rev().find_map(|request| match request {
+        StreamRequest::Execute(execute) => execute.stmt.sql.as_deref(),
+        StreamRequest::Batch(batch) => steps(&batch.batch).last()?.stmt.sql.as_deref(),
+        StreamRequest::Sequence(sequence) => sequence.sql.as_deref(),
+        _ => None,
+    })
+}
+
 pub fn run_statements(requests: &[StreamRequest]) -> bool {
     use StreamRequest::{Batch, Execute, Sequence};
     requests.iter().any(|request| matches!(request, Execute(_) | Batch(_) | Sequence(_)))

@@ -28,8 +28,8 @@ class SqlError(Exception):
 class Stream:
     version = "v3"
 
-    def __init__(self, node, volume, token=None, unsaved=False, concurrent=False):
-        self.option = "unsaved/" * unsaved + "concurrent/" * concurrent
+    def __init__(self, node, volume, token=None, unsaved=False):
+        self.option = "unsaved/" * unsaved
         self.node, self.volume, self.token = node, volume, token
         self.baton = self.lsn = self.home = None
 

@@ -11,11 +11,13 @@ BEAT, ANSWER = b"\0", b"\1"
 class Sidecar(ExitStack):
     """Passes bytes on to one of a cluster's nodes. While it has a `status`, it gives that in the
     place of the node's answer to SQL that another node has passed on. The node's bytes
-    wait for `delay` seconds."""
+    wait for `delay` seconds, and all bytes wait while it `is_open` no longer."""
 
     def __init__(self, cluster, node=-1):
         super().__init__()
-        self.node, self.delay = node, 0
+        self.node, self.delay, self.is_open = node, 0, threading.Event()
+        self.is_open.set()
+        self.callback(self.is_open.set)
         self.cluster, self.status, self.replaced = cluster, None, 0
         self.listener = self.enter_context(socket.create_server(("127.0.0.1", 0)))
         self.callback(self.listener.shutdown, socket.SHUT_RDWR)
@@ -42,6 +44,7 @@ class Sidecar(ExitStack):
                     target.sendall(b"HTTP/1.1 %d No\r\nContent-Length: 0\r\n\r\n" % self.status)
                     break
                 time.sleep(self.delay * is_from_node)
+                self.is_open.wait()
                 target.sendall(data)
         with suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)

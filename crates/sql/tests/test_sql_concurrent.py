@@ -1,4 +1,4 @@
-"""Transactions that run side by side, under the URL that ends in `concurrent/`."""
+"""Transactions that run side by side."""
 
 import json
 import time
@@ -17,12 +17,18 @@ RICE_LEFT = "SELECT count FROM stock WHERE item = 'rice'"
 
 
 @pytest.fixture
-def tills(stream, cluster):
-    """Opens a shop, and gives a maker of its concurrent streams."""
+def volume(volume):
+    return f"concurrent-{volume}"
+
+
+@pytest.fixture
+def tills(stream, cluster, volume):
+    """Opens a busy shop, and gives a maker of its streams."""
 
     def open_shop(on=cluster, node=0):
         stream(node, on).script(SCHEMA)
-        return lambda: stream(node, on, concurrent=True)
+        on.make_busy(volume)
+        return lambda: stream(node, on)
 
     return open_shop
 
@@ -79,7 +85,7 @@ def test_begin_immediate_is_a_lock_at_the_first_race_on_a_quiet_column(tills):
 def test_a_serial_writer_fails_a_transaction_whose_answer_it_has_changed(tills, stream):
     till = tills()()
     till.run("BEGIN IMMEDIATE", TEA, "UPDATE stock SET count = 0 WHERE item = 'rice'")
-    rival = stream()
+    rival = stream(unsaved=True)
     rival.run("BEGIN IMMEDIATE", SELL)
     rival.run("COMMIT")
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
@@ -90,7 +96,7 @@ def test_a_serial_writer_fails_a_transaction_whose_answer_it_has_changed(tills, 
 def test_an_id_is_never_saved_below_one_that_a_serial_writer_has_saved(tills, stream):
     till = tills()()
     till.run("BEGIN IMMEDIATE", SALE)
-    rival = stream()
+    rival = stream(unsaved=True)
     rival.run("BEGIN IMMEDIATE", "INSERT INTO sales(id) VALUES (7)")
     rival.run("COMMIT")
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
@@ -101,7 +107,7 @@ def test_an_id_is_never_saved_below_one_that_a_serial_writer_has_saved(tills, st
 def test_a_time_is_never_saved_after_a_later_one_of_a_serial_writer(tills, stream):
     till, stamp = tills()(), "UPDATE stock SET count = unixepoch('subsec') WHERE item = '{}'"
     till.run("BEGIN IMMEDIATE", stamp.format("tea"))
-    rival = stream()
+    rival = stream(unsaved=True)
     rival.run("BEGIN IMMEDIATE", stamp.format("rice"))
     rival.run("COMMIT")
     with pytest.raises(SqlError, match=r"SQLITE_BUSY.*told the time"):
@@ -112,7 +118,7 @@ def test_a_batch_waits_its_place_and_a_silent_client_loses_its_own(tills, stream
     silent = tills()()
     silent.run("BEGIN IMMEDIATE", SALE)
     [[row]] = stream().run(SALE)
-    with pytest.raises(SqlError, match=r"SQLITE_BUSY.*silent"):
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
         silent.run("COMMIT")
     assert stream().run(SALES) == [[row]]
 
@@ -187,6 +193,7 @@ def test_a_commit_that_a_deferred_key_refuses_can_be_mended(tills):
 
 def test_no_answer_rests_on_an_unsaved_commit_and_a_lost_tip_fails_no_sale(start_cluster, tills):
     cluster = start_cluster()
+    cluster.set_transactions("concurrent")
     # Until the first commit, another node than the one that is named may yet take the lane.
     Stream(cluster.urls[0], "first").script(SCHEMA)
     doomed = sequencer(cluster)

@@ -10,12 +10,15 @@ import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field, replace
 from http.client import HTTPException
 
 import pytest
 from hrana import COUNT_TO, HTTP, SqlError, metrics, plain, sequencer
+from sidecar import Sidecar
+
+import fencepost
 
 SCHEMA = f"""
 BEGIN;
@@ -33,7 +36,7 @@ COMMIT;
 TABLES = ["stock", "sales", "lines", "names", "sold"]
 NOW = "strftime('%Y-%m-%d %H:%M:%f')"
 TILLS, TRANSACTIONS = 8, 60
-OUTAGES = (SqlError, OSError, HTTPException)
+OUTAGES = (SqlError, OSError, HTTPException, sqlite3.OperationalError)
 REFUSED = "a constraint refused it"
 
 
@@ -49,23 +52,55 @@ class Transaction:
     may_be_saved: bool = False
 
 
+class Extension:
+    """A connection through the extension, with the methods of a stream."""
+
+    def __init__(self, stream):
+        uri = fencepost.sqlite_uri(stream.volume, stream.node)
+        self.db, self.lsn = sqlite3.connect(uri, uri=True, isolation_level=None), None
+        self.db.execute("PRAGMA foreign_keys = ON")
+
+    def run(self, sql):
+        try:
+            self.db.execute(sql).fetchall()
+        except sqlite3.OperationalError as error:
+            code = "SQLITE_BUSY" if "BUSY" in error.sqlite_errorname else "OUTCOME_UNKNOWN"
+            raise SqlError({"code": code, "message": str(error)}) from None
+        if sql == "COMMIT":
+            [(self.lsn,)] = self.db.execute("SELECT fencepost_lsn()")
+
+
+def execute(db, sql):
+    """A statement's rows and count, on a connection of `sqlite3`."""
+    try:
+        rows = db.execute(sql).fetchall()
+    except sqlite3.IntegrityError:
+        return REFUSED
+    is_write = sql.startswith(("INSERT", "UPDATE", "DELETE"))
+    return rows, db.execute("SELECT changes()").fetchone()[0] if is_write else 0
+
+
 class Till:
     def __init__(self, stream, transaction, dice):
         self.stream, self.transaction, self.dice = stream, transaction, dice
 
     def run(self, sql, pinned=None):
         """`pinned` gives the same statement with the values that its rows show to be generated."""
+        told = self.execute(sql)
+        rows = [] if told == REFUSED else told[0]
+        self.transaction.steps.append((pinned(rows) if pinned and rows else sql, told))
+        return rows
+
+    def execute(self, sql):
+        if isinstance(self.stream, Extension):
+            return execute(self.stream.db, sql)
         try:
             [result] = self.stream.send({"type": "execute", "stmt": {"sql": sql}})
         except SqlError as error:
             if not (error.code or "").startswith("SQLITE_CONSTRAINT"):
                 raise
-            self.transaction.steps.append((sql, REFUSED))
-            return []
-        rows = [tuple(map(plain, row)) for row in result["rows"]]
-        told = (rows, result["affected_row_count"])
-        self.transaction.steps.append((pinned(rows) if pinned else sql, told))
-        return rows
+            return REFUSED
+        return [tuple(map(plain, row)) for row in result["rows"]], result["affected_row_count"]
 
     def item(self):
         return min(self.dice.randint(1, 12), self.dice.randint(1, 12))
@@ -126,16 +161,20 @@ class Till:
 class Shop:
     """Its tills and pollers, and the record of what they were told."""
 
-    def __init__(self, connect, seed, serial_tills):
-        self.connect, self.seed, self.serial_tills = connect, seed, serial_tills
+    def __init__(self, connect, seed, others):
+        """`others` has "serial" or "extension" for each of the first tills."""
+        self.connect, self.seed, self.others = connect, seed, dict(enumerate(others))
         self.transactions, self.acknowledged, self.is_closed = [], 1, threading.Event()
 
     def run_till(self, till):
         dice = random.Random(f"{self.seed}-{till}")
         for number in range(TRANSACTIONS):
             transaction = Transaction(f"{till}-{number}", self.acknowledged)
-            stream = self.connect(dice.randrange(3), concurrent=till >= self.serial_tills)
-            with suppress(*OUTAGES):
+            stream = self.connect(dice.randrange(3), unsaved=self.others.get(till) == "serial")
+            with suppress(*OUTAGES), ExitStack() as stack:
+                if self.others.get(till) == "extension":
+                    stream = Extension(stream)
+                    stack.enter_context(closing(stream.db))
                 Till(stream, transaction, random.Random(dice.random())).transact()
                 self.acknowledged = max(self.acknowledged, transaction.lsn or 0)
             self.transactions.append(transaction)
@@ -160,16 +199,7 @@ class Shop:
 
 def matches(local, transaction):
     """Runs it, and says whether each result is the one that its till was told."""
-    for sql, told in transaction.steps:
-        try:
-            rows = local.execute(sql).fetchall()
-            is_write = sql.startswith(("INSERT", "UPDATE", "DELETE"))
-            result = (rows, local.execute("SELECT changes()").fetchone()[0] if is_write else 0)
-        except sqlite3.IntegrityError:
-            result = REFUSED
-        if result != told:
-            return False
-    return True
+    return all(execute(local, sql) == told for sql, told in transaction.steps)
 
 
 def check(transactions, lsns, tables):
@@ -220,10 +250,11 @@ def saved_names(stream):
         after = commits[-1]["lsn"]
 
 
-def run_shop(cluster, stream, seed, serial_tills=0, disturb=lambda shop: None):
+def run_shop(cluster, stream, seed, others=(), disturb=lambda shop: None):
     """Gives the arguments for `check`, once it has seen that the pollers have missed nothing."""
+    cluster.set_transactions("concurrent")
     stream(on=cluster).script(SCHEMA)
-    shop = Shop(lambda node, **options: stream(node, cluster, **options), seed, serial_tills)
+    shop = Shop(lambda node, **options: stream(node, cluster, **options), seed, others)
     polls = [("sales", "id", ">"), ("lines", "id", ">"), ("sales", "at", ">=")]
     with ThreadPoolExecutor(TILLS + len(polls)) as pool:
         pollers = [pool.submit(shop.poll, *poll) for poll in polls]
@@ -265,8 +296,13 @@ def test_every_answer_holds_and_the_check_notices_one_that_does_not(own_cluster,
             check([spoilt if it is victim else it for it in transactions], lsns, tables)
 
 
-def test_every_answer_holds_beside_serial_tills_which_ignore_locks_and_ids(cluster, stream):
-    check(*run_shop(cluster, stream, seed=2, serial_tills=2))
+@pytest.mark.parametrize("other", ["serial", "extension"])
+def test_every_answer_holds_beside_tills_that_ignore_locks_and_ids(
+    own_cluster, stream, extension, other
+):
+    transactions, lsns, tables = run_shop(own_cluster, stream, seed=2, others=[other] * 2)
+    check(transactions, lsns, tables)
+    assert sum(name.startswith(("0-", "1-")) for name in lsns) > TRANSACTIONS / 2, "they starve"
 
 
 @pytest.mark.parametrize("victim", ["home", "sequencer"])
@@ -288,3 +324,39 @@ def test_every_answer_holds_when_a_node_fails(own_cluster, stream, victim, fault
         node.start() if fault == "kill" else node.resume()
 
     check(*run_shop(own_cluster, stream, seed=f"{victim}-{fault}", disturb=disturb))
+
+
+@pytest.mark.parametrize("victim", ["home", "sequencer"])
+@pytest.mark.parametrize("loses_bucket", [False, True], ids=["from peers", "from the bucket too"])
+def test_every_answer_holds_when_a_node_is_cut_off(
+    start_cluster, stream, extension, victim, loses_bucket
+):
+    """No other node can reach it, while its own tills still do. Then all that was held arrives."""
+    cluster = start_cluster(nodes=0)
+
+    def disturb(shop):
+        shop.await_transactions(TILLS * TRANSACTIONS // 3)
+        probe = stream(on=cluster)
+        probe.run("BEGIN IMMEDIATE", "ROLLBACK")
+        with HTTP.open(f"{cluster.urls[0]}/v1/status") as answer:
+            address = probe.home if victim == "home" else json.load(answer)["lanes"][0]["sequencer"]
+        sidecar = next(it for it in sidecars if it.address == address)
+        sidecar.is_open.clear()
+        if loses_bucket:
+            cluster.set_store_faults({"kind": "hang", "client": f"node-{sidecar.node}"})
+        # The others have found a way on once this is answered.
+        other = stream(sidecar.node - 1, cluster)
+        while not other.lsn:
+            with suppress(*OUTAGES):
+                other.run("BEGIN IMMEDIATE", "ROLLBACK")
+        time.sleep(1)
+        cluster.set_store_faults()
+        sidecar.is_open.set()
+
+    with ExitStack() as stack:
+        sidecars = [stack.enter_context(Sidecar(cluster, node)) for node in range(3)]
+        for sidecar in sidecars:
+            cluster.env["AWS_ACCESS_KEY_ID"] = f"node-{sidecar.node}"
+            cluster.add_node("--advertise", sidecar.address)
+        seed = f"{victim}-cut-{loses_bucket}"
+        check(*run_shop(cluster, stream, seed, others=["extension"], disturb=disturb))

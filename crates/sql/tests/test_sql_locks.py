@@ -19,12 +19,18 @@ KNOWN = 40
 
 
 @pytest.fixture
-def shop(stream):
-    """Opens a shop, and gives a maker of its concurrent streams."""
+def volume(volume):
+    return f"concurrent-{volume}"
+
+
+@pytest.fixture
+def shop(cluster, stream, volume):
+    """Opens a busy shop, and gives a maker of its streams."""
 
     def open_shop(more=""):
         stream().script(SCHEMA + more)
-        return lambda: stream(concurrent=True)
+        cluster.make_busy(volume)
+        return stream
 
     return open_shop
 

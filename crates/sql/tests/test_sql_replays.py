@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager
 
 import libsql
 import pytest
-from hrana import COUNT_TO, RICE, SELL, TEA, SqlError, naming
+from hrana import COUNT_TO, RICE, SELL, SHOP, TEA, SqlError, Stream, naming
 
 TAKE = f"{SELL} RETURNING count"
 LONG = f"SELECT count, '{'x' * 300_000}' > '' FROM stock WHERE item = 'tea'"
@@ -217,3 +217,17 @@ def test_the_count_of_changes_is_that_of_the_run_that_commits(till, stream):
     till.script(f"BEGIN; {RICE}; {SELL} AND count = 10")
     stream(1).run(SELL)
     assert till.one("SELECT changes()") == 0
+
+
+@pytest.mark.parametrize("mode", ["serial", "concurrent"])
+def test_no_replay_crosses_a_deletion(cluster, volume, mode):
+    shop = f"{mode}-{volume}"
+    till = Stream(cluster.urls[0], shop).script(SHOP)
+    if mode == "concurrent":
+        cluster.make_busy(shop)
+    till.run("BEGIN IMMEDIATE", TEA, SELL)
+    cluster.run("delete", shop)
+    successor = Stream(cluster.urls[0], shop).script(SHOP)
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        till.run("COMMIT")
+    assert successor.one(TEA) == 10

@@ -128,6 +128,13 @@ pub enum Question {
     },
     /// Who is at work on a volume.
     Activity(VolumeName),
+    /// Queue for a *reservation* with this id: a turn on the whole volume that keeps out all writers
+    /// but those of [`Question::ReservedTurn`]. [`Request::Release`] ends it.
+    Reserve(VolumeName, u64),
+    /// Renew a reservation. The answer is `Stale` if it is lost.
+    Keep(VolumeName, u64),
+    /// Queue for a turn on the whole volume. While the asker has a reservation, it passes the queue.
+    ReservedTurn(VolumeName, TurnTerms),
 }
 
 impl Question {
@@ -152,6 +159,9 @@ impl Question {
             | Self::HeadPast(volume, _)
             | Self::Writers(volume)
             | Self::Activity(volume)
+            | Self::Reserve(volume, _)
+            | Self::Keep(volume, _)
+            | Self::ReservedTurn(volume, _)
             | Self::Homes { volume, .. }
             | Self::Recall { volume, .. }
             | Self::Queued(volume, ..)
@@ -280,6 +290,19 @@ pub enum Answer {
     },
     /// For [`Question::Activity`].
     Activity(crate::Activity),
+    /// For [`Question::Reserve`] and [`Question::Keep`].
+    Reserved(Reserved),
+}
+
+/// How a volume stands while the asker has reserved it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reserved {
+    /// Its last durable LSN.
+    pub durable: Lsn,
+    /// The LSN of its last accepted commit.
+    pub tip: Lsn,
+    /// Whether another writer waits for the reservation to end.
+    pub is_wanted: bool,
 }
 
 /// From a sequencer to a node.

@@ -220,6 +220,9 @@ fn questions() -> Vec<Question> {
         Question::Homes { volume: shop(), seats: 4, only_in: Some(TENURE), late_percent: Some(5) },
         Question::Recall { volume: shop(), id: id(), tenure: TENURE, until: Lsn(4) },
         Question::Activity(shop()),
+        Question::Reserve(shop(), 5),
+        Question::Keep(shop(), 5),
+        Question::ReservedTurn(shop(), TurnTerms { id: 5, lapse: TIME, run: TIME, excerpt: None }),
     ]
 }
 
@@ -252,6 +255,11 @@ fn answers() -> Vec<Answer> {
             turn_holders: vec!["c".into()],
             waiting: 4,
             waiting_nodes: fencepost_wire::encoding::Added(vec!["d".into()]),
+        }),
+        Answer::Reserved(fencepost_wire::requests::Reserved {
+            durable: Lsn(4),
+            tip: Lsn(5),
+            is_wanted: true,
         }),
     ]
 }

@@ -86,11 +86,11 @@ impl Transactions {
     pub async fn begin_unchecked(
         self: &Arc<Self>,
         volume: &VolumeName,
-        hold: Duration,
+        start: Start,
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
         let (replica, head) = self.await_start(volume).await?;
-        Ok(self.enter(replica, head, Start::Turn(hold), deadline, None).await?)
+        Ok(self.enter(replica, head, start, deadline, None).await?)
     }
 
     /// Waits for `turn`, and for further ones until one has every commit acknowledged so far.

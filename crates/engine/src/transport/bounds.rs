@@ -57,7 +57,10 @@ impl Bounded for ToLane {
             Self::Request(Request::Ask(_, Question::Heads(shard, volumes))) => {
                 volumes.len() <= LISTED_MAX && volumes.iter().all(|name| name.shard() == *shard)
             }
-            Self::Request(Request::Ask(_, Question::Turn(.., terms))) => terms.lapse <= LAPSE_MAX,
+            Self::Request(Request::Ask(
+                _,
+                Question::Turn(.., terms) | Question::ReservedTurn(_, terms),
+            )) => terms.lapse <= LAPSE_MAX,
             _ => true,
         }
     }

@@ -25,6 +25,7 @@ mod store;
 mod store_options;
 mod time_zone;
 mod token;
+mod transactions;
 mod upgrade;
 mod values;
 mod verify;
@@ -62,6 +63,11 @@ pub enum Command {
     Lanes(lanes::Args),
     /// Shows or sets the time zone of SQL's 'localtime' and 'utc', for all nodes.
     TimeZone(time_zone::Args),
+    /// Shows or sets whether volumes' SQL transactions run side by side, or one at a time.
+    // It stays hidden until concurrent transactions have had their independent checks. See
+    // `fencepost_sql::modes::DEFAULT`.
+    #[command(hide = true)]
+    Transactions(transactions::Args),
     /// Shows or sets the three buckets that hold the log, two of which acknowledge a commit.
     // On fast buckets this cuts a commit's time to a fifth, and no single one of them can slow it. It
     // stays hidden until it has had an independent check. See journal/log-buckets.md.
@@ -109,6 +115,7 @@ impl Command {
             Self::Erase(args) => erase::run(args),
             Self::Lanes(args) => lanes::run(args),
             Self::TimeZone(args) => time_zone::run(args),
+            Self::Transactions(args) => transactions::run(args),
             Self::LogBuckets(args) => log_buckets::run(args),
             Self::Sql(args) => sql::run(args),
             Self::Migrate(args) => migrate::run(args),

@@ -6,6 +6,8 @@ use anyhow::Context;
 use fencepost::{ErrorKind, VolumeName};
 use fencepost_node::Diagnosis;
 use fencepost_node::observe::{Lag, Report};
+use fencepost_sql::{Ended, OpenTransaction};
+use reqwest::Method;
 use serde_json::Value;
 
 use super::connect::{Connect, Refusal};
@@ -13,6 +15,7 @@ use super::output::{Output, printable, table};
 use super::retention::spelled;
 
 const ROWS_MAX: usize = 10;
+const TRANSACTIONS_MAX: usize = 50;
 /// A measure of lag that is older is shown with its age.
 const CURRENT_AGE_MAX_S: u64 = 10;
 /// A node takes 2 s at most, even when its store is down.
@@ -20,18 +23,34 @@ const ANSWER_TIME_MAX_S: u64 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Shows why this volume may be slow: its home, its rate, its turn and its costliest statements.
+    /// Shows why this volume may be slow: its home, its rate, its open transactions and its costliest
+    /// statements.
     volume: Option<VolumeName>,
+    /// Roll back the volume's open transaction with this id.
+    #[arg(long, env = "FENCEPOST_STATUS_END", value_name = "ID", requires = "volume", value_parser = id)]
+    end: Option<String>,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub fn run(Args { volume, connect }: Args) -> anyhow::Result<()> {
+pub fn run(Args { volume, end, connect }: Args) -> anyhow::Result<()> {
     connect.block_on(async |_| {
         let folder = volume.as_ref().map(|volume| format!("volumes/{volume}/"));
-        let body = fetch(&connect, &folder.unwrap_or_default()).await?;
+        let (method, object) = match &end {
+            Some(id) => (Method::DELETE, format!("transactions/{id}")),
+            None => (Method::GET, "status".into()),
+        };
+        let body = fetch(&connect, method, &(folder.unwrap_or_default() + &object)).await?;
         let foreign = "that is no node's status";
         let text = match volume {
+            _ if end.is_some() => match serde_json::from_value(body["ended"].clone())
+                .context(foreign)?
+            {
+                Ended::RolledBack => "It is rolled back.".into(),
+                Ended::AfterRequest => {
+                    "It is rolled back after its running request, unless that commits it.".into()
+                }
+            },
             Some(_) => diagnose(serde_json::from_value(body.clone()).context(foreign)?),
             None => describe(&serde_json::from_value(body.clone()).context(foreign)?)?,
         };
@@ -41,13 +60,18 @@ pub fn run(Args { volume, connect }: Args) -> anyhow::Result<()> {
     })
 }
 
-/// The report of the first node that gives one.
-async fn fetch(connect: &Connect, folder: &str) -> anyhow::Result<Value> {
+fn id(text: &str) -> anyhow::Result<String> {
+    let id = u32::from_str_radix(text.trim(), 16).ok().map(|id| format!("{id:08x}"));
+    id.context("give an id from the list of open transactions, such as 5f3a09c1")
+}
+
+/// The answer of the first node that gives one.
+async fn fetch(connect: &Connect, method: Method, path: &str) -> anyhow::Result<Value> {
     let patience = Duration::from_secs(connect.timeout.min(ANSWER_TIME_MAX_S));
     let (http, mut failures) = (connect.http(patience)?, Vec::new());
     for url in connect.urls()? {
         let answer = async {
-            let response = http.get(format!("{url}/v1/{folder}status")).send().await?;
+            let response = http.request(method.clone(), format!("{url}/v1/{path}")).send().await?;
             anyhow::Ok((response.status().as_u16(), response.json::<Value>().await?))
         };
         let message = |body: Value| body["message"].as_str().unwrap_or("no status").to_owned();
@@ -55,10 +79,10 @@ async fn fetch(connect: &Connect, folder: &str) -> anyhow::Result<Value> {
             Ok((200, body)) => return Ok(body),
             Ok((401, body)) => ErrorKind::Unauthenticated(message(body)),
             Ok((403, body)) => ErrorKind::Forbidden(message(body)),
-            Ok((404, body)) if body["error"] == "no_such_volume" => {
-                return Err(
-                    Refusal { code: "no_such_volume".into(), message: message(body) }.into()
-                );
+            Ok((400 | 404, ref body))
+                if let Some(code @ ("no_such_volume" | "invalid")) = body["error"].as_str() =>
+            {
+                return Err(Refusal { code: code.into(), message: message(body.clone()) }.into());
             }
             other => {
                 let why =
@@ -93,7 +117,32 @@ fn diagnose(diagnosis: Diagnosis) -> String {
         true => "No SQL over HTTP has taken much time lately.".into(),
         false => table(["TOTAL MS", "RUNS", "LONGEST MS", "STATEMENT"], rows),
     };
-    String::from_iter(lines.iter().map(|line| printable(line) + "\n")) + "\n" + &costs
+    String::from_iter(lines.iter().map(|line| printable(line) + "\n"))
+        + "\n"
+        + &open(&diagnosis.transactions)
+        + "\n\n"
+        + &costs
+}
+
+/// The oldest, as those are what others wait for.
+fn open(transactions: &[OpenTransaction]) -> String {
+    if transactions.is_empty() {
+        return "No transaction is open over HTTP.".into();
+    }
+    let rows = transactions.iter().take(TRANSACTIONS_MAX).map(|it| {
+        let state = match it.idle_ms {
+            Some(idle) if it.holds_turn => format!("idle {idle} ms, holds the turn"),
+            Some(idle) => format!("idle {idle} ms"),
+            None if it.waits_for.is_empty() => "runs".into(),
+            None => format!("waits for {}", it.waits_for.join(", ")),
+        };
+        let subject = it.subject.as_deref().unwrap_or("-");
+        [&it.id, subject, &it.age_ms.to_string(), &state, &it.statement].map(printable)
+    });
+    let rest = transactions.len().saturating_sub(TRANSACTIONS_MAX);
+    let rest = (rest > 0).then(|| format!("\nand {rest} more, which --json lists"));
+    table(["TRANSACTION", "SUBJECT", "AGE MS", "STATE", "STATEMENT"], rows)
+        + &rest.unwrap_or_default()
 }
 
 fn describe(report: &Report) -> anyhow::Result<String> {

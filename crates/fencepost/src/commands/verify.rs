@@ -5,7 +5,7 @@ use fencepost_access::Tokens;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
 use fencepost_log::{MIXED_TIMES, Report};
-use fencepost_sql::time_zone::TimeZone;
+use fencepost_sql::{modes::Modes, time_zone::TimeZone};
 use serde_json::{Value, json};
 
 use super::schemas::{self, Findings};
@@ -77,6 +77,7 @@ async fn check(args: &Args) -> anyhow::Result<(Report, Findings)> {
     Tokens::read(&store).await?;
     LanePlan::read(&store).await?;
     TimeZone::load(&store).await?;
+    Modes::load(&store).await?;
     check_expiry(&store).await?;
     Consumers::new(store.clone()).list().await?;
     let report = fencepost_log::verify(&store).await?;

@@ -5,6 +5,7 @@
 //! that way, so it gets an [excerpt](crate::excerpts) from the state that it had when it asked.
 
 use fencepost_core::{Error, Head, Lsn, PageSet, VolumeName};
+use fencepost_wire::requests::Reserved;
 
 use super::{Asker, Sequencer, Submission};
 use crate::{Answer, Excerpt, Grant, LinkId, TurnTerms, excerpts, turns::Waiter, volume::Volume};
@@ -14,10 +15,10 @@ impl Sequencer {
         let now = self.now;
         let Ok(shard) = self.open_shard(name.shard()) else { return };
         let volume = shard.volume(name);
-        if let Waiter::Node(asker, TurnTerms { excerpt: None, .. }) = &waiter {
+        if let Waiter::Node { asker, terms: TurnTerms { excerpt: None, .. }, .. } = &waiter {
             volume.followers.keep_direct(asker.link, now);
         }
-        if let Waiter::Node(asker, terms) = &waiter
+        if let Waiter::Node { asker, terms, .. } = &waiter
             && !self.can_be_shown_tip(asker.link, name, terms.excerpt.as_ref())
         {
             return self.answer(*asker, Ok(Answer::Stale));
@@ -39,7 +40,8 @@ impl Sequencer {
         {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),
-                Waiter::Node(asker, terms) => self.grant(asker, name, terms.excerpt),
+                Waiter::Node { asker, terms, .. } => self.grant(asker, name, terms.excerpt),
+                Waiter::Reserver(asker, id) => self.keep(asker, name, id),
             }
         }
         // A turn is held for as long as anybody waits, unless the shard is about to close.
@@ -71,6 +73,16 @@ impl Sequencer {
             }
             self.serve_queue(&name);
         }
+    }
+
+    /// Renews a reservation, and tells its node how the volume stands.
+    pub(super) fn keep(&mut self, asker: Asker, name: &VolumeName, id: u64) {
+        let now = self.now;
+        let reserved = self.volume_mut(name).and_then(|volume| {
+            let is_wanted = volume.turns.keep(id, now)?;
+            Some(Reserved { durable: volume.durable, tip: volume.tip().lsn, is_wanted })
+        });
+        self.answer(asker, Ok(reserved.map_or(Answer::Stale, Answer::Reserved)));
     }
 
     /// Answers [`Question::Peek`](crate::Question::Peek).

@@ -17,7 +17,9 @@ mod shards;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Head, Proposal, Result, Shard, Tenure, Timestamp, VolumeName};
+use fencepost_core::{
+    Error, Head, PageSet, Proposal, Result, Shard, Tenure, Timestamp, VolumeName,
+};
 use fencepost_wire::segments::ShardHistory;
 
 use crate::CommitWaits;
@@ -323,8 +325,15 @@ impl Sequencer {
             }
             Question::Confirm(proposal) => self.confirm(asker, &proposal),
             Question::Turn(name, pages, terms) => {
-                self.enqueue(&name, pages, Waiter::Node(asker, terms));
+                self.enqueue(&name, pages, Waiter::Node { asker, terms, is_inside: false });
             }
+            Question::ReservedTurn(name, terms) => {
+                self.enqueue(&name, PageSet::all(), Waiter::Node { asker, terms, is_inside: true });
+            }
+            Question::Reserve(name, id) => {
+                self.enqueue(&name, PageSet::all(), Waiter::Reserver(asker, id));
+            }
+            Question::Keep(name, id) => self.keep(asker, &name, id),
             Question::Peek(name, wanted) => self.peek(asker, &name, wanted),
             Question::Queued(name, after, tip) => {
                 let queued = self.queued(&name, after, tip, self.answer_bytes(asker.link));

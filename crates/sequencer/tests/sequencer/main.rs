@@ -10,6 +10,7 @@ mod overlap;
 mod peeks;
 mod plan;
 mod relays;
+mod reservations;
 mod rig;
 mod scans;
 mod turns;

@@ -152,6 +152,8 @@ impl Rig {
             None => "waits".into(),
             Some(Ok(Answer::Saved(lsn))) => format!("saved {lsn}"),
             Some(Ok(Answer::Head(head))) => format!("head {}", head.lsn),
+            Some(Ok(Answer::Reserved(it))) if it.is_wanted => "wanted".into(),
+            Some(Ok(Answer::Reserved(it))) => format!("reserved at {} of {}", it.durable, it.tip),
             Some(Ok(Answer::Turn(_))) => "turn".into(),
             Some(Ok(other)) => format!("{other:?}"),
             Some(Err(Error::Identical { lsn, .. })) => format!("identical to {lsn}"),

@@ -18,6 +18,7 @@ impl Concurrent {
     pub fn start_statement(&self, statement: &Statement, session: &Session) -> Result<(), Failure> {
         let state = &mut *self.state.lock();
         state.durable = session.durable;
+        self.admit_statement(state, statement, session)?;
         let tells = state.stage == Stage::OnSnapshot && !session.is_replaying;
         let is_writing = session.connection.is_writing() || statement.writes();
         state.has_written |= is_writing;
@@ -43,7 +44,7 @@ impl Concurrent {
             shared.with(|it| (it.habits.is_exclusive(shape, is_writing), it.habits.question(shape)))
         });
         // A replay is judged by its results, and a serial transaction can neither wait nor start again.
-        let may_refuse = !footprint.is_replaying() && *stage != Stage::Serial;
+        let may_refuse = !footprint.is_replaying() && !stage.is_unordered();
         if may_refuse {
             rowids.hold_named(|table, id| {
                 shared.with(|it| {
@@ -85,6 +86,7 @@ impl Concurrent {
         snapshot: Lsn,
     ) -> Result<(), Failure> {
         if let Some(reads) = state.footprint.reads_to_lock(is_writing) {
+            self.admit_on(state, snapshot)?;
             self.ask(state, Need::Locks(reads.clone()))?;
             if self.volume.concurrency.with(|it| it.scheduler.is_outdated(&reads, snapshot)) {
                 state.snapshot = None;
@@ -139,7 +141,7 @@ impl Observer for Concurrent {
         let State { number, stage, pins, footprint, durable, .. } = &mut *self.state.lock();
         let shared = &self.volume.concurrency;
         match stage {
-            Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
+            Stage::Alone | Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
             _ if footprint.is_in_writer() => pins.time(|| {
                 shared.with(|it| {
                     it.scheduler.draw_time(*number, footprint.program(), clock, *durable)
@@ -151,7 +153,7 @@ impl Observer for Concurrent {
 
     fn random(&self, bytes: &mut [u8]) {
         let state = &mut *self.state.lock();
-        if state.stage != Stage::Serial {
+        if !state.stage.is_unordered() {
             state.pins.random(bytes);
         }
     }
@@ -159,7 +161,7 @@ impl Observer for Concurrent {
     fn new_rowid(&self, table: u32, least: i64, is_autoincrement: bool) -> i64 {
         let State { number, stage, rowids, footprint, durable, .. } = &mut *self.state.lock();
         let shared = &self.volume.concurrency;
-        if *stage == Stage::Serial && !shared.with(|it| it.scheduler.has_place(*number)) {
+        if stage.is_unordered() && !shared.with(|it| it.scheduler.has_place(*number)) {
             return least;
         }
         // SQLite cannot wait here, so a statement that is refused runs to its end and is then dropped.

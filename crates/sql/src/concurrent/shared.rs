@@ -12,13 +12,12 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::limits::RUN_TIME_MAX;
 use crate::meters::METERS;
 
 /// How often one who waits looks for silent clients.
 const EVICTION_GAP: Duration = Duration::from_millis(100);
 
-/// One volume's. It takes no memory until a request opts in.
+/// One volume's. It takes no memory until its first concurrent transaction.
 #[derive(Default)]
 pub struct Concurrency(OnceLock<Box<Mutex<Shared>>>);
 
@@ -26,8 +25,8 @@ pub struct Shared {
     pub scheduler: Scheduler,
     pub habits: Habits,
     waiters: FxHashMap<TransactionNo, Waiter>,
-    /// The transactions whose own URL has opted in.
-    opted_in: usize,
+    /// The transactions that are not batches.
+    interactive: usize,
     /// The scheduler's times count from this.
     origin: Instant,
 }
@@ -39,21 +38,16 @@ struct Waiter {
 }
 
 impl Concurrency {
-    /// While it is, every batch must keep the order too.
-    pub fn is_in_use(&self) -> bool {
-        self.transactions() > 0
-    }
-
-    /// How many have opted in, and have not ended.
+    /// How many interactive ones have not ended.
     pub fn transactions(&self) -> usize {
-        self.0.get().map_or(0, |shared| shared.lock().opted_in)
+        self.0.get().map_or(0, |shared| shared.lock().interactive)
     }
 
     /// Afterwards it wakes those whose waits have ended.
     pub(super) fn with<T>(&self, work: impl FnOnce(&mut Shared) -> T) -> T {
         let new = || {
-            let (scheduler, habits, waiters, opted_in) = Default::default();
-            Mutex::new(Shared { scheduler, habits, waiters, opted_in, origin: Instant::now() })
+            let (scheduler, habits, waiters, interactive) = Default::default();
+            Mutex::new(Shared { scheduler, habits, waiters, interactive, origin: Instant::now() })
         };
         let shared = &mut *self.0.get_or_init(|| new().into()).lock();
         let result = work(shared);
@@ -66,9 +60,9 @@ impl Concurrency {
         result
     }
 
-    pub(super) fn begin(&self, kind: Kind, has_opted_in: bool) -> TransactionNo {
+    pub(super) fn begin(&self, kind: Kind) -> TransactionNo {
         self.with(|it| {
-            it.opted_in += usize::from(has_opted_in);
+            it.interactive += usize::from(kind != Kind::Batch);
             it.scheduler.begin(kind)
         })
     }
@@ -98,16 +92,15 @@ impl Concurrency {
         }
     }
 
-    /// One that `began` too long ago counts as silent whenever it is between two requests.
-    pub(super) fn note_silent(&self, transaction: TransactionNo, began: Instant) {
-        let since = Instant::now().min(began + (RUN_TIME_MAX - SILENCE_MAX));
-        self.with(|it| it.scheduler.set_silent(transaction, Some(since - it.origin)));
+    /// Those who need its locks or its place wait for its client `until` then.
+    pub(super) fn note_silent(&self, transaction: TransactionNo, until: Instant) {
+        self.with(|it| it.scheduler.set_silent(transaction, Some(until - SILENCE_MAX - it.origin)));
     }
 
     pub(super) fn end(
         &self,
         transaction: TransactionNo,
-        has_opted_in: bool,
+        kind: Kind,
         first: Option<Shape>,
         saved: Option<Lsn>,
     ) {
@@ -116,7 +109,7 @@ impl Concurrency {
             first.inspect(|first| it.habits.note_end(*first, exposure));
             it.scheduler.end(transaction, saved);
             it.waiters.remove(&transaction);
-            it.opted_in -= usize::from(has_opted_in);
+            it.interactive -= usize::from(kind != Kind::Batch);
         });
     }
 }

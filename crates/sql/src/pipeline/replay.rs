@@ -119,6 +119,7 @@ impl Pipeline<'_> {
     /// Runs the open transaction again, if it was rolled back in order to move to a later state.
     pub(super) fn replay_if_owed(&mut self) -> Result<(), Failure> {
         let Some(transcript) = self.session.owed.take() else { return Ok(()) };
+        transcript.state.map_or(Ok(()), |it| self.session.refuse_if_deleted_since(it))?;
         let has_told = self.session.has_told;
         self.session.connection.set_last_insert_rowid(transcript.last_insert_rowid);
         self.session.connection.set_changes(transcript.changes);

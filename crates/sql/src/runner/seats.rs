@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{limits::RUN_TIME_MAX, source::Remote};
+use crate::source::Remote;
 
 /// Another node's first writer may wait this much longer for its turn. It is about half of a put.
 const SPARE_TIME: Duration = Duration::from_millis(30);
@@ -65,8 +65,7 @@ impl<T: Send + 'static> Seats<T> {
 
 /// Joins the queue for the volume's turn at once. Its state may be old by the time that it is used.
 pub fn queue(remote: Remote) -> Seat {
-    let mut seat =
-        async move { remote.service.begin_unchecked(&remote.volume, RUN_TIME_MAX).await }.boxed();
+    let mut seat = async move { remote.begin_unchecked().await }.boxed();
     match (&mut seat).now_or_never() {
         Some(outcome) => ready(outcome).boxed(),
         None => seat,

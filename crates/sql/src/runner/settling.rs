@@ -93,6 +93,6 @@ async fn turn_again(remote: &Remote, state: Head, proposal: &Proposal) -> Result
             _ => return Err(Failure::id_out_of_reach(&id.text)),
         }
     }
-    let Source { head, turn } = remote.turn().await?;
+    let Source { head, turn } = Source::in_turn(remote.begin_unchecked().await?).await?;
     turn.filter(|_| head.is_same(&state)).ok_or(Failure::lost(head.lsn))
 }

@@ -19,7 +19,6 @@ from ._transaction import MODES, Transaction
 from ._values import Outcome, Parameters
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
-_ROUTE = "sql"
 # Many statements go in requests of about this size, which is far within a node's limits.
 _REQUEST_BYTES = 1 << 20
 
@@ -240,4 +239,4 @@ def _route(at: int | datetime.datetime | None) -> str:
         if at.utcoffset() is None:
             raise InterfaceError("`at` needs a time with a time zone")
         return f"at/{quote(at.isoformat())}/sql"
-    return _ROUTE if at is None else f"at/{int(at)}/sql"
+    return "sql" if at is None else f"at/{int(at)}/sql"

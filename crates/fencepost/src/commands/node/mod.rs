@@ -22,7 +22,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::{Membership, Parts, PeerNetwork, Server, hear_of_ended_tokens};
-use fencepost_sql::time_zone;
+use fencepost_sql::{modes, time_zone};
 use futures::future::try_join;
 use tokio::task::JoinHandle;
 
@@ -85,6 +85,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let tls = args.tls(&keys)?;
     tokio::spawn(store.clone().follow_clock());
     tokio::spawn(time_zone::follow(store.clone()));
+    modes::follow(store.clone());
     tokio::spawn(hangups.reload(tls.clone()));
     let network = PeerNetwork::new(address.clone(), keys.clone(), tls.clone(), membership.clone());
     let network = Arc::new(network);

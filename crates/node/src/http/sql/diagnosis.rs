@@ -1,12 +1,13 @@
-//! `GET /v1/volumes/V/status`: why a volume may be slow.
+//! `GET /v1/volumes/V/status`: why a volume may be slow. An operator can end a transaction that it lists.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use fencepost_core::{Error, Lsn, Timestamp, VolumeName};
-use fencepost_service::{Activity, At, Service};
+use fencepost_service::{Activity, At};
 use fencepost_sql::costs::{self, Cost};
+use fencepost_sql::{Ended, OpenTransaction};
 use fencepost_wire::encoding::Added;
 use futures::future::{OptionFuture, join_all};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub struct Diagnosis {
     pub waiting: usize,
     pub statements: Vec<Cost>,
     pub silent: Vec<String>,
+    #[serde(default)]
+    pub transactions: Vec<OpenTransaction>,
 }
 
 /// One volume, as one node sees it.
@@ -43,12 +46,16 @@ struct NodeReport {
     statements: Vec<Cost>,
     /// The transactions that wait there for the volume's turn.
     waiting: Added<usize>,
+    transactions: Added<Vec<OpenTransaction>>,
+    ended: Added<Option<Ended>>,
 }
 
-impl NodeReport {
-    fn of(service: &dyn Service, volume: &VolumeName) -> Self {
-        Self { statements: costs::of(volume), waiting: Added(service.waiting(volume)) }
-    }
+/// Asks a node for its report.
+#[derive(Serialize, Deserialize)]
+struct Question {
+    volume: VolumeName,
+    /// The id of a transaction to end first.
+    end: Added<Option<String>>,
 }
 
 pub async fn report(
@@ -57,25 +64,48 @@ pub async fn report(
     params: Params,
 ) -> Answer<Json<Diagnosis>> {
     let volume = params.volume()?;
-    params.finish().and(caller.observe()).map_err(|error| match error {
+    params.finish().and(observe(&caller))?;
+    Ok(Json(since(Instant::now(), sql.diagnose(&caller, volume)).await?))
+}
+
+/// `DELETE /v1/volumes/V/transactions/ID`.
+pub async fn end_transaction(
+    State(sql): State<Arc<Sql>>,
+    Extension(caller): Extension<Caller>,
+    params: Params,
+) -> Answer<Json<serde_json::Value>> {
+    let (volume, id) = (params.volume()?, params.in_path("id").unwrap_or_default().to_owned());
+    params.finish().and(observe(&caller)).and(caller.grant().may_write(&volume))?;
+    let question = Question { volume, end: Added(Some(id.clone())) };
+    let (_, reports) = since(Instant::now(), sql.ask_around(&question)).await?;
+    let silent = reports.iter().find(|(_, report)| report.is_none());
+    let ended = reports.iter().find_map(|(_, report)| report.as_ref()?.ended.0);
+    let ended = ended.ok_or_else(|| match silent {
+        Some((node, _)) => Error::Unavailable(format!("{node} may have it, and gave no answer")),
+        None => Error::Invalid(format!("no transaction {id:?} is open on {}", question.volume)),
+    })?;
+    Ok(Json(serde_json::json!({ "ended": ended })))
+}
+
+fn observe(caller: &Caller) -> Result<(), Error> {
+    caller.observe().map(drop).map_err(|error| match error {
         Error::Forbidden(why) => {
             Error::Forbidden(format!("a volume's status needs a token for --all, and {why}"))
         }
         error => error,
-    })?;
-    Ok(Json(since(Instant::now(), sql.diagnose(&caller, volume)).await?))
+    })
 }
 
 impl Sql {
     pub async fn report_to_peer(self: Arc<Self>, question: Bytes) -> Bytes {
-        let report = postcard::from_bytes(&question).map(|it| NodeReport::of(&*self.service, &it));
+        let report = postcard::from_bytes(&question).map(|it| self.answer_here(&it));
         postcard::to_stdvec(&report.unwrap_or_default()).expect("a report is plain data").into()
     }
 
     async fn diagnose(&self, caller: &Caller, volume: VolumeName) -> Result<Diagnosis, Error> {
         let head = caller.head(&volume, At::Head).await?;
-        let activity = OptionFuture::from(self.service.homes().map(|it| it.activity(&volume)));
-        let activity = activity.await.transpose()?.unwrap_or_default();
+        let question = Question { volume: volume.clone(), end: Added(None) };
+        let (activity, reports) = self.ask_around(&question).await?;
         let now_us = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let start = At::Time(Timestamp(now_us.saturating_sub(RATE_SPAN_US)));
         let commits_per_s = match caller.head(&volume, start).await {
@@ -88,20 +118,19 @@ impl Sql {
         let lane = lanes.find(|lane| lane.shard_numbers.contains(&volume.shard()));
 
         let Activity { homes, writers, turn_holders, mut waiting, waiting_nodes } = activity;
-        let nodes = [&homes, &writers, &turn_holders, &waiting_nodes.0].into_iter().flatten();
-        let nodes = BTreeSet::from_iter(nodes.chain([&self.address]));
-        let asked = Vec::from_iter(nodes.iter().map(|node| self.report_of(node, &volume)));
-        let (mut statements, mut silent) = (Vec::new(), Vec::new());
-        for (node, report) in nodes.into_iter().zip(join_all(asked).await) {
+        let (mut statements, mut silent, mut transactions) = (Vec::new(), Vec::new(), Vec::new());
+        for (node, report) in reports {
             let Some(report) = report else {
-                silent.push(node.clone());
+                silent.push(node);
                 continue;
             };
+            transactions.extend(report.transactions.0);
             report.statements.into_iter().for_each(|cost| costs::add(&mut statements, cost));
             // The sequencer has counted one for all that wait on a node which asks it for a turn.
-            let counted = usize::from(waiting_nodes.0.contains(node));
+            let counted = usize::from(waiting_nodes.0.contains(&node));
             waiting += report.waiting.0.saturating_sub(counted);
         }
+        transactions.sort_by_key(|it| std::cmp::Reverse(it.age_ms));
         let (page_count, sequencer) = (head.page_count, lane.map(|lane| lane.sequencer));
         Ok(Diagnosis {
             volume,
@@ -115,14 +144,39 @@ impl Sql {
             waiting,
             statements,
             silent,
+            transactions,
         })
     }
 
-    async fn report_of(&self, node: &str, volume: &VolumeName) -> Option<NodeReport> {
-        if node == self.address {
-            return Some(NodeReport::of(&*self.service, volume));
+    /// Asks this node, and those that the sequencer knows to be at work on the volume.
+    async fn ask_around(
+        &self,
+        question: &Question,
+    ) -> Result<(Activity, Vec<(String, Option<NodeReport>)>), Error> {
+        let activity = self.service.homes().map(|it| it.activity(&question.volume));
+        let activity = OptionFuture::from(activity).await.transpose()?.unwrap_or_default();
+        let Activity { homes, writers, turn_holders, waiting_nodes, .. } = &activity;
+        let nodes = [homes, writers, turn_holders, &waiting_nodes.0].into_iter().flatten();
+        let nodes = BTreeSet::from_iter(nodes.chain([&self.address]).cloned());
+        let reports =
+            join_all(Vec::from_iter(nodes.iter().map(|it| self.report_of(it, question)))).await;
+        Ok((activity, nodes.into_iter().zip(reports).collect()))
+    }
+
+    fn answer_here(&self, Question { volume, end }: &Question) -> NodeReport {
+        NodeReport {
+            ended: Added(end.0.as_ref().and_then(|id| self.runner.end_transaction(volume, id))),
+            statements: costs::of(volume),
+            waiting: Added(self.service.waiting(volume)),
+            transactions: Added(self.runner.open_transactions(volume)),
         }
-        let question = postcard::to_stdvec(volume).ok()?.into();
+    }
+
+    async fn report_of(&self, node: &str, question: &Question) -> Option<NodeReport> {
+        if node == self.address {
+            return Some(self.answer_here(question));
+        }
+        let question = postcard::to_stdvec(question).ok()?.into();
         let answer = self.network.post(COSTS_ROUTE, node, question, PEER_TIME_MAX);
         postcard::from_bytes(&timeout(PEER_TIME_MAX, answer).await.ok()?.ok()?).ok()
     }

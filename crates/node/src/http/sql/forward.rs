@@ -35,7 +35,6 @@ struct Question {
     /// The part of the call's time that has passed.
     spent: Duration,
     may_drop_stream: Added<bool>,
-    is_concurrent: Added<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,7 +103,6 @@ impl Passable for Outgoing<'_> {
             purpose,
             spent: self.began.elapsed(),
             may_drop_stream: Added(self.call.may_drop_stream),
-            is_concurrent: Added(self.call.is_concurrent),
         });
         let is_beyond_recall = matches!(errand, Errand::Resume(None));
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
@@ -227,9 +225,8 @@ impl Sql {
     }
 
     async fn run_for_peer(self: &Arc<Self>, question: Question) -> Result<Answered, Failure> {
-        let Question { call, purpose, spent, may_drop_stream, is_concurrent } = question;
-        let call =
-            Call { may_drop_stream: may_drop_stream.0, is_concurrent: is_concurrent.0, ..call };
+        let Question { call, purpose, spent, may_drop_stream } = question;
+        let call = Call { may_drop_stream: may_drop_stream.0, ..call };
         let began = Instant::now().checked_sub(spent).unwrap_or_else(Instant::now);
         if let Purpose::End(baton) = purpose {
             self.runner.end(&call.volume, baton);

@@ -19,7 +19,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_access::Keys;
@@ -82,9 +82,6 @@ struct Call {
     /// It travels at the end of a question, where an older node ignores it.
     #[serde(skip)]
     may_drop_stream: bool,
-    /// So does this, and that node then runs the transaction serially.
-    #[serde(skip)]
-    is_concurrent: bool,
     id: CommitId,
     body: Bytes,
 }
@@ -119,7 +116,7 @@ pub fn router(sql: Arc<Sql>) -> Router {
     let mut router = Router::new();
     // A JavaScript client drops the last part of a URL that lacks its final slash. It also refuses
     // a query, so the option is a part of the path.
-    for part in ["/sql/unsaved", "/sql/concurrent", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
+    for part in ["/sql/unsaved", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
         let answer = |endpoint, may_drop_stream| {
             post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
                 // Or each layer around it would copy this large future.
@@ -135,7 +132,10 @@ pub fn router(sql: Arc<Sql>) -> Router {
             .route(&path("v3/pipeline"), answer(Endpoint::Pipeline, false))
             .route(&path("v3/cursor"), answer(Endpoint::Cursor, false));
     }
-    router.route("/v1/volumes/{volume}/status", get(diagnosis::report)).with_state(sql)
+    router
+        .route("/v1/volumes/{volume}/status", get(diagnosis::report))
+        .route("/v1/volumes/{volume}/transactions/{id}", delete(diagnosis::end_transaction))
+        .with_state(sql)
 }
 
 impl Sql {
@@ -190,7 +190,6 @@ impl Sql {
             author: caller.grant().subject().cloned(),
             shows_unsaved: options.ends_with("unsaved"),
             may_drop_stream,
-            is_concurrent: options.ends_with("concurrent"),
             id,
             body: Bytes::new(),
         };
@@ -353,7 +352,6 @@ impl Sql {
             author,
             shows_unsaved,
             may_drop_stream,
-            is_concurrent,
             id,
             body,
         } = call.clone();
@@ -374,7 +372,6 @@ impl Sql {
                 author,
                 will_write,
                 shows_unsaved,
-                is_concurrent,
                 may_drop_stream,
                 id: baton.commit_id().unwrap_or(id),
                 baton,

@@ -1,0 +1,68 @@
+//! A node's reservation of a volume, and the turns inside it.
+
+use std::time::Duration;
+
+use fencepost_core::Lsn;
+use fencepost_sequencer::{LinkId, Question, Request, TurnTerms};
+
+use crate::rig::*;
+
+fn inside(id: u64) -> Question {
+    let terms = TurnTerms { id, lapse: LAPSE, run: Duration::ZERO, excerpt: None };
+    Question::ReservedTurn(shop(), terms)
+}
+
+#[test]
+fn only_its_own_commits_pass_a_reservation_and_its_node_learns_who_else_waits() {
+    let mut rig = Rig::new();
+    let reserved = rig.ask(Question::Reserve(shop(), 1));
+    let own = rig.ask(inside(2));
+    let sale = rig.attempt(sale("own", in_turn(1, 2, 0), 0), Some(0));
+    let next = rig.ask(inside(3));
+    let kept = rig.ask(Question::Keep(shop(), 1));
+    assert_eq!(
+        rig.answers([reserved, own, sale, next, kept]),
+        ["reserved at 1 of 1", "turn", "waits", "waits", "reserved at 1 of 2"]
+    );
+    rig.request(Request::Release(shop(), 2));
+    rig.request(Request::Release(shop(), 3));
+    let (other, later) = (rig.turn(4, &[5]), rig.ask(inside(5)));
+    let kept = rig.ask(Question::Keep(shop(), 1));
+    assert_eq!(rig.answers([other, later, kept]), ["waits", "turn", "wanted"]);
+
+    rig.request(Request::Release(shop(), 1));
+    let again = rig.ask(Question::Reserve(shop(), 6));
+    assert_eq!(rig.answers([other]), ["waits"], "the last turn inside is not over");
+    rig.request(Request::Release(shop(), 5));
+    assert_eq!(rig.answers([other, again]), ["turn", "waits"]);
+    rig.request(Request::Release(shop(), 4));
+    rig.store();
+    assert_eq!(rig.answers([again, sale]), ["reserved at 1 of 2", "saved 2"]);
+}
+
+#[test]
+fn a_commit_without_a_turn_waits_until_the_reservation_lapses() {
+    let mut rig = Rig::new();
+    rig.ask(Question::Reserve(shop(), 1));
+    let hasty = rig.attempt(sale("hasty", Lsn(1), 0), None);
+    let plain = rig.commit(sale("plain", Lsn(1), 0));
+    for _ in 0..3 {
+        rig.wait(Duration::from_millis(300));
+        let kept = rig.ask(Question::Keep(shop(), 1));
+        assert_eq!(rig.answers([hasty, plain, kept]), ["Stale", "waits", "wanted"]);
+    }
+    rig.wait(Duration::from_millis(500));
+    rig.store();
+    let kept = rig.ask(Question::Keep(shop(), 1));
+    assert_eq!(rig.answers([plain, kept]), ["saved 2", "Stale"]);
+}
+
+#[test]
+fn another_nodes_turn_does_not_pass_and_a_reservation_ends_with_its_link() {
+    let mut rig = Rig::new();
+    rig.sequencer.handle(LinkId(2), Request::Ask(100, Question::Reserve(shop(), 1)));
+    let ours = rig.ask(inside(2));
+    assert_eq!(rig.answers([ours]), ["waits"]);
+    rig.sequencer.link_closed(LinkId(2));
+    assert_eq!(rig.answers([ours]), ["turn"]);
+}

@@ -1,0 +1,171 @@
+//! What an operator sees of a volume's open transactions.
+
+use std::sync::{Arc, Weak};
+
+use fencepost_core::Author;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::Request;
+use crate::concurrent::Concurrent;
+use crate::costs::without_values;
+use crate::words::last_statement;
+
+/// Of a statement, this much is kept.
+const TEXT_BYTES_MAX: usize = 1024;
+
+/// One open transaction, at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenTransaction {
+    /// By which it can be ended.
+    pub id: String,
+    /// That of its token.
+    pub subject: Option<String>,
+    /// Since its first request.
+    pub age_ms: u64,
+    /// Since its last answer, unless a request is running.
+    pub idle_ms: Option<u64>,
+    /// Whether it runs beside others.
+    pub is_concurrent: bool,
+    /// Whether it keeps all other writers waiting.
+    pub holds_turn: bool,
+    /// The ids of those for which it waits, or `turn` for a writer that is not listed here.
+    pub waits_for: Vec<String>,
+    /// The last that it has sent, with `?` for each value.
+    pub statement: String,
+}
+
+/// What has come of a wish to end a transaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ended {
+    /// It is over, and nothing of it is saved.
+    RolledBack,
+    /// It will be after the request that is running, unless that commits it.
+    AfterRequest,
+}
+
+/// A transaction's entry. It is listed while its stream or its running request has this.
+pub struct Entry {
+    pub id: u32,
+    began: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    subject: Option<Author>,
+    statement: String,
+    idle_since: Option<Instant>,
+    concurrent: Weak<Concurrent>,
+    turn: TurnState,
+    is_ended: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum TurnState {
+    #[default]
+    None,
+    Awaited,
+    Held,
+}
+
+impl Entry {
+    pub fn note_request(&self, request: &Request, concurrent: Option<&Arc<Concurrent>>) {
+        let state = &mut *self.state.lock();
+        state.concurrent = concurrent.map(Arc::downgrade).unwrap_or_default();
+        (state.subject, state.idle_since) = (request.author.clone(), None);
+        if let Some(sql) = last_statement(&request.requests) {
+            sql[..sql.floor_char_boundary(TEXT_BYTES_MAX)].clone_into(&mut state.statement);
+        }
+    }
+
+    pub fn note_turn(&self, turn: TurnState) {
+        self.state.lock().turn = turn;
+    }
+
+    pub fn note_answer(&self, holds_turn: bool) {
+        let state = &mut *self.state.lock();
+        state.idle_since = Some(Instant::now());
+        state.turn = if holds_turn { TurnState::Held } else { TurnState::None };
+    }
+
+    /// It gets no further request.
+    pub fn end(&self) {
+        self.state.lock().is_ended = true;
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.state.lock().is_ended
+    }
+
+    fn name(&self) -> String {
+        format!("{:08x}", self.id)
+    }
+}
+
+/// One volume's entries, from the oldest.
+#[derive(Default)]
+pub struct Entries(Mutex<Vec<Weak<Entry>>>);
+
+impl Entries {
+    pub fn add(&self) -> Arc<Entry> {
+        let entry = Entry { id: rand::random(), began: Instant::now(), state: Mutex::default() };
+        let (entry, all) = (Arc::new(entry), &mut *self.0.lock());
+        if all.len() == all.capacity() {
+            all.retain(|it| it.strong_count() > 0);
+        }
+        all.push(Arc::downgrade(&entry));
+        entry
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().iter().all(|it| it.strong_count() == 0)
+    }
+
+    pub fn find(&self, id: &str) -> Option<Arc<Entry>> {
+        self.all().into_iter().find(|it| it.name().eq_ignore_ascii_case(id.trim()))
+    }
+
+    pub fn list(&self) -> Vec<OpenTransaction> {
+        let look = |entry: Arc<Entry>| {
+            let state = entry.state.lock();
+            (entry.clone(), state.concurrent.upgrade(), state.turn)
+        };
+        let all = Vec::from_iter(self.all().into_iter().map(look));
+        let holder = all.iter().find(|it| it.2 == TurnState::Held);
+        let holder = || holder.map_or("turn".into(), |it| it.0.name());
+        let describe = |(entry, concurrent, turn): &(Arc<Entry>, Option<Arc<Concurrent>>, _)| {
+            let blockers = concurrent.as_ref().map(|it| it.blockers()).unwrap_or_default();
+            let name_of = |number| {
+                let is_it = |it: &Arc<Concurrent>| it.number() == number;
+                all.iter().find(|it| it.1.as_ref().is_some_and(is_it)).map(|it| it.0.name())
+            };
+            let mut waits_for =
+                Vec::from_iter(blockers.into_iter().map(|it| name_of(it).unwrap_or("turn".into())));
+            if *turn == TurnState::Awaited || concurrent.as_ref().is_some_and(|it| it.is_kept_out())
+            {
+                waits_for.push(holder());
+            }
+            waits_for.sort();
+            waits_for.dedup();
+            let state = entry.state.lock();
+            OpenTransaction {
+                id: entry.name(),
+                subject: state.subject.as_ref().map(|it| it.as_str().into()),
+                age_ms: entry.began.elapsed().as_millis() as u64,
+                idle_ms: state.idle_since.map(|it| it.elapsed().as_millis() as u64),
+                is_concurrent: concurrent.is_some(),
+                holds_turn: *turn == TurnState::Held,
+                waits_for,
+                statement: without_values(&state.statement),
+            }
+        };
+        all.iter().map(describe).collect()
+    }
+
+    fn all(&self) -> Vec<Arc<Entry>> {
+        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}

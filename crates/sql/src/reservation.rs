@@ -1,0 +1,149 @@
+//! Keeps other writers out while a volume has concurrent transactions, and lets them in between.
+//!
+//! [`Admission`] has the rules. A task here holds the reservation at the sequencer, and asks often
+//! whether another writer waits for it.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fencepost_concurrency::{Admission, Errand, Kind, TransactionNo};
+use fencepost_core::Lsn;
+use fencepost_service::Homes;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::meters::METERS;
+use crate::runner::Seats;
+use crate::source::Remote;
+
+/// How often the sequencer is asked. Another writer waits half of this before anything is done for it.
+const KEEP_GAP: Duration = Duration::from_millis(20);
+/// The same while transactions wait for the commits under a new reservation to be saved.
+const SETTLE_GAP: Duration = Duration::from_millis(4);
+
+/// One volume's.
+pub struct Reservation {
+    /// For the turns inside it.
+    pub seats: Seats,
+    remote: Remote,
+    runtime: Handle,
+    granted: Notify,
+    /// The admission's times count from this.
+    origin: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    admission: Admission,
+    /// The id of the reservation that is held or awaited, and its task.
+    keeper: Option<(u64, AbortOnDropHandle<()>)>,
+    /// Every other writer's commit is at or before this, which is saved.
+    floor: Lsn,
+}
+
+impl Reservation {
+    /// Must be called on the runtime.
+    pub fn new(remote: Remote) -> Arc<Self> {
+        let (seats, runtime, origin) = (Seats::new(), Handle::current(), Instant::now());
+        let (granted, state) = Default::default();
+        Arc::new(Self { seats, remote, runtime, granted, origin, state })
+    }
+
+    /// The oldest snapshot on which it may run, if it is admitted.
+    pub fn enter(self: &Arc<Self>, transaction: TransactionNo, kind: Kind) -> Option<Lsn> {
+        self.with(|it| it.admission.enter(transaction, kind).then_some(it.floor))
+    }
+
+    pub async fn await_admission(self: &Arc<Self>, transaction: TransactionNo, kind: Kind) {
+        loop {
+            let granted = self.granted.notified();
+            if self.enter(transaction, kind).is_some() {
+                return;
+            }
+            granted.await;
+        }
+    }
+
+    pub fn note_silent(self: &Arc<Self>, transaction: TransactionNo, until: Instant) {
+        self.with(|it| it.admission.note_silent(transaction, until - self.origin));
+    }
+
+    pub fn note_sent(self: &Arc<Self>, transaction: TransactionNo) {
+        self.with(|it| it.admission.note_sent(transaction));
+    }
+
+    pub fn leave(self: &Arc<Self>, transaction: TransactionNo) {
+        self.with(|it| it.admission.leave(transaction));
+    }
+
+    pub fn is_waiting(&self, transaction: TransactionNo) -> bool {
+        self.state.lock().admission.is_waiting(transaction)
+    }
+
+    pub fn takes_batches(&self) -> bool {
+        self.state.lock().admission.takes_batches()
+    }
+
+    /// Afterwards it runs the admission's errands.
+    fn with<T>(self: &Arc<Self>, work: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.state.lock();
+        let result = work(state);
+        while let Some(errand) = state.admission.poll() {
+            state.keeper = (errand == Errand::Reserve).then(|| {
+                let id = rand::random();
+                let keep = keep(Arc::downgrade(self), self.remote.clone(), id);
+                (id, AbortOnDropHandle::new(self.runtime.spawn(keep)))
+            });
+        }
+        result
+    }
+
+    /// Takes what the sequencer says of a reservation. It has a `floor` once that is saved.
+    fn note(self: &Arc<Self>, id: u64, floor: Option<Lsn>, is_wanted: bool) {
+        let is_granted = self.with(|it| {
+            let is_current = it.keeper.as_ref().is_some_and(|keeper| keeper.0 == id);
+            let Some(floor) = floor.filter(|_| is_current) else { return false };
+            it.floor = floor;
+            let is_granted = it.admission.note_granted();
+            it.admission.tick(self.origin.elapsed(), is_wanted);
+            is_granted
+        });
+        if is_granted {
+            self.granted.notify_waiters();
+        }
+    }
+}
+
+/// Releases a reservation when it is dropped.
+struct Held<'a>(&'a dyn Homes, &'a Remote, u64);
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.0.release(&self.1.volume, self.2);
+    }
+}
+
+/// Holds one reservation until it is dropped. Without one, transactions run at their own risk, and
+/// meet whatever is wrong themselves.
+async fn keep(reservation: Weak<Reservation>, remote: Remote, id: u64) {
+    let (volume, homes) = (&remote.volume, remote.service.homes());
+    let homes = homes.expect("only a node with homes has concurrent transactions");
+    let _held = Held(homes, &remote, id);
+    METERS.reservations.inc();
+    let mut reserved = homes.reserve(volume, id).await.ok();
+    let (tip, mut floor) = (reserved.map(|it| it.tip).unwrap_or_default(), None);
+    while let Some(this) = reservation.upgrade() {
+        floor =
+            floor.or(reserved.map_or(Some(Lsn::EMPTY), |it| (it.durable >= tip).then_some(tip)));
+        this.note(id, floor, reserved.is_none_or(|it| it.is_wanted));
+        drop(this);
+        sleep(if floor.is_some() { KEEP_GAP } else { SETTLE_GAP }).await;
+        if reserved.is_some() {
+            reserved = homes.keep(volume, id).await;
+        }
+    }
+}

@@ -1,0 +1,171 @@
+"""When a shop's transactions are concurrent, and how other writers take turns with them."""
+
+import sqlite3
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import pytest
+from hrana import SELL, TEA, SqlError, Stream, metrics
+
+import fencepost
+
+SCHEMA = """
+CREATE TABLE stock(item PRIMARY KEY, count); INSERT INTO stock VALUES ('tea', 1000);
+CREATE TABLE sales(id INTEGER PRIMARY KEY, at DEFAULT (julianday()));
+CREATE TABLE log(id INTEGER PRIMARY KEY)
+"""
+SALE = "INSERT INTO sales DEFAULT VALUES RETURNING *"
+LOG = "INSERT INTO log DEFAULT VALUES RETURNING id"
+
+
+@pytest.fixture
+def volume(volume):
+    return f"concurrent-{volume}"
+
+
+@pytest.fixture
+def shop(stream, cluster, volume):
+    """A stream of a busy shop."""
+    till = stream().script(SCHEMA)
+    cluster.make_busy(volume)
+    return till
+
+
+@pytest.fixture
+def patient_shop(shop):
+    """It has had a slow client, so a busy machine's pauses evict nobody."""
+    transact(shop, pause=1.0)
+    return shop
+
+
+def transact(till, *statements, pause=0.0):
+    for sql in ["BEGIN IMMEDIATE", *statements]:
+        till.run(sql)
+        time.sleep(pause)
+    till.run("COMMIT")
+
+
+def reservations(cluster):
+    return sum(metrics(url)["reservations_total"] for url in cluster.urls)
+
+
+def through_extension(url, volume):
+    with closing(sqlite3.connect(fencepost.sqlite_uri(volume, url), uri=True, timeout=30)) as db:
+        db.executescript(f"BEGIN IMMEDIATE; {SALE}; COMMIT")
+
+
+def serially(url, volume, opening="BEGIN IMMEDIATE", **options):
+    rival = Stream(url, volume, **options)
+    rival.run("SELECT 1", opening, SALE)
+    rival.run("COMMIT")
+
+
+def migrate(url, volume):
+    transact(Stream(url, volume), f"ALTER TABLE sales ADD c{time.monotonic_ns()}", SALE)
+
+
+RIVALS = {
+    "unsaved": lambda urls, volume: serially(urls[0], volume, unsaved=True),
+    "savepoint": lambda urls, volume: serially(urls[0], volume, "SAVEPOINT s"),
+    "migration": lambda urls, volume: migrate(urls[0], volume),
+    "migrating batch": lambda urls, volume: Stream(urls[0], volume).run(
+        "BEGIN IMMEDIATE", f"ALTER TABLE sales ADD c{time.monotonic_ns()}", SALE, "COMMIT"
+    ),
+    "extension": lambda urls, volume: through_extension(urls[0], volume),
+    "extension elsewhere": lambda urls, volume: through_extension(urls[1], volume),
+}
+
+
+@pytest.mark.usefixtures("patient_shop")
+@pytest.mark.parametrize("rival", RIVALS)
+def test_another_writer_waits_for_an_open_sale(cluster, volume, shop, extension, rival):
+    [told] = shop.run("BEGIN IMMEDIATE", SALE)[1]
+    with ThreadPoolExecutor(1) as pool:
+        other = pool.submit(RIVALS[rival], cluster.urls, volume)
+        for _ in range(30):
+            time.sleep(0.01)
+            shop.run(SELL)
+        assert not other.done(), other.exception()
+        shop.run("COMMIT")
+    other.result()
+    rows = shop.run("SELECT id, at FROM sales")[0]
+    assert len(rows) == 2 and rows[0] == told and rows[1][1] >= told[1]
+
+
+@pytest.mark.usefixtures("patient_shop")
+@pytest.mark.parametrize("rival", ["unsaved", "extension elsewhere"])
+def test_tills_on_all_nodes_and_another_writer_neither_fail_nor_starve(
+    cluster, volume, shop, stream, extension, rival
+):
+    is_over, before = threading.Event(), reservations(cluster)
+
+    def sell(till):
+        sales = 0
+        while not is_over.is_set():
+            transact(till, SALE, SELL)
+            sales += 1
+        return sales
+
+    with ThreadPoolExecutor(6) as pool:
+        tills = [pool.submit(sell, stream(till % 3)) for till in range(6)]
+        try:
+            for _ in range(20):
+                RIVALS[rival](cluster.urls, volume)
+        finally:
+            is_over.set()
+    sales = [till.result() for till in tills]
+    assert min(sales) >= 2 and reservations(cluster) >= before + 5
+    assert shop.one("SELECT count(*) FROM sales") == sum(sales) + 20
+
+
+def test_a_shop_is_concurrent_only_while_writers_queue_and_its_setting_allows(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.set_transactions("concurrent")
+
+    def is_concurrent(volume, overlaps):
+        before, till = reservations(cluster), Stream(cluster.urls[0], volume).script(SCHEMA)
+        if overlaps:
+            Stream(cluster.urls[0], volume).run("BEGIN IMMEDIATE")
+        for _ in range(3):
+            transact(till, SALE)
+        return reservations(cluster) > before
+
+    assert not is_concurrent("quiet", overlaps=False)
+    assert is_concurrent("shop-1", overlaps=True)
+    cluster.run("transactions", "concurrent", "--volume", "shop-70")
+    shown = cluster.run("transactions", "serial", "--prefix", "shop-7")
+    assert shown == "all volumes: concurrent\nbut shop-7*: serial\nbut shop-70: concurrent\n"
+    assert not is_concurrent("shop-71", overlaps=True)
+    assert is_concurrent("shop-70", overlaps=True)
+
+
+def test_a_program_may_write_through_a_second_connection_inside_its_transaction(shop, stream):
+    [told] = shop.run("BEGIN IMMEDIATE", LOG)[1]
+    stream().run(SALE)
+    shop.run("COMMIT")
+    assert shop.run("SELECT id FROM log") == [[told]]
+
+
+def test_a_slow_client_finishes_on_a_busy_row(shop, stream):
+    is_over = threading.Event()
+
+    def sell(till):
+        while not is_over.is_set():
+            transact(till, TEA, SELL)
+
+    def is_done_slowly():
+        with suppress(SqlError):
+            transact(stream(), TEA, LOG, SELL, pause=0.7)
+            return True
+
+    with ThreadPoolExecutor(2) as pool:
+        tills = [pool.submit(sell, stream()) for _ in range(2)]
+        try:
+            assert is_done_slowly() or is_done_slowly()
+        finally:
+            is_over.set()
+    for till in tills:
+        till.result()
+    assert shop.one("SELECT count(*) FROM log") == 1
