@@ -101,7 +101,7 @@ def run_till(till: int, start: float, end: float, zipf: float) -> Takings:
         try:
             takings.told.append(shop.sell(till, sorted(skus)))
         except DatabaseError as error:
-            takings.errors.append(str(error)[:80])
+            takings.errors.append(str(error).partition("\n")[0][:80])
         else:
             if start <= (now := time.monotonic()) < end:
                 takings.times_s.append(now - began)

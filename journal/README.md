@@ -103,6 +103,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Refusing indexes on rounded values](bugs/rounded-index-differs-between-sqlites.md). **Replaced** by the entry above.
 - [Read-ahead that follows the b-tree](read-ahead.md)
 - [A `connect` that cannot lose an update](python-connect.md)
+- [A Python driver for SQL over HTTP](python-driver.md)
 - [Python's blocks do not nest](blocks-do-not-nest.md)
 - [The extension refuses, and does not inspect its host](extension-rules.md)
 - [The search for a segmentation fault](segmentation-fault.md)

@@ -463,6 +463,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 
 A timeout should measure the lack of progress, and another path must be tried while the first is silent.
 
+- [The DB-API driver could not settle a `COMMIT` while its node stayed frozen](driver-waits-for-a-frozen-holder.md)
 - [Backlogs passed a thin edge's window, and grew without end](backlog-floods-a-thin-edge.md)
 - [A bulk load stayed on one lane](bulk-load-stays-on-one-lane.md)
 - [A choked link passed for a lost store](choked-link-passes-for-a-lost-store.md)

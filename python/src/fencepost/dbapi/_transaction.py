@@ -41,7 +41,7 @@ class Transaction:
         self._pid = os.getpid()
         self._statements: list[bytes] = []
         self._outcomes: list[Outcome] = []
-        self._bytes = 0
+        self._bytes, self._last_refusal = 0, ""
         # Whether it has failed for a rival, and not for want of a node or of time.
         self.is_worth_a_rerun = False
         # What each further call raises. A call sets it first, as an interrupt can come anywhere.
@@ -137,7 +137,7 @@ class Transaction:
 
     def _recover(self, refusal: Refusal, patience: Patience) -> None:
         """Waits until the transaction may be replayed, or ends it."""
-        self._baton, self._has_sent_id = None, False
+        self._baton, self._has_sent_id, self._last_refusal = None, False, str(refusal)
         # A node ends a long transaction with STREAM_EXPIRED, or with this if a request is running.
         is_expired = refusal.code == "SQLITE_INTERRUPT" and refusal.took_s < _BRIEF_S
         if not (refusal.is_transient or is_expired):
@@ -160,8 +160,8 @@ class Transaction:
         for new, old in zip(again, self._outcomes, strict=True):
             if any(new.get(part) != old.get(part) for part in _TOLD):
                 message = (
-                    "another commit has changed what the transaction was told; nothing was saved, "
-                    "so run it again"
+                    "nothing was saved, so run the transaction again: its statements gave other "
+                    f"results when they were replayed after this: {self._last_refusal}"
                 )
                 self.is_worth_a_rerun = True
                 raise self._fail(RolledBack(message, "SQLITE_BUSY"))
