@@ -37,6 +37,8 @@ struct Sale {
     /// Whether it has stalled, or has met a fault.
     is_at_risk: bool,
     is_sent: bool,
+    /// Whether it sleeps until the next grant.
+    is_kept_out: bool,
 }
 
 #[derive(Default)]
@@ -85,7 +87,8 @@ impl Model {
             }
             Some(Party::Home) if !self.is_granted && dice.random_ratio(1, 5) => {
                 self.is_granted = true;
-                self.admission.note_granted();
+                assert!(self.admission.note_granted());
+                self.sales.iter_mut().flatten().for_each(|it| it.is_kept_out = false);
             }
             // The sequencer fails.
             Some(Party::Home) if self.is_granted && dice.random_ratio(1, 3000) => {
@@ -110,17 +113,19 @@ impl Model {
             requests_left: if is_batch { 0 } else { dice.random_range(1..5) },
             takes_lock: dice.random(),
             ready_at: self.now,
-            asked_at: self.now,
+            asked_at: self.now + 1,
             saw: None,
             is_at_risk: false,
             is_sent: false,
+            is_kept_out: false,
         }
     }
 
     /// Gives it back unless it has ended. No client is evicted, so a wait for a lock ends only if
     /// its holder is admitted.
     fn step_sale(&mut self, mut sale: Sale, dice: &mut SmallRng) -> Option<Sale> {
-        if self.now < sale.ready_at {
+        assert!(!sale.is_kept_out || self.now - sale.asked_at < WAIT_MAX_MS, "a sale starves");
+        if self.now < sale.ready_at || sale.is_kept_out {
             return Some(sale);
         }
         if std::mem::take(&mut sale.is_sent) {
@@ -133,10 +138,12 @@ impl Model {
             (sale.is_at_risk, sale.asked_at) = (true, self.now);
         }
         if !self.admission.enter(sale.number, sale.kind) {
-            assert!(self.now - sale.asked_at < WAIT_MAX_MS, "a sale starves");
+            sale.is_kept_out = true;
             self.returns += u64::from(sale.saw.is_some());
             return Some(sale);
         }
+        let is_late = sale.saw.is_none() && sale.asked_at == self.now;
+        assert!(!is_late || self.queue.len() <= 1, "it passes another writer");
         let saw = *sale.saw.get_or_insert(self.others_commits);
         assert!(sale.is_at_risk || saw == self.others_commits, "another writer has failed a sale");
         if sale.takes_lock {
