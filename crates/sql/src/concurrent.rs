@@ -242,7 +242,7 @@ impl Concurrent {
                 && !self.start_afresh(state)
                 && !state.goes_on_reading()
             {
-                return Err(rival("deadlock", "it and another each waited for the other"));
+                self.fall_back(state, "deadlock", "it and another each waited for the other")?;
             }
             if state.stage != Stage::InTurn || self.ask_to_commit(state).is_ok() {
                 return Ok(());
@@ -374,7 +374,8 @@ impl Concurrent {
             Standing::Behind => Err(Failure::blocked()),
             Standing::Overtaken if self.start_afresh(state) => Err(Failure::blocked()),
             Standing::Overtaken => {
-                Err(rival("overtaken", "another writer has committed since it was told the time"))
+                let why = "another writer has committed since it was told the time";
+                self.fall_back(state, "overtaken", why).and(Err(Failure::blocked()))
             }
         }
     }

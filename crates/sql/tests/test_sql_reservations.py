@@ -169,3 +169,24 @@ def test_a_slow_client_finishes_on_a_busy_row(shop, stream):
     for till in tills:
         till.result()
     assert shop.one("SELECT count(*) FROM log") == 1
+
+
+def test_a_deadlocks_victim_goes_on_alone_if_all_that_it_was_told_still_holds(patient_shop, stream):
+    patient_shop.script("CREATE TABLE counter(n); INSERT INTO counter VALUES (0)")
+    steps = ["UPDATE counter SET n = n + 1", "INSERT INTO log SELECT n FROM counter"]
+    # A shop lets transactions pass each other once it has seen them do no harm.
+    for _ in range(70):
+        transact(patient_shop, steps[0])
+    tills, counted = [stream() for _ in range(3)], threading.Barrier(3)
+
+    def number(till):
+        till.run("BEGIN IMMEDIATE", steps[0])
+        # They are all in at once, unless the shop already keeps them apart.
+        with suppress(threading.BrokenBarrierError):
+            counted.wait(0.3)
+        till.run(steps[1])
+        till.run("COMMIT")
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(number, tills))
+    assert patient_shop.run("SELECT id FROM log") == [[(71,), (72,), (73,)]]

@@ -3,12 +3,14 @@
 //! It must be admitted before it takes a lock or a place. Otherwise those who are admitted could wait
 //! for it, while it waits for them to finish.
 
+use fencepost_concurrency::Kind;
 use fencepost_core::Lsn;
 use fencepost_outcome::stream::Verb;
 use tokio::time::Instant;
 
-use super::{Concurrent, Stage, State};
+use super::{Concurrent, Stage, State, rival};
 use crate::Failure;
+use crate::meters::METERS;
 use crate::session::Session;
 use crate::sqlite::Statement;
 use crate::words::{changes_rows, only_frames, verb};
@@ -105,6 +107,23 @@ impl Concurrent {
             *has_told = true;
             self.reservation.note_silent(self.member, until);
         }
+    }
+
+    /// For one that cannot go on beside the others. A program seldom tries `BEGIN IMMEDIATE` again, so
+    /// that is replayed alone, and fails only if its results then differ.
+    pub(super) fn fall_back(
+        &self,
+        state: &mut State,
+        cause: &'static str,
+        why: &str,
+    ) -> Result<(), Failure> {
+        if self.kind != Kind::Immediate {
+            return Err(rival(cause, why));
+        }
+        METERS.count_rerun(cause);
+        self.step_out(state);
+        state.stage = Stage::Alone;
+        Ok(())
     }
 
     /// Gives up its locks and its place, and waits for turns as any other writer does.

@@ -6,7 +6,7 @@ use fencepost_outcome::stream::Verb;
 
 use super::footprint::Outcome;
 use super::touches::SEQUENCES;
-use super::{Concurrent, Stage, State, rival};
+use super::{Concurrent, Stage, State};
 use crate::Failure;
 use crate::session::Session;
 use crate::sqlite::observer::{Access, Observer, What};
@@ -73,7 +73,8 @@ impl Concurrent {
             }
             Some(Refusal::NoRoom) if self.start_afresh(state) => Err(Failure::blocked()),
             Some(Refusal::NoRoom) => {
-                Err(rival("no_ids", "it added more rows than the ids that were kept for it"))
+                let why = "it added more rows than the ids that were kept for it";
+                self.fall_back(state, "no_ids", why).and(Err(Failure::blocked()))
             }
         }
     }
