@@ -60,6 +60,9 @@ PostgreSQL 15 waits 50 ms for a synchronous receiver of its log. No audit was wr
 
 These nodes were of c8d948f0, where a URL chose concurrent transactions. Now `--mode concurrent` does. The run of 254 had one stall of about 3 s, as eight test suites started on the machine's other cores. It was not traced.
 
+With `--mode concurrent --seconds 5`, on a later build with the reservation, it made 508, 525 and 498 from nearby, and 230, 236 and 233 from 20 ms. The rest of the machine had a load of over 100.
+So the target of 500 has no margin on these 8 cores. A sale then took 74-79 ms, of which 9 are the CPU of its till and its nodes.
+
 A sale is five requests and one put. With 20 ms for each request and 50 for the put, 40 tills could make 267 a second if nothing took any CPU, and 800 from nearby.
 
 A request costs a till 0.2-0.3 ms of CPU, of which about two thirds are in `http.client`, and most of that in parsing headers. A sale's five are about a quarter of its CPU, and the rest is Django's.
