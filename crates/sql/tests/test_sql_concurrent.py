@@ -104,14 +104,20 @@ def test_an_id_is_never_saved_below_one_that_a_serial_writer_has_saved(tills, st
     assert stream().run("SELECT id FROM sales") == [[(7,)]]
 
 
-def test_a_time_is_never_saved_after_a_later_one_of_a_serial_writer(tills, stream):
+@pytest.mark.parametrize("is_told", [True, False])
+def test_a_time_is_never_saved_after_a_later_one_of_a_serial_writer(tills, stream, is_told):
     till, stamp = tills()(), "UPDATE stock SET count = unixepoch('subsec') WHERE item = '{}'"
-    till.run("BEGIN IMMEDIATE", stamp.format("tea"))
+    till.run("BEGIN IMMEDIATE", stamp.format("tea") + " RETURNING count" * is_told)
     rival = stream(unsaved=True)
     rival.run("BEGIN IMMEDIATE", stamp.format("rice"))
     rival.run("COMMIT")
-    with pytest.raises(SqlError, match=r"SQLITE_BUSY.*told the time"):
+    if is_told:
+        with pytest.raises(SqlError, match="SQLITE_BUSY"):
+            till.run("COMMIT")
+        assert stream().one(TEA) == 1000
+    else:
         till.run("COMMIT")
+        assert stream().one(TEA) >= stream().one(RICE_LEFT) > 1000
 
 
 def test_a_batch_waits_its_place_and_a_silent_client_loses_its_own(tills, stream):
