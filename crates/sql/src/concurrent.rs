@@ -42,7 +42,7 @@ use crate::sqlite::memory::Charge;
 use crate::streams::Stream;
 use crate::transcript::Transcript;
 use crate::volumes::Volume;
-use crate::words::leave_open;
+use crate::words::{end_after_selects, leave_open};
 use crate::{Failure, Request, Terms};
 use footprint::Footprint;
 pub use footprint::Outcome;
@@ -177,6 +177,11 @@ impl Concurrent {
         let Some(session) = open else { return Ok(None) };
         let Some(this) = session.concurrent.clone() else { return Ok(None) };
         let state = &mut *this.state.lock();
+        // A replay in the turn of its later writes would take its reads from their snapshot.
+        if request.will_write && !state.has_written && end_after_selects(&request.requests) {
+            session.concurrent = None;
+            return Ok(None);
+        }
         let is_evicted = !request.intent.only_rolls_back
             & this.volume.concurrency.with(|it| {
                 it.scheduler.set_silent(state.number, None);

@@ -220,6 +220,15 @@ pub fn only_select(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.iter().all(|sql| starts(sql, &["SELECT"])))
 }
 
+/// Whether the requests end the transaction that they come with, after nothing but SELECTs.
+pub fn end_after_selects(requests: &[StreamRequest]) -> bool {
+    let mut all = statements(requests).unwrap_or_default().into_iter();
+    matches!(
+        all.find(|sql| !starts(sql, &["SELECT"])).map(verb),
+        Some(Verb::Commit | Verb::Rollback)
+    )
+}
+
 /// Whether the requests only frame a transaction or describe statements, and so read no rows.
 pub fn run_no_query(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.into_iter().all(only_frames))

@@ -5,6 +5,22 @@ from hrana import ITEMS, LANES, RICE, SHOP, SLOTS, SqlError, Stream, sequencer
 
 
 @pytest.fixture
+def volume(volume, request):
+    """With the fixture or parameter `mode`, a shop that the shared cluster runs in that mode."""
+    if "mode" not in request.fixturenames:
+        return volume
+    mode = request.getfixturevalue("mode")
+    if mode == "concurrent":
+        request.getfixturevalue("cluster").make_busy(f"{mode}-{volume}")
+    return f"{mode}-{volume}"
+
+
+@pytest.fixture(params=["serial", "concurrent"])
+def mode(request):
+    return request.param
+
+
+@pytest.fixture
 def stream(cluster, volume):
     """Starts a stream on this test's volume, through the node with the given index."""
     return lambda node=0, on=cluster, **options: Stream(on.urls[node], volume, **options)

@@ -84,6 +84,7 @@ def test_a_writer_that_waits_for_the_bucket_holds_up_no_other(cold, stream, star
 
 
 def test_an_interactive_transaction_finds_the_likely_pages(cold, stream):
+    cold.set_transactions("serial")
     till = stream(on=cold)
     till.run("BEGIN IMMEDIATE")
     cold.set_store_faults(HOLD_PAGES)

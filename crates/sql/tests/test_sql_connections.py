@@ -48,11 +48,24 @@ def test_sales_go_on_after_an_import_in_another_encoding(load, stream, encodings
         assert stream().run(TEA, FORMAT) == [[(9,)], [(encoding, 0)]]
 
 
-def test_an_open_transaction_is_lost_to_an_import_in_another_encoding(load, till):
+@pytest.mark.parametrize("mode", ["serial"])
+def test_an_open_transaction_is_lost_to_an_import_in_another_encoding(load, till, mode):
     till.run("BEGIN", TEA)
     load(f"PRAGMA encoding = 'UTF-16le'; {SHOP}")
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
         till.run(SELL)
+
+
+@pytest.mark.parametrize("mode", ["concurrent"])
+def test_a_concurrent_transaction_is_replayed_in_the_encoding_of_an_import(load, till, mode):
+    till.run("BEGIN", TEA)
+    load(f"PRAGMA encoding = 'UTF-16le'; {SHOP}")
+    till.run("INSERT INTO stock VALUES ('thé', 1)")
+    till.run("COMMIT")
+    assert till.run("SELECT item FROM stock ORDER BY rowid", "PRAGMA integrity_check") == [
+        [("tea",), ("thé",)],
+        [("ok",)],
+    ]
 
 
 @pytest.mark.parametrize("setting", ["encoding = 'UTF-16le'", "auto_vacuum = FULL"])

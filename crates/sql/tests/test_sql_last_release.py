@@ -5,7 +5,7 @@ from itertools import product
 from pathlib import Path
 
 import pytest
-from hrana import RICE, SELL, SHOP, TEA, SqlError, Stream
+from hrana import RICE, SELL, SHOP, TEA, SqlError, Stream, metrics
 
 OLD = Path(__file__).parents[3] / ".tools/release-0.6/fencepost"
 INFINITE = "SELECT 9e999"
@@ -86,3 +86,26 @@ def test_a_failed_stream_saves_nothing_through_either_until_its_rollback(start_c
         till.node = urls[0]
         send(till, "COMMIT")
         assert till.run(TEA, "SELECT count(*) FROM stock") == [[(9,)], [(1,)]], fail.__name__
+
+
+def test_transactions_are_serial_until_an_upgrade_is_finished(start_cluster):
+    cluster = start_cluster(nodes=1, release=OLD)
+    [node] = cluster.nodes
+    node.stop()
+    node.binary = cluster.store.binary
+    node.start()
+    with pytest.raises(AssertionError, match="upgrade --finish"):
+        cluster.run("transactions", "concurrent")
+    assert "serial until" in cluster.run("transactions", "serial", "--prefix", "bank-")
+
+    def has_been_concurrent():
+        cluster.make_busy("shop")
+        Stream(node.url, "shop").run("BEGIN IMMEDIATE", TEA)
+        return metrics(node.url)["reservations_total"] > 0
+
+    Stream(node.url, "shop").script(SHOP)
+    assert not has_been_concurrent()
+    cluster.run("upgrade", "--finish")
+    cluster.run("transactions", "concurrent")
+    while not has_been_concurrent():
+        pass

@@ -90,7 +90,10 @@ def test_unread_downloads_leave_small_statements_alone(url):
             assert till.one(TEA) == 10 - sold
 
 
-def test_metrics_count_what_clients_did(url):
+def test_metrics_count_what_clients_did(start_cluster):
+    cluster = start_cluster(nodes=1, node_args=["--memory", "1GiB"])
+    cluster.set_transactions("serial")
+    [url] = cluster.urls
     till, rival = Stream(url, "shop").script(SHOP), Stream(url, "shop")
     till.run("BEGIN", TEA)
     assert metrics(url)["open_transactions"] == 1

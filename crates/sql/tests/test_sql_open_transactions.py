@@ -8,16 +8,12 @@ import pytest
 from hrana import SELL, SHOP, TEA, SqlError, Stream
 
 
-@pytest.mark.parametrize("mode", ["serial", "concurrent"])
 def test_an_operator_sees_who_waits_for_whom_and_ends_the_holder(cluster, volume, mode):
-    shop = f"{mode}-{volume}"
-    holder = Stream(cluster.urls[0], shop).script(SHOP)
-    if mode == "concurrent":
-        cluster.make_busy(shop)
+    holder = Stream(cluster.urls[0], volume).script(SHOP)
     holder.run("BEGIN IMMEDIATE", TEA, SELL)
 
     def listed(statement):
-        status = json.loads(cluster.run("status", shop, "--json", "--node", cluster.urls[1]))
+        status = json.loads(cluster.run("status", volume, "--json", "--node", cluster.urls[1]))
         return [it for it in status["transactions"] if it["statement"] == statement]
 
     def await_waiter():
@@ -27,7 +23,7 @@ def test_an_operator_sees_who_waits_for_whom_and_ends_the_holder(cluster, volume
 
     read = "SELECT count FROM stock WHERE item = ?"
     with ThreadPoolExecutor(2) as pool:
-        waiter = Stream(cluster.urls[0], shop)
+        waiter = Stream(cluster.urls[0], volume)
         answer, seen = pool.submit(waiter.run, "BEGIN IMMEDIATE", TEA), pool.submit(await_waiter)
         while not seen.done():
             holder.run(SELL)
@@ -35,8 +31,8 @@ def test_an_operator_sees_who_waits_for_whom_and_ends_the_holder(cluster, volume
         [held] = listed("UPDATE stock SET count = count - ? WHERE item = ?")
         assert seen.result()[0]["waits_for"] == [held["id"]]
         assert (held["is_concurrent"], held["subject"]) == (mode == "concurrent", None)
-        assert held["id"] in cluster.run("status", shop)
-        ended = cluster.run("status", shop, "--end", held["id"], "--node", cluster.urls[2])
+        assert held["id"] in cluster.run("status", volume)
+        ended = cluster.run("status", volume, "--end", held["id"], "--node", cluster.urls[2])
         assert ended == "It is rolled back.\n"
         assert answer.result()[1] == [(10,)]
     with pytest.raises(SqlError, match="STREAM_EXPIRED"):
@@ -44,7 +40,7 @@ def test_an_operator_sees_who_waits_for_whom_and_ends_the_holder(cluster, volume
     waiter.run("COMMIT")
     assert not listed(read)
     with pytest.raises(AssertionError, match=r"no transaction .* is open"):
-        cluster.run("status", shop, "--end", held["id"])
+        cluster.run("status", volume, "--end", held["id"])
 
 
 def test_only_a_token_that_writes_all_may_end_a_transaction(guarded, monkeypatch):

@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager
 
 import libsql
 import pytest
-from hrana import COUNT_TO, RICE, SELL, SHOP, TEA, SqlError, Stream, naming
+from hrana import COUNT_TO, RICE, SELL, SHOP, TEA, SqlError, naming
 
 TAKE = f"{SELL} RETURNING count"
 LONG = f"SELECT count, '{'x' * 300_000}' > '' FROM stock WHERE item = 'tea'"
@@ -53,7 +53,9 @@ def busy(stream, sql):
         pytest.param(SLOW, RICE, False, id="too slow to run again"),
     ],
 )
-def test_a_late_write_fails_only_if_a_result_has_changed(till, stream, read, rival, goes_on):
+def test_a_late_write_fails_only_if_a_result_has_changed(till, stream, mode, read, rival, goes_on):
+    # A concurrent transaction gets its random numbers again.
+    goes_on |= mode == "concurrent" and "random()" in read
     till.run("BEGIN", read)
     stream(1).run(rival)
     jam = "INSERT INTO stock VALUES ('jam', 1)"
@@ -92,7 +94,7 @@ def test_a_replay_keeps_arguments_scripts_savepoints_notes_and_ids(till, stream)
         till.run("BEGIN", naming("a"))
 
 
-def test_a_request_that_ends_a_reader_and_then_writes_reads_its_snapshot(till, stream):
+def test_a_request_that_ends_a_reader_and_then_writes_reads_its_snapshot(till, stream, mode):
     till.run("BEGIN", TEA)
     stream(1).run(SELL)
     assert till.run(TEA, "COMMIT", TAKE) == [[(10,)], [], [(8,)]]
@@ -126,7 +128,8 @@ def test_a_silent_transaction_gives_way(till, stream, work, ending, code, left):
     assert stream(2).one(TEA) == left
 
 
-def test_silence_alone_changes_nothing_and_gains_no_time(till):
+@pytest.mark.parametrize("mode", ["serial"])
+def test_silence_alone_changes_nothing_and_gains_no_time(till, mode):
     [_, [(drawn,)]] = till.run(
         "BEGIN IMMEDIATE", "UPDATE stock SET count = random() RETURNING count"
     )
@@ -219,15 +222,10 @@ def test_the_count_of_changes_is_that_of_the_run_that_commits(till, stream):
     assert till.one("SELECT changes()") == 0
 
 
-@pytest.mark.parametrize("mode", ["serial", "concurrent"])
-def test_no_replay_crosses_a_deletion(cluster, volume, mode):
-    shop = f"{mode}-{volume}"
-    till = Stream(cluster.urls[0], shop).script(SHOP)
-    if mode == "concurrent":
-        cluster.make_busy(shop)
+def test_no_replay_crosses_a_deletion(cluster, volume, till, stream, mode):
     till.run("BEGIN IMMEDIATE", TEA, SELL)
-    cluster.run("delete", shop)
-    successor = Stream(cluster.urls[0], shop).script(SHOP)
+    cluster.run("delete", volume)
+    successor = stream().script(SHOP)
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
         till.run("COMMIT")
     assert successor.one(TEA) == 10

@@ -77,7 +77,8 @@ def test_an_interactive_transaction_has_an_id_too(till, stream):
     assert saved_at(other, naming("a")) == 2 and till.one(TEA) == 9
 
 
-def test_a_transaction_keeps_other_writers_out_from_its_id_on(till, stream):
+@pytest.mark.parametrize("mode", ["serial"])
+def test_a_transaction_keeps_other_writers_out_from_its_id_on(till, stream, mode):
     till.run("BEGIN", naming("a"))
     with ThreadPoolExecutor(1) as pool:
         resend = pool.submit(saved_at, stream(1), *sale("a"))
@@ -140,7 +141,8 @@ def test_sendings_at_once_apply_once(till, stream):
     assert till.one(TEA) == -10
 
 
-def test_a_write_that_ends_past_its_limit_is_not_saved(till, stream):
+@pytest.mark.parametrize("mode", ["serial"])
+def test_a_write_that_ends_past_its_limit_is_not_saved(till, stream, mode):
     """SQLite cannot interrupt a LIKE, which is the last slow step before this statement commits."""
     slow = f"printf('%.500000c', 'a') LIKE '%{'a' * 490}b'"
     till.run("BEGIN IMMEDIATE")

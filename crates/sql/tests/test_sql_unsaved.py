@@ -27,9 +27,15 @@ db.close()
 
 
 @pytest.fixture
-def shop(start_cluster, stream):
+def shops_mode():
+    return "serial"
+
+
+@pytest.fixture
+def shop(start_cluster, stream, shops_mode):
     """Gives a cluster, and a function that leaves a statement's commit on its way to the bucket."""
     cluster = start_cluster(nodes=1)
+    cluster.set_transactions(shops_mode)
     stream(on=cluster).script(f"{SHOP}; CREATE TABLE prices AS SELECT 3; CREATE TABLE sales(a)")
 
     def state():
@@ -80,6 +86,7 @@ def held_back(shop, lane_fault):
     ],
     ids=["rows", "an error", "no change", "rows of its own write", "the schema"],
 )
+@pytest.mark.parametrize("shops_mode", ["serial", "concurrent"])
 def test_what_rests_on_an_unsaved_commit_waits(
     shop, stream, held_back, unsaved, earlier, statements, told
 ):
@@ -122,6 +129,16 @@ def test_a_refusal_waits_unless_a_rollback_can_take_it_back(
     till = stream(on=cluster, unsaved=unsaved)
     till.run(*earlier)
     assert held_back(till.run, "DROP TABLE stock").code == "FOREIGN_KEYS"
+
+
+@pytest.mark.parametrize("shops_mode", ["concurrent"])
+def test_a_concurrent_transaction_is_told_the_saved_columns(shop, stream):
+    cluster, leave_unsaved = shop
+    leave_unsaved(NEW_COLUMN)
+    till = stream(on=cluster)
+    till.run("BEGIN IMMEDIATE")
+    [described] = till.send({"type": "describe", "sql": PRICES})
+    assert len(described["cols"]) == 1
 
 
 def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
