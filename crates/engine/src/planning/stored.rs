@@ -26,6 +26,7 @@ pub struct StoredPlanner {
     read_at: Option<Instant>,
     /// What the bucket does not have yet.
     unsaved_shunned: Vec<String>,
+    unsaved_pardoned: Vec<String>,
 }
 
 impl StoredPlanner {
@@ -40,6 +41,7 @@ impl StoredPlanner {
         let save = |plan: &mut LanePlan| {
             let new = &self.unsaved_shunned;
             plan.shunned.retain(|(hub, at)| age(*at, now) < SHUNNED_FOR && !new.contains(hub));
+            plan.shunned.retain(|(hub, _)| !self.unsaved_pardoned.contains(hub));
             plan.shunned.extend(new.iter().map(|hub| (hub.clone(), now)));
         };
         match timeout(STORE_PATIENCE, LanePlan::update(&env.store, save)).await {
@@ -47,6 +49,7 @@ impl StoredPlanner {
                 self.planner.shunned = stored.shunned.iter().map(|(hub, _)| hub.clone()).collect();
                 self.stored = stored;
                 self.unsaved_shunned.clear();
+                self.unsaved_pardoned.clear();
             }
             Ok(Err(error)) => tracing::warn!("lanes are planned as before: {error}"),
             Err(_) => {}
@@ -74,6 +77,11 @@ impl StoredPlanner {
             );
             self.unsaved_shunned.push(hub.clone());
             self.read_at = None;
+        }
+        for hub in before.into_iter().filter(|hub| !self.planner.shunned.contains(hub)) {
+            tracing::info!(hub, "a hub is no longer slow, and may have a lane again");
+            self.unsaved_shunned.retain(|other| *other != hub);
+            self.unsaved_pardoned.push(hub);
         }
         plan
     }

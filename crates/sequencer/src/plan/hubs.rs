@@ -18,16 +18,32 @@ const SLOW_LOOKS: u32 = 8;
 const SHUNNED_READILY: usize = 3;
 /// But a hub that is slow for this share of the time costs its lane more than any move.
 const ALWAYS_SLOW_SHARE: f64 = 0.9;
+/// While its lane rations, each look counts this many times. Sales then wait for longer than a move takes,
+/// and in two seconds they are refused.
+const RATIONING_LOOKS: u32 = 3;
 /// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
 const HUBS_PER_SHUNNED: usize = 3;
+/// But a hub whose lane rations may take the place of a shunned one that has been idle and on time for
+/// so many looks.
+const PARDON_LOOKS: u32 = 10;
+/// And no hub is pardoned in so many looks after it has been once.
+const PARDON_GAP_LOOKS: u64 = 600;
 /// On quieter links the round trips are mostly those of upkeep, which can be late on a sound hub.
 const LINK_COMMITS_PER_S_MIN: f64 = 2.0;
 
 #[derive(Default)]
-pub(super) struct Suspects(BTreeMap<String, u32>);
+pub(super) struct Suspects {
+    /// In how many more looks each has stood out than not.
+    evidence: BTreeMap<String, u32>,
+    /// For how many looks in a row each shunned hub has been idle and on time.
+    recovered: BTreeMap<String, u32>,
+    /// The look in which each was last pardoned.
+    pardoned: BTreeMap<String, u64>,
+    looks: u64,
+}
 
 impl Suspects {
-    /// Takes the reports of one look, and adds to `shunned`.
+    /// Takes the reports of one look, and changes `shunned`.
     pub fn look(
         &mut self,
         hubs: &[Hub],
@@ -35,6 +51,7 @@ impl Suspects {
         shards: &ByShard,
         shunned: &mut Vec<String>,
     ) {
+        self.note_recoveries(hubs, lanes, shunned);
         // One lane's links have nothing to be compared with. And where no hub is idle, fewer lanes
         // would only make the other links fuller.
         let is_idle = |hub: &Hub| !hub.runs_any(lanes) && !shunned.contains(&hub.address);
@@ -53,24 +70,56 @@ impl Suspects {
             let busy = others().filter(|(other, _)| other.runs_any(lanes));
             let usual = [median(others().map(|other| other.1)), quick(busy.map(|other| other.1))];
             let usual = usual.into_iter().flatten().fold(0.0, f64::max);
-            let looks = self.0.get(&hub.address).copied().unwrap_or(0);
+            let looks = self.evidence.get(&hub.address).copied().unwrap_or(0);
             let stands_out = *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR);
-            let looks_max = if *share >= ALWAYS_SLOW_SHARE { SLOW_LOOKS } else { looks_max };
-            match if stands_out { looks + 1 } else { looks.saturating_sub(1) } {
-                0 => {}
-                _ if room == 0 => {}
-                looks if looks >= looks_max => {
-                    shunned.push(hub.address.clone());
-                    room -= 1;
-                }
-                looks => drop(suspects.insert(hub.address.clone(), looks)),
+            let rations =
+                stands_out && lanes.iter().any(|it| it.node == hub.address && it.load.is_full);
+            let is_pressing = rations || *share >= ALWAYS_SLOW_SHARE;
+            let looks_max = if is_pressing { SLOW_LOOKS } else { looks_max };
+            let step = if rations { RATIONING_LOOKS } else { 1 };
+            let looks = if stands_out { looks + step } else { looks.saturating_sub(1) };
+            if looks >= looks_max && room == 0 && rations {
+                room += usize::from(self.pardon_one(shunned));
+            }
+            if looks >= looks_max && room > 0 {
+                shunned.push(hub.address.clone());
+                room -= 1;
+            } else if looks > 0 {
+                suspects.insert(hub.address.clone(), looks.min(looks_max));
             }
         }
-        self.0 = suspects;
+        self.evidence = suspects;
+    }
+
+    fn note_recoveries(&mut self, hubs: &[Hub], lanes: &[LaneLoad], shunned: &[String]) {
+        self.looks += 1;
+        self.pardoned.retain(|_, look| self.looks < *look + PARDON_GAP_LOOKS);
+        let is_well = |hub: &&Hub| {
+            shunned.contains(&hub.address)
+                && !hub.runs_any(lanes)
+                && hub.late_share < SLOW_SHARE_MIN
+        };
+        let looks = |hub: &Hub| self.recovered.get(&hub.address).map_or(1, |looks| looks + 1);
+        self.recovered =
+            hubs.iter().filter(is_well).map(|hub| (hub.address.clone(), looks(hub))).collect();
+    }
+
+    /// Takes the hub that has been well for longest off the list, if any may be.
+    fn pardon_one(&mut self, shunned: &mut Vec<String>) -> bool {
+        let may = |(hub, looks): &(&String, &u32)| {
+            **looks >= PARDON_LOOKS && !self.pardoned.contains_key(*hub)
+        };
+        let Some((hub, _)) = self.recovered.iter().filter(may).max_by_key(|(_, looks)| **looks)
+        else {
+            return false;
+        };
+        shunned.retain(|other| other != hub);
+        self.pardoned.insert(hub.clone(), self.looks);
+        true
     }
 
     pub fn has(&self, address: &str) -> bool {
-        self.0.contains_key(address)
+        self.evidence.contains_key(address)
     }
 }
 

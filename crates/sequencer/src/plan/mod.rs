@@ -174,10 +174,17 @@ impl Planner {
         self.uneven_looks = if is_skewed || lacks_hubs { self.uneven_looks + 1 } else { 0 };
         let homes = spread::better_homes(lanes, &order, &self.shunned);
         let has_moved_in_vain = misplaced.iter().any(|lane| self.second_homes.contains(&lane.node));
+        // A hand-over is quick, where a slow hub takes many seconds to give shards away. One that has
+        // been tried holds nothing up.
+        let is_untried = |home: &String| !self.second_homes.contains(home);
+        let can_flee = !has_moved_in_vain
+            && misplaced
+                .iter()
+                .any(|it| it.load.is_full && homes.get(&it.lane).is_some_and(is_untried));
         let wanted = match shrunk {
             // A move costs CPU, and only a hub without a lane may have any to give.
             None if are_most_late(hubs) && count >= grown.min(usable).max(fewest) => return None,
-            _ if grown > count => grown,
+            _ if grown > count && !can_flee => grown,
             Some(shrunk) => shrunk,
             // The idle hubs may all be as slow, so the other lanes take its shards.
             _ if has_moved_in_vain && can_spare(load) => count - 1,
@@ -215,9 +222,12 @@ impl Planner {
     }
 
     fn best_first(&self, hubs: &[Hub]) -> Vec<String> {
-        let mut order = Vec::from_iter(hubs.iter().map(|hub| hub.address.clone()));
-        order.sort_by_key(|hub| (self.is_shunned(hub), self.suspects.has(hub), hub.clone()));
-        order
+        let mut order = Vec::from_iter(hubs);
+        order.sort_by_key(|Hub { address, late_share }| {
+            let late_percent = (late_share * 100.0).round() as u8;
+            (self.is_shunned(address), self.suspects.has(address), late_percent, address)
+        });
+        order.into_iter().map(|hub| hub.address.clone()).collect()
     }
 }
 

@@ -442,7 +442,7 @@ fn a_lane_that_refuses_commits_leaves_its_hub_as_soon_however_many_are_shunned()
         cluster.capacity = Box::new(move |hub| if hub == weak { 1000.0 } else { f32::MAX });
         (1..LOOKS).find(|_| cluster.look(&peak) && !cluster.is_any_full(&peak))
     });
-    assert_eq!(Vec::from_iter(looks), [Some(8); 7]);
+    assert_eq!(Vec::from_iter(looks), [Some(3); 7]);
 }
 
 #[test]
@@ -453,9 +453,61 @@ fn a_lane_that_refuses_commits_leaves_its_hub_although_the_load_wants_every_hub(
     assert_eq!(cluster.homes.len(), 28);
     let weak = cluster.homes[&Lane(20)].clone();
     cluster.capacity = Box::new(move |hub| if hub == weak { 2500.0 } else { f32::MAX });
-    assert_eq!(Vec::from_iter((1..=10).filter(|_| cluster.look(&load))), [8]);
+    assert_eq!(Vec::from_iter((1..=10).filter(|_| cluster.look(&load))), [3]);
     assert!(!cluster.is_any_full(&load));
     assert_eq!((cluster.changes(&load), cluster.homes.len()), (0, 27));
+}
+
+/// Makes the hub of a lane too weak for it. Tells whether the lane has left it after some looks.
+fn leaves_weak_hub(cluster: &mut Cluster, lane: Lane, load: &[f32]) -> bool {
+    let weak = cluster.homes[&lane].clone();
+    cluster.capacity = Box::new(move |hub| if hub == weak { 1000.0 } else { f32::MAX });
+    (0..12).for_each(|_| _ = cluster.look(load));
+    !cluster.is_any_full(load)
+}
+
+#[test]
+fn hubs_that_have_recovered_make_room_for_weak_ones_but_each_only_once() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let moves = (0..50).take_while(|turn| leaves_weak_hub(&mut cluster, Lane(turn % 20), &peak));
+    let moves = moves.count();
+    assert!((20..=cluster.hubs.len() + 10).contains(&moves), "{moves}");
+    assert_eq!((cluster.planner.shunned.len(), cluster.homes.len()), (10, 20));
+}
+
+#[test]
+fn a_hub_that_is_still_late_is_not_pardoned() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    let late = cluster.hubs[22..].to_vec();
+    cluster.starve(&late);
+    cluster.planner.shunned = late.clone();
+    cluster.changes(&peak);
+    leaves_weak_hub(&mut cluster, Lane(3), &peak);
+    assert_eq!(cluster.planner.shunned, late);
+}
+
+#[test]
+fn new_lanes_go_to_the_hubs_that_are_least_late() {
+    let mut cluster = Cluster::large();
+    let later = cluster.hubs[1..12].to_vec();
+    let is_later = later.clone();
+    cluster.lateness =
+        Box::new(move |hub| if is_later.contains(&hub.into()) { 0.04 } else { 0.01 });
+    cluster.changes(&trade(60_000.0));
+    assert!(cluster.homes.len() == 20 && !cluster.uses_any(&later));
+}
+
+#[test]
+fn a_lane_that_rations_leaves_a_shunned_hub_before_lanes_are_added() {
+    let mut cluster = Cluster::large();
+    cluster.changes(&trade(0.0));
+    let (lanes, weak) = (cluster.homes.len(), cluster.homes[&Lane(1)].clone());
+    cluster.planner.shunned = vec![weak.clone()];
+    cluster.aims.lanes_min = lanes + 1;
+    cluster.capacity = Box::new(move |hub| if hub == weak { 100.0 } else { f32::MAX });
+    assert!(cluster.look(&trade(3000.0)));
+    assert!(cluster.homes.len() == lanes && !cluster.is_any_full(&trade(3000.0)));
 }
 
 #[test]
