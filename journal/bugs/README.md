@@ -487,6 +487,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [`/readyz` passed on an old probe while the bucket hung](old-probe-keeps-a-node-ready.md)
 - [A subscriber that paused for a minute got a false `unavailable`](paused-subscriber-is-dropped.md)
 - [The planner made faults last longer](planner-prolongs-a-fault.md)
+- [Lanes refused sales on starved hubs, beside idle ones](lanes-stay-on-starved-hubs.md)
 - [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Python's streams never left a frozen node behind a proxy](python-hangs-behind-a-proxy.md)
 - [Python's second try on a slow link could fail like its first](python-keeps-a-clogged-connection.md)

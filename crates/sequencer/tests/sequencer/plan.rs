@@ -467,13 +467,25 @@ fn leaves_weak_hub(cluster: &mut Cluster, lane: Lane, load: &[f32]) -> bool {
 }
 
 #[test]
-fn hubs_that_have_recovered_make_room_for_weak_ones_but_each_only_once() {
+fn hubs_that_have_recovered_make_room_for_weak_ones() {
     let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
     cluster.changes(&peak);
-    let moves = (0..50).take_while(|turn| leaves_weak_hub(&mut cluster, Lane(turn % 20), &peak));
-    let moves = moves.count();
-    assert!((20..=cluster.hubs.len() + 10).contains(&moves), "{moves}");
-    assert_eq!((cluster.planner.shunned.len(), cluster.homes.len()), (10, 20));
+    assert!((0..16).all(|lane| leaves_weak_hub(&mut cluster, Lane(lane), &peak)));
+    assert_eq!((cluster.homes.len(), cluster.planner.shunned.len()), (20, 10));
+}
+
+#[test]
+fn a_lane_that_rations_on_any_hub_stops_touring_them() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.aims.lanes_min = 20;
+    cluster.changes(&peak);
+    let mut look = || {
+        let weak = cluster.homes[&Lane::FIRST].clone();
+        cluster.capacity = Box::new(move |hub| if hub == weak { 1000.0 } else { f32::MAX });
+        cluster.look(&peak)
+    };
+    let changes = [3 * LOOKS, 2 * LOOKS].map(|looks| (0..looks).filter(|_| look()).count());
+    assert!(changes[0] > 10 && changes[1] == 0, "{changes:?}");
 }
 
 #[test]
