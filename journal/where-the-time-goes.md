@@ -79,3 +79,8 @@ Their writers take turns, and each turn is a round trip to one of 40 nodes, so o
 **In SQL the edges were busy.** Nodes' threads stood ready without a core for 89% of the cores' time, and a commit took 180 ms in its node against 72 at the sequencer. There each machine needs less to do, and a home must not stay on a starved one.
 
 We did not go past the peak. These machines already failed sales at it, so a higher load would have shown their hosts' limit and not Fencepost's.
+
+## After the change to the planner
+
+[Lanes now leave a starved hub in three looks](bugs/lanes-stay-on-starved-hubs.md). The simulator's starved hub is our own guess at one, and no process on one machine loses its CPU to a host.
+So one question is left for the same layout: on the same machines, in turn with the old build, does the peak now fail fewer sales?
