@@ -46,6 +46,7 @@ pub struct Parts {
 pub struct Front {
     pub parts: Parts,
     node: Arc<Node>,
+    door: http::Door,
     http: Router,
     sql: Arc<http::Sql>,
     grpc: grpc::Service,
@@ -63,13 +64,14 @@ impl Front {
         let early = consumers.clone();
         store.host().detach(async move { drop(early.unconfirmed().await) });
         let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
-        let starts = Starts::new(store.host().clone());
+        let starts = Starts::new(store.host().clone(), budgets);
         let node =
             Arc::new(Node::new(service.clone(), observer, budgets, starts.clone(), stopping));
         let sql = http::Sql::new(&parts, budgets, starts.clone(), node.attach());
         Self {
             parts,
             node,
+            door: http::Door::new(starts.clone()),
             http: http::router(sql.clone(), starts),
             sql,
             grpc: grpc::Service::new(),
@@ -129,7 +131,11 @@ impl Front {
 }
 
 /// Answers one request. There is no front until the node has reached its store.
-pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client>) -> Response {
+pub async fn answer(front: Option<&Front>, mut request: Request, client: &Arc<Client>) -> Response {
+    if let Some(Front { door, node, .. }) = front.filter(|it| it.door.turns_away(&mut request)) {
+        node.observer.failed(door.failure.error.code());
+        return with_usual_headers(door.refuse(client).await);
+    }
     let content_type = request.headers().get(header::CONTENT_TYPE);
     // A commit's body is JSON whatever its content type, so the type alone does not decide.
     let is_grpc = content_type
@@ -161,11 +167,13 @@ pub async fn answer(front: Option<&Front>, request: Request, client: &Arc<Client
     if let Some(event_source) = event_source {
         response = event_source.adapt(response);
     }
-    if !is_grpc {
-        let headers = response.headers_mut();
-        headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    }
+    if is_grpc { response } else { with_usual_headers(response) }
+}
+
+fn with_usual_headers(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
 }
 

@@ -1,16 +1,20 @@
 //! The rule for overload. It does no I/O, and reads no clock.
 //!
-//! Work that has yet to start waits in one queue, and is refused only there. A queue that soon
-//! empties is a burst, and all of it runs. One that stands is an overload, in which a long wait helps
-//! nobody: the same amount of work gets done, only later. So the wait is then kept short, by refusals.
+//! Work that has yet to start waits in a queue, and is refused only there. A client that waits costs
+//! nothing and sends nothing, whereas one that is refused comes back. So all work may wait as long
+//! as a burst lasts, and new work is refused sooner only if it finds its queue full.
+//!
+//! Work on which something has been spent has a queue of its own, which gets most of each round.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use fencepost_core::limits::{BURST_TIME_MAX, WAIT_IN_OVERLOAD};
+use fencepost_core::limits::BURST_TIME_MAX;
 
 /// The places of a request over HTTP. A start in a session takes one: it costs that much less, but
 /// only if a round has enough of them to share its reads and writes.
 pub const REQUEST_PLACES: usize = 8;
+/// New work is sure of one in this many of a round's places.
+const NEW_SHARE: usize = 4;
 
 /// Which work is refused last.
 #[derive(Clone, Copy)]
@@ -29,79 +33,85 @@ pub enum Verdict {
     Refuse,
 }
 
-/// The queue. Its owner says when there is time for more work, by beginning a *round*.
+/// The queues. Their owner says when there is time for more work, by beginning a *round*.
 pub struct Admission<T> {
-    waiting: VecDeque<Waiter<T>>,
+    new: Queue<T>,
+    /// Other nodes and clients' windows bound this one.
+    preferred: Queue<T>,
+    new_max: usize,
     /// The places that are left in this round.
     places: usize,
-    /// When it was last empty.
-    empty_at: Duration,
 }
+
+struct Queue<T>(VecDeque<Waiter<T>>);
 
 struct Waiter<T> {
     work: T,
     places: usize,
-    /// A queue that stands refuses it after this.
-    late_at: Duration,
+    came_at: Duration,
 }
 
 impl Priority {
-    /// New work that is refused keeps the queue's delay below the patience of the rest.
-    fn patience(self) -> Duration {
-        match self {
-            Self::New => WAIT_IN_OVERLOAD,
-            Self::PassedOn | Self::InSession => BURST_TIME_MAX,
-        }
-    }
-
     fn places(self) -> usize {
         if let Self::InSession = self { 1 } else { REQUEST_PLACES }
     }
 }
 
-impl<T> Default for Admission<T> {
-    fn default() -> Self {
-        Self { waiting: VecDeque::new(), places: 0, empty_at: Duration::ZERO }
-    }
-}
-
 impl<T> Admission<T> {
+    /// At most `new_max` pieces of new work wait.
+    pub fn new(new_max: usize) -> Self {
+        let (new, preferred) = (Queue(VecDeque::new()), Queue(VecDeque::new()));
+        Self { new, preferred, new_max, places: 0 }
+    }
+
     /// Takes a place, if this round has one left.
     pub fn try_start(&mut self, priority: Priority) -> bool {
         let left = self.places.saturating_sub(priority.places());
         mem::replace(&mut self.places, left) > 0
     }
 
-    /// Has work that found no place wait for a later round.
-    pub fn push(&mut self, now: Duration, priority: Priority, work: T) {
-        if self.waiting.is_empty() {
-            self.empty_at = now;
-        }
-        self.waiting.push_back(Waiter {
-            work,
-            places: priority.places(),
-            late_at: now + priority.patience(),
-        });
+    /// Has work that found no place wait for a later round. It is given back if it is refused.
+    pub fn push(&mut self, now: Duration, priority: Priority, work: T) -> Result<(), T> {
+        let queue = match priority {
+            Priority::New if self.is_full() => return Err(work),
+            Priority::New => &mut self.new,
+            Priority::PassedOn | Priority::InSession => &mut self.preferred,
+        };
+        queue.0.push_back(Waiter { work, places: priority.places(), came_at: now });
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.new.0.is_empty() && self.preferred.0.is_empty()
     }
 
-    /// Begins a round with so many `places`, and gives the work that leaves the queue.
+    /// Whether new work would be refused.
+    pub fn is_full(&self) -> bool {
+        self.new.0.len() >= self.new_max
+    }
+
+    /// Begins a round with so many `places`, and gives the work that leaves the queues.
     pub fn begin_round(&mut self, now: Duration, places: usize) -> Vec<(T, Verdict)> {
-        let stands = now > self.empty_at + BURST_TIME_MAX;
-        let mut verdicts = Vec::new();
-        self.places = places;
-        while self.places > 0
-            && let Some(Waiter { work, places, late_at }) = self.waiting.pop_front()
+        let (reserved, mut verdicts) = (places / NEW_SHARE, Vec::new());
+        let left = self.preferred.serve(now, places - reserved, &mut verdicts);
+        let left = self.new.serve(now, left + reserved, &mut verdicts);
+        self.places = self.preferred.serve(now, left, &mut verdicts);
+        verdicts
+    }
+}
+
+impl<T> Queue<T> {
+    /// Gives how many of the places are `left` afterwards.
+    fn serve(&mut self, now: Duration, mut left: usize, verdicts: &mut Vec<(T, Verdict)>) -> usize {
+        while left > 0
+            && let Some(Waiter { work, places, came_at }) = self.0.pop_front()
         {
-            // No refusal leaves a place unused, or makes the queue seem to have ended.
-            let is_refused = stands && now > late_at && places * self.waiting.len() > self.places;
-            self.places = self.places.saturating_sub(if is_refused { 0 } else { places });
+            // No refusal leaves a place unused.
+            let is_refused = now > came_at + BURST_TIME_MAX && places * self.0.len() > left;
+            left = left.saturating_sub(if is_refused { 0 } else { places });
             verdicts.push((work, if is_refused { Verdict::Refuse } else { Verdict::Start }));
         }
-        verdicts
+        left
     }
 }
 
@@ -109,8 +119,10 @@ impl<T> Admission<T> {
 mod tests {
     use super::*;
 
-    const PLACES: usize = 10;
+    const PLACES: usize = 12;
     const ROUND_MS: u64 = 10;
+    /// What starts in a second and a half.
+    const NEW_MAX: usize = 150 * PLACES;
 
     struct Fate {
         came_ms: u64,
@@ -121,15 +133,16 @@ mod tests {
 
     /// Runs for 20 s. `load` gives the new and the passed-on work of the round at each time.
     fn run(load: impl Fn(u64) -> (usize, usize)) -> Vec<Fate> {
-        let (mut admission, mut fates) = (Admission::default(), Vec::new());
+        let (mut admission, mut fates) = (Admission::new(NEW_MAX), Vec::new());
         for ms in (0..20_000).step_by(ROUND_MS as usize) {
             let (now, (new, passed_on)) = (Duration::from_millis(ms), load(ms));
             let mut verdicts = admission.begin_round(now, PLACES * REQUEST_PLACES);
             for is_new in (0..new + passed_on).map(|place| place < new) {
                 let priority = if is_new { Priority::New } else { Priority::PassedOn };
-                match admission.try_start(priority) {
-                    true => verdicts.push(((ms, is_new), Verdict::Start)),
-                    false => admission.push(now, priority, (ms, is_new)),
+                if admission.try_start(priority) {
+                    verdicts.push(((ms, is_new), Verdict::Start));
+                } else if let Err(work) = admission.push(now, priority, (ms, is_new)) {
+                    verdicts.push((work, Verdict::Refuse));
                 }
             }
             for ((came_ms, is_new), verdict) in verdicts {
@@ -147,21 +160,30 @@ mod tests {
     }
 
     #[test]
-    fn an_overload_uses_every_place_with_short_waits_and_leaves_no_trace() {
-        let fates = run(|ms| if ms < 15_000 { (3 * PLACES, PLACES / 2) } else { (PLACES / 2, 0) });
-        let during = || fates.iter().filter(|fate| (3000..13_000).contains(&fate.came_ms));
-        let starts = fates.iter().filter(|fate| fate.verdict == Verdict::Start);
-        let is_in_overload = |fate: &&Fate| (1..=15_000).contains(&(fate.came_ms + fate.waited_ms));
-        assert_eq!(starts.filter(is_in_overload).count(), 1500 * PLACES);
-        assert!(during().all(|fate| fate.waited_ms < 300));
-        assert!(fates.iter().all(|fate| fate.is_new || fate.verdict == Verdict::Start));
-        let mut after = fates.iter().filter(|fate| fate.came_ms > 16_000);
+    fn a_crowd_that_fits_the_queue_is_not_refused_however_long_it_stays() {
+        let fates = run(|ms| (if ms == 0 { 100 * PLACES } else { PLACES }, 0));
+        assert!(fates.last().unwrap().waited_ms > 900);
+        assert!(fates.iter().all(|fate| fate.verdict == Verdict::Start));
+    }
+
+    #[test]
+    fn an_overload_uses_every_place_is_refused_on_arrival_and_leaves_no_trace() {
+        let fates = run(|ms| if ms < 15_000 { (3 * PLACES, PLACES / 6) } else { (PLACES / 2, 0) });
+        let (starts, refusals): (Vec<_>, Vec<_>) =
+            fates.iter().partition(|fate| fate.verdict == Verdict::Start);
+        let is_in_overload =
+            |fate: &&&Fate| (1..=15_000).contains(&(fate.came_ms + fate.waited_ms));
+        assert_eq!(starts.iter().filter(is_in_overload).count(), 1500 * PLACES);
+        assert!(refusals.iter().all(|fate| fate.is_new && fate.waited_ms == 0));
+        assert!(fates.iter().all(|fate| fate.is_new || fate.waited_ms <= ROUND_MS));
+        let mut after = fates.iter().filter(|fate| fate.came_ms > 18_100);
         assert!(after.all(|fate| (fate.waited_ms, fate.verdict) == (0, Verdict::Start)));
     }
 
     #[test]
-    fn work_that_is_passed_on_is_refused_too_if_it_alone_is_too_much() {
-        let fates = run(|_| (0, 3 * PLACES));
+    fn too_much_work_that_is_passed_on_is_refused_too_and_leaves_new_work_its_share() {
+        let fates = run(|_| (PLACES / NEW_SHARE, 3 * PLACES));
         assert!(fates.iter().all(|fate| fate.waited_ms <= 2000 + ROUND_MS));
+        assert!(fates.iter().all(|fate| !fate.is_new || fate.waited_ms <= ROUND_MS));
     }
 }

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::budget::{Budget, REQUEST_BYTES, Ticket};
 use super::pool::{Hold, Pool};
 
-const CONNECTION_BYTES: usize = 28 << 10;
+pub const CONNECTION_BYTES: usize = 28 << 10;
 /// What each of these adds.
 const HTTP2_BYTES: usize = 52 << 10;
 const TLS_BYTES: usize = 24 << 10;

@@ -15,10 +15,18 @@ use tokio::sync::{Notify, oneshot};
 use tokio::{runtime::Handle, task, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Budgets;
 use super::admission::{Admission, Priority, REQUEST_PLACES, Verdict};
+use super::connections::CONNECTION_BYTES;
 
 /// The places in one round, for each of the node's threads.
 const PLACES: usize = 16 * REQUEST_PLACES;
+/// The most new requests that wait. A longer queue would mostly hold some that are refused at its
+/// end, which costs more than a refusal on arrival.
+const WAITING_MAX: usize = 4096;
+/// Their connections take at most one part in this many of the room for connections, so that open
+/// transactions and feeds still find some.
+const CONNECTIONS_SHARE: usize = 4;
 
 pub struct Starts {
     queue: Arc<Queue>,
@@ -33,8 +41,10 @@ struct Queue {
 }
 
 impl Starts {
-    pub fn new(host: Arc<dyn Host>) -> Arc<Self> {
-        let (admission, has_waiters) = Default::default();
+    pub fn new(host: Arc<dyn Host>, budgets: &Budgets) -> Arc<Self> {
+        let room = budgets.all_connections() / CONNECTIONS_SHARE / CONNECTION_BYTES;
+        let (admission, has_waiters) =
+            (Admission::new(WAITING_MAX.min(room)).into(), Notify::new());
         let queue = Arc::new(Queue { admission, made_at: Instant::now(), has_waiters });
         let _rounds = AbortOnDropHandle::new(tokio::spawn(queue.clone().run_rounds(host)));
         Arc::new(Self { queue, _rounds })
@@ -49,11 +59,17 @@ impl Starts {
     pub fn join(&self, priority: Priority) -> Option<impl Future<Output = Result<()>> + use<>> {
         let verdict = self.queue.join(priority)?;
         Some(async {
-            let why = "this node is short of CPU; wait, then try again";
-            (verdict.await == Ok(Verdict::Start))
-                .then_some(())
-                .ok_or_else(|| Error::Overloaded(why.into()))
+            (verdict.await == Ok(Verdict::Start)).then_some(()).ok_or_else(Self::refusal)
         })
+    }
+
+    /// Whether a new request would be refused.
+    pub fn is_full(&self) -> bool {
+        self.queue.admission.lock().is_full()
+    }
+
+    pub fn refusal() -> Error {
+        Error::Overloaded("this node is short of CPU; wait, then try again".into())
     }
 }
 
@@ -65,8 +81,10 @@ impl Queue {
             return None;
         }
         let (waiter, verdict) = oneshot::channel();
-        admission.push(self.made_at.elapsed(), priority, waiter);
-        self.has_waiters.notify_one();
+        match admission.push(self.made_at.elapsed(), priority, waiter) {
+            Ok(()) => self.has_waiters.notify_one(),
+            Err(waiter) => _ = waiter.send(Verdict::Refuse),
+        }
         Some(verdict)
     }
 

@@ -3,6 +3,7 @@
 mod baton;
 mod cursor;
 pub mod diagnosis;
+mod door;
 mod draining;
 mod forward;
 mod packing;
@@ -38,6 +39,7 @@ use super::request::{self, Params};
 use crate::api::{Caller, stopping};
 use crate::bounds::{Budget, Budgets, Hold, Priority, SMALL_BYTES_MAX, Starts, Ticket};
 use crate::{Parts, PeerNetwork};
+pub use door::Door;
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
 use searched::{BATON_KEY, SQL_KEY, Searched, first_field};

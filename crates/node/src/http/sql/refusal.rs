@@ -64,7 +64,7 @@ impl Outline {
         let seems_to_begin = body.is_empty() && searched.seems_to_begin();
         let aim = if seems_to_begin { Aim::Begin } else { aim(endpoint, body).await };
         // With no baton at all, its client's next statement would start a new stream.
-        let stays = || !body.is_empty() && memchr::memmem::find(body, b"\"close\"").is_none();
+        let stays = || !body.is_empty() && !seems_to_close(body);
         let baton = baton.or_else(|| (aim == Aim::Begin && stays()).then(String::new));
         // Without a baton the refusal has no parts.
         let parts = baton.as_ref().and_then(|_| serde_json::from_slice(body).ok()).map(count);
@@ -137,6 +137,11 @@ impl Outline {
     }
 }
 
+/// Whether a body that has not been decoded seems to close its stream.
+pub fn seems_to_close(body: &[u8]) -> bool {
+    memchr::memmem::find(body, b"\"close\"").is_some()
+}
+
 /// The body need not be valid.
 pub async fn aim(endpoint: Endpoint, body: &Bytes) -> Aim {
     let decoded = (body.len() <= ROLLBACK_BYTES_MAX).then(|| requests::decode(endpoint, body));
@@ -190,7 +195,7 @@ pub async fn refuse_unread(endpoint: Endpoint, body: Body, error: Error) -> Resp
 }
 
 /// An error as on every route, with the `code` that libSQL's clients show.
-fn error_body(Failure { error, code, message }: &Failure) -> Value {
+pub fn error_body(Failure { error, code, message }: &Failure) -> Value {
     let mut body = match error {
         // Some clients show only `error`, and a conflict would be run again.
         Error::Identical { lsn, .. } => json!({"error": "already_saved", "lsn": lsn}),
