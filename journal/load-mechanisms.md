@@ -61,7 +61,7 @@ These 63 mechanisms decide when work is done, where, or whether it is refused. A
 | **A node** | | | |
 | The loop | the share of its time that it works | leaves connections to the pool | `bucket/src/event_loop.rs` |
 | Memory budgets | the bytes that each volume or connection holds | refuses requests, or closes the largest connection | `node/src/bounds/budget.rs` |
-| Admission | the delay in one queue of all starts | starts a few in each round of tasks, and refuses those that have waited long | `node/src/bounds/admission.rs` |
+| Admission | how long starts wait, and how many | starts a few in each round of tasks; refuses those that have waited 2 s, and new ones past a bound | `node/src/bounds/admission.rs` |
 | Slow clients | unsent and unread bytes | closes the slowest | `node/src/bounds/pool.rs` |
 | Sole writer | whether a shop's last commit is this node's own; how many are unsaved | runs a sale without a turn, or lets the next sales share one | `sql/src/runner.rs`, `sql/src/runner/seats.rs` |
 | SQL threads | whether a run is long or must wait | starts it again on a bounded pool, without its turn if it lacks pages | `sql/src/runner/threads.rs` |

@@ -147,6 +147,9 @@ pub(crate) struct OwnCluster {
     /// The milliseconds that a request to one of those takes. [default: --latency]
     #[arg(long, env = "FENCEPOST_BENCH_LOG_LATENCY", requires = "log_buckets", hide = true)]
     pub log_latency: Option<Latency>,
+    /// How shops run open transactions, as `fencepost transactions` sets it.
+    #[arg(long, env = "FENCEPOST_BENCH_TRANSACTIONS", value_parser = ["serial", "concurrent"], conflicts_with = "node", hide = true)]
+    pub transactions: Option<String>,
     /// The store answers this share of requests with 503, such as 0.1.
     #[arg(long, env = "FENCEPOST_BENCH_THROTTLE", conflicts_with = "node", value_parser = between(0.0, 1.0))]
     pub throttle: Option<f64>,

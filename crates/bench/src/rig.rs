@@ -111,6 +111,9 @@ impl Rig {
         }
         cluster.wait_for_all().await?;
         cluster.use_log_buckets().await?;
+        if let Some(mode) = &own.transactions {
+            cluster.administer("transactions", std::iter::once(mode.clone())).await?;
+        }
         if let Some((log, latency)) = cluster.store().logs().first().zip(own.log_latency()) {
             log.control().set_delay(Delay { spells: own.spells, ..latency.into() }).await?;
         }

@@ -58,10 +58,14 @@ impl Cluster {
         if self.store.logs().is_empty() {
             return Ok(());
         }
+        self.administer("log-buckets", self.store.logs().iter().map(Store::url)).await
+    }
+
+    /// Runs one of the operator's commands on the store, and fails if that does.
+    pub async fn administer(&self, name: &str, args: impl Iterator<Item = String>) -> Result<()> {
         let mut command = self.command();
-        command.args(["log-buckets", "--store", &self.store.url()]);
-        command.args(self.store.logs().iter().map(Store::url));
-        let process = Process::spawn(command, &self.dir.join("log-buckets.log"))?;
+        command.args([name, "--store", &self.store.url()]).args(args);
+        let process = Process::spawn(command, &self.dir.join(format!("{name}.log")))?;
         ensure!(process.wait(Duration::MAX).await?.success(), "{}", process.log());
         Ok(())
     }
