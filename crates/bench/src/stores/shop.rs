@@ -41,8 +41,8 @@ const HEADER: &str = "INSERT INTO sales(receipt, time, payment)
 const PRICE: &str = "SELECT price FROM items WHERE barcode = ?";
 const LINE: &str = "INSERT INTO lines
     SELECT last_insert_rowid(), ?1, barcode, name, ?2, price FROM items WHERE barcode = ?3";
-const LINE_AS_TOLD: &str = "INSERT INTO lines
-    SELECT ?4, ?1, barcode, name, ?2, ?5 FROM items WHERE barcode = ?3";
+const LINE_AS_TOLD: &str =
+    "INSERT INTO lines(line, quantity, item, sale, price, name) VALUES (?, ?, ?, ?, ?, ?)";
 
 /// What an item and a past sale take in the file, with their index entries. Measured.
 const ITEM_BYTES: u64 = 174;
@@ -233,7 +233,7 @@ impl Basket {
             let told =
                 [Arg::Told { statement: header, row: 0 }, Arg::Told { statement: prices, row }];
             let mut insert = Statement::new(LINE_AS_TOLD, &[line, *quantity, item.barcode]);
-            insert.args.extend(told);
+            insert.args.extend(told.into_iter().chain([Arg::Text(item.name())]));
             sale.push(insert);
         }
     }
