@@ -105,13 +105,20 @@ impl Admission {
         is_news
     }
 
-    /// Must come now and then after the grant. A reservation that is lost counts as wanted.
+    /// Must come now and then after the grant.
     pub fn tick(&mut self, now: Duration, is_wanted: bool) {
         self.now = now;
         if is_wanted && self.phase == Phase::Open {
             self.phase = Phase::Closing;
         }
         self.release_if_done();
+    }
+
+    /// The reservation may have lapsed, so another writer may hold the volume. Nobody runs until the next.
+    pub fn note_lost(&mut self) {
+        if self.phase != Phase::Idle {
+            self.release();
+        }
     }
 
     /// The next errand. Any call that takes `&mut self` may bring some.
@@ -159,9 +166,12 @@ impl Admission {
             State::Waiting | State::Sent => self.phase != Phase::Closing,
             _ => self.counts(it),
         };
-        if self.phase == Phase::Idle || self.members.values().any(keeps) {
-            return;
+        if self.phase != Phase::Idle && !self.members.values().any(keeps) {
+            self.release();
         }
+    }
+
+    fn release(&mut self) {
         self.phase = Phase::Idle;
         self.errands.push_back(Errand::Release);
         let mut is_awaited = false;

@@ -99,7 +99,11 @@ impl Model {
         if self.is_granted {
             let is_lost = self.queue.front() != Some(&Party::Home);
             self.sales.iter_mut().flatten().for_each(|it| it.is_at_risk |= is_lost);
-            self.admission.tick(self.time(), is_lost || self.queue.len() > 1);
+            if is_lost {
+                self.admission.note_lost();
+            } else {
+                self.admission.tick(self.time(), self.queue.len() > 1);
+            }
             self.run_errands();
         }
     }
@@ -142,6 +146,7 @@ impl Model {
             self.returns += u64::from(sale.saw.is_some());
             return Some(sale);
         }
+        assert!(self.queue.front() == Some(&Party::Home), "it runs under another writer");
         let is_late = sale.saw.is_none() && sale.asked_at == self.now;
         assert!(!is_late || self.queue.len() <= 1, "it passes another writer");
         let saw = *sale.saw.get_or_insert(self.others_commits);

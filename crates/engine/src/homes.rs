@@ -330,7 +330,7 @@ impl Homes for Directory {
     async fn reserve(&self, volume: &VolumeName, id: u64) -> Result<Reserved> {
         // Nodes that reserve it by turns may never reach the rate at which it would get a home.
         self.entry(volume).known.lock().pace.busy_until = Some(Instant::now() + BUSY_SPAN);
-        match in_time(self.routes.ask(Question::Reserve(volume.clone(), id))).await? {
+        match self.routes.ask(Question::Reserve(volume.clone(), id)).await? {
             Answer::Reserved(reserved) => Ok(reserved),
             other => Err(unexpected(&other)),
         }

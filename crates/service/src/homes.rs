@@ -54,7 +54,7 @@ pub trait Homes: Send + Sync {
     async fn activity(&self, volume: &VolumeName) -> Result<crate::Activity>;
 
     /// Waits until all other writers of the volume are kept waiting, but for those of
-    /// [`begin_reserved`](crate::Service::begin_reserved) on this node. The id must be new.
+    /// [`begin_reserved`](crate::Service::begin_reserved) on this node. The wait has no limit. The id must be new.
     async fn reserve(&self, volume: &VolumeName, id: u64) -> Result<Reserved>;
 
     /// Renews a reservation, which lapses within a second otherwise. With `None` it is lost.

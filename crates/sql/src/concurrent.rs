@@ -237,7 +237,7 @@ impl Concurrent {
     /// Waits for whatever its next run needs.
     pub async fn await_next_run(&self) -> Result<(), Failure> {
         loop {
-            self.await_admission().await;
+            self.await_admission().await?;
             let (wait, since) = (self.state.lock().wait.take(), Instant::now());
             let verdict =
                 OptionFuture::from(wait.map(|it| self.volume.concurrency.verdict(it))).await;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fencepost_concurrency::{Admission, Errand, Kind, TransactionNo};
-use fencepost_core::Lsn;
+use fencepost_core::{Error, Lsn};
 use fencepost_service::Homes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -23,6 +23,8 @@ use crate::source::Remote;
 const KEEP_GAP: Duration = Duration::from_millis(20);
 /// The same while transactions wait for the commits under a new reservation to be saved.
 const SETTLE_GAP: Duration = Duration::from_millis(4);
+/// A reservation of which nothing has been heard for this long has probably lapsed.
+const UNHEARD_MAX: Duration = Duration::from_millis(500);
 
 /// One volume's.
 pub struct Reservation {
@@ -40,9 +42,13 @@ pub struct Reservation {
 struct State {
     admission: Admission,
     /// The id of the reservation that is held or awaited, and its task.
-    keeper: Option<(u64, AbortOnDropHandle<()>)>,
+    keeper: Option<(u64, AbortOnDropHandle<Option<()>>)>,
     /// Every other writer's commit is at or before this, which is saved.
     floor: Lsn,
+    /// When the sequencer last said that it is held.
+    heard_at: Option<Instant>,
+    /// Why the last request for it failed.
+    refusal: Option<Error>,
 }
 
 impl Reservation {
@@ -55,16 +61,27 @@ impl Reservation {
 
     /// The oldest snapshot on which it may run, if it is admitted.
     pub fn enter(self: &Arc<Self>, transaction: TransactionNo, kind: Kind) -> Option<Lsn> {
-        self.with(|it| it.admission.enter(transaction, kind).then_some(it.floor))
+        self.with(|it| {
+            if it.heard_at.is_some_and(|at| at.elapsed() > UNHEARD_MAX) {
+                it.admission.note_lost();
+            }
+            it.admission.enter(transaction, kind).then_some(it.floor)
+        })
     }
 
-    pub async fn await_admission(self: &Arc<Self>, transaction: TransactionNo, kind: Kind) {
+    /// It fails as a request for a turn would.
+    pub async fn await_admission(
+        self: &Arc<Self>,
+        transaction: TransactionNo,
+        kind: Kind,
+    ) -> Result<(), Error> {
         loop {
             let granted = self.granted.notified();
             if self.enter(transaction, kind).is_some() {
-                return;
+                return Ok(());
             }
             granted.await;
+            self.state.lock().refusal.clone().map_or(Ok(()), Err)?;
         }
     }
 
@@ -93,6 +110,7 @@ impl Reservation {
         let state = &mut *self.state.lock();
         let result = work(state);
         while let Some(errand) = state.admission.poll() {
+            (state.heard_at, state.refusal) = (None, None);
             state.keeper = (errand == Errand::Reserve).then(|| {
                 let id = rand::random();
                 let keep = keep(Arc::downgrade(self), self.remote.clone(), id);
@@ -102,17 +120,9 @@ impl Reservation {
         result
     }
 
-    /// Takes what the sequencer says of a reservation. It has a `floor` once that is saved.
-    fn note(self: &Arc<Self>, id: u64, floor: Option<Lsn>, is_wanted: bool) {
-        let is_granted = self.with(|it| {
-            let is_current = it.keeper.as_ref().is_some_and(|keeper| keeper.0 == id);
-            let Some(floor) = floor.filter(|_| is_current) else { return false };
-            it.floor = floor;
-            let is_granted = it.admission.note_granted();
-            it.admission.tick(self.origin.elapsed(), is_wanted);
-            is_granted
-        });
-        if is_granted {
+    /// Takes news of one reservation, unless that is given up. `note` says whether waiters must hear it.
+    fn note(self: &Arc<Self>, id: u64, note: impl FnOnce(&mut State) -> bool) {
+        if self.with(|it| it.keeper.as_ref().is_some_and(|keeper| keeper.0 == id) && note(it)) {
             self.granted.notify_waiters();
         }
     }
@@ -127,23 +137,39 @@ impl Drop for Held<'_> {
     }
 }
 
-/// Holds one reservation until it is dropped. Without one, transactions run at their own risk, and
-/// meet whatever is wrong themselves.
-async fn keep(reservation: Weak<Reservation>, remote: Remote, id: u64) {
+/// Holds one reservation until it is dropped or lost.
+async fn keep(reservation: Weak<Reservation>, remote: Remote, id: u64) -> Option<()> {
     let (volume, homes) = (&remote.volume, remote.service.homes());
     let homes = homes.expect("only a node with homes has concurrent transactions");
     let _held = Held(homes, &remote, id);
     METERS.reservations.inc();
-    let mut reserved = homes.reserve(volume, id).await.ok();
-    let (tip, mut floor) = (reserved.map(|it| it.tip).unwrap_or_default(), None);
-    while let Some(this) = reservation.upgrade() {
-        floor =
-            floor.or(reserved.map_or(Some(Lsn::EMPTY), |it| (it.durable >= tip).then_some(tip)));
-        this.note(id, floor, reserved.is_none_or(|it| it.is_wanted));
-        drop(this);
-        sleep(if floor.is_some() { KEEP_GAP } else { SETTLE_GAP }).await;
-        if reserved.is_some() {
-            reserved = homes.keep(volume, id).await;
+    let mut reserved = loop {
+        match homes.reserve(volume, id).await {
+            Ok(reserved) => break reserved,
+            Err(error) => reservation.upgrade()?.note(id, |it| {
+                it.refusal = Some(error);
+                true
+            }),
         }
+        sleep(KEEP_GAP).await;
+    };
+    let floor = reserved.tip;
+    loop {
+        let (this, is_settled) = (reservation.upgrade()?, reserved.durable >= floor);
+        this.note(id, |it| {
+            (it.floor, it.heard_at, it.refusal) = (floor, Some(Instant::now()), None);
+            let is_granted = is_settled && it.admission.note_granted();
+            it.admission.tick(this.origin.elapsed(), reserved.is_wanted);
+            is_granted
+        });
+        drop(this);
+        sleep(if is_settled { KEEP_GAP } else { SETTLE_GAP }).await;
+        let Some(kept) = homes.keep(volume, id).await else { break };
+        reserved = kept;
     }
+    reservation.upgrade()?.note(id, |it| {
+        it.admission.note_lost();
+        false
+    });
+    None
 }

@@ -190,3 +190,16 @@ def test_a_deadlocks_victim_goes_on_alone_if_all_that_it_was_told_still_holds(pa
     with ThreadPoolExecutor(3) as pool:
         list(pool.map(number, tills))
     assert patient_shop.run("SELECT id FROM log") == [[(71,), (72,), (73,)]]
+
+
+def test_no_sale_is_told_anything_while_another_writer_keeps_the_volume(
+    cluster, volume, shop, extension
+):
+    uri = fencepost.sqlite_uri(volume, cluster.urls[1])
+    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
+        db.execute("BEGIN IMMEDIATE")
+        db.execute(SELL)
+        with pytest.raises(SqlError, match="UNAVAILABLE"):
+            shop.run("BEGIN IMMEDIATE", TEA)
+        db.execute("COMMIT")
+    assert shop.run("BEGIN IMMEDIATE", TEA)[1] == [(999,)]

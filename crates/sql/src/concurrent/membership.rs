@@ -46,18 +46,19 @@ impl Concurrent {
     }
 
     /// Returns at once unless its next run must be admitted.
-    pub(super) async fn await_admission(&self) {
+    pub(super) async fn await_admission(&self) -> Result<(), Failure> {
         let is_needed = |it: &State| {
             it.stage == Stage::InTurn || matches!(it.membership, Membership::Waiting { .. })
         };
         if !is_needed(&self.state.lock()) {
-            return;
+            return Ok(());
         }
         let since = Instant::now();
-        self.reservation.await_admission(self.member, self.kind).await;
+        self.reservation.await_admission(self.member, self.kind).await?;
         let state = &mut *self.state.lock();
         state.began += since.elapsed();
         state.membership = Membership::Admitted { has_told: state.membership.has_told() };
+        Ok(())
     }
 
     /// Must come before each statement runs.
