@@ -296,9 +296,15 @@ impl Concurrent {
     /// Must come after a request's last statement, and before its results or its commit leave.
     pub fn end_run(&self, session: &mut Session) -> Result<(), Failure> {
         let state = &mut *self.state.lock();
-        let is_writing = session.connection.is_writing();
-        match state.stage {
+        let (is_writing, stage) = (session.connection.is_writing(), state.stage);
+        match stage {
             Stage::Alone | Stage::Serial => {}
+            // It would go on as a serial one, past the locks and places of those who are open.
+            Stage::InTurn
+                if !session.connection.is_autocommit() && self.go_alone_if_untold(state) =>
+            {
+                return Err(Failure::blocked());
+            }
             Stage::InTurn => {
                 let source = session.connection.disk().source.as_ref();
                 self.check_order(state, source.and_then(|it| it.turn.as_ref()))?;

@@ -391,6 +391,10 @@ async fn turn(attempt: &mut Attempt) -> Result<Source, Failure> {
     METERS.got_turn(asked_at);
     let turn = source.turn.as_ref().expect("it is in one");
     volume.note_turn(turn);
+    // Its rival may be on another node, where it is alone too.
+    if !*is_batch && !turn.unsaved.is_empty() {
+        volume.note_queue();
+    }
     if has_booked {
         seats.note_unsaved(if volume.has_written(&source) { turn.unsaved.len() } else { 0 });
     }

@@ -116,12 +116,16 @@ impl Volume {
     pub fn note_writer(&self) -> Writer {
         let writer = Writer { _counted: Counted { _writers: self.writers.clone() }.into() };
         if self.writers() > 1 {
-            self.state.lock().queued_until = Some(Instant::now() + QUEUE_TIME_KEPT);
+            self.note_queue();
         }
         writer
     }
 
-    /// Whether a transaction that begins now is likely to meet another writer on this node.
+    pub fn note_queue(&self) {
+        self.state.lock().queued_until = Some(Instant::now() + QUEUE_TIME_KEPT);
+    }
+
+    /// Whether a transaction that begins now is likely to meet another writer.
     pub fn do_writers_queue(&self, own: Option<&Writer>) -> bool {
         self.writers() > usize::from(own.is_some())
             || self.state.lock().queued_until.is_some_and(|until| Instant::now() < until)

@@ -62,6 +62,12 @@ def serially(url, volume, opening="BEGIN IMMEDIATE", **options):
     rival.run("COMMIT")
 
 
+def after_a_pragma(url, volume):
+    rival = Stream(url, volume).script("PRAGMA foreign_keys = ON; BEGIN IMMEDIATE")
+    rival.run(SALE)
+    rival.run("COMMIT")
+
+
 def migrate(url, volume):
     transact(Stream(url, volume), f"ALTER TABLE sales ADD c{time.monotonic_ns()}", SALE)
 
@@ -69,6 +75,7 @@ def migrate(url, volume):
 RIVALS = {
     "unsaved": lambda urls, volume: serially(urls[0], volume, unsaved=True),
     "savepoint": lambda urls, volume: serially(urls[0], volume, "SAVEPOINT s"),
+    "script": lambda urls, volume: after_a_pragma(urls[0], volume),
     "migration": lambda urls, volume: migrate(urls[0], volume),
     "migrating batch": lambda urls, volume: Stream(urls[0], volume).run(
         "BEGIN IMMEDIATE", f"ALTER TABLE sales ADD c{time.monotonic_ns()}", SALE, "COMMIT"
@@ -203,3 +210,17 @@ def test_no_sale_is_told_anything_while_another_writer_keeps_the_volume(
             shop.run("BEGIN IMMEDIATE", TEA)
         db.execute("COMMIT")
     assert shop.run("BEGIN IMMEDIATE", TEA)[1] == [(999,)]
+
+
+def test_a_small_shop_with_one_till_on_each_node_goes_concurrent(start_cluster, stream):
+    cluster = start_cluster(latency="150")
+    cluster.set_transactions("concurrent")
+    stream(on=cluster).script(SCHEMA)
+
+    def sell(node):
+        for _ in range(4):
+            transact(stream(node, cluster), SALE)
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(sell, range(3)))
+    assert reservations(cluster) > 0

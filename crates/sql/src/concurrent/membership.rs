@@ -72,15 +72,13 @@ impl Concurrent {
         if !is_writing || state.stage.is_unordered() {
             return Ok(());
         }
-        let sql = statement.sql();
-        match state.stage {
+        let (sql, stage) = (statement.sql(), state.stage);
+        match stage {
             Stage::OnSnapshot if verb(&sql) != Verb::Other => Ok(()),
             Stage::OnSnapshot => self.admit_on(state, session.durable),
             _ if only_frames(&sql) => Ok(()),
             // No lock covers a change of the schema, which may alter any open transaction's results.
-            _ if statement.writes() && !changes_rows(&sql) && !state.membership.has_told() => {
-                self.step_out(state);
-                state.stage = Stage::Alone;
+            _ if statement.writes() && !changes_rows(&sql) && self.go_alone_if_untold(state) => {
                 Err(Failure::blocked())
             }
             _ => Ok(()),
@@ -108,6 +106,16 @@ impl Concurrent {
             *has_told = true;
             self.reservation.note_silent(self.member, until);
         }
+    }
+
+    /// Has it start again as another writer, if its client was told nothing under a lock. Says whether so.
+    pub(super) fn go_alone_if_untold(&self, state: &mut State) -> bool {
+        let may = !state.membership.has_told();
+        if may {
+            self.step_out(state);
+            state.stage = Stage::Alone;
+        }
+        may
     }
 
     /// For one that cannot go on beside the others. A program seldom tries `BEGIN IMMEDIATE` again, so
