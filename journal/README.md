@@ -120,6 +120,8 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
 - [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md). **Replaced in part** by the next entry, which brings likely pages back.
 - [Homes that move, threads that grow, and the most on one machine](homes-that-move.md)
+- [SQL waits, and is then refused cheaply](sql-waits-and-is-refused.md)
+- [The worst day, and why the chain in SQL failed on 400 nodes](worst-day.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 
 ## Feeds

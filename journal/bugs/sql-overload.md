@@ -22,5 +22,6 @@ Each row is one run of 20 or 30 s, on a machine with a load of 50 to 80. What th
   Each volume's share of the memory for requests stays: writers behind a stuck transaction use no CPU, so no delay shows them.
 - **A later profile** of the three nodes, at 47%, gave a refusal about 45 µs against a sale's 240. Some 20 of them are the kernel's, and the rest is spread thinly over HTTP and the runtime. The kernel's part alone allows only 82% there.
   Two nodes that carry 4,800 sales of 0.4 ms saved 3,700 when offered 12,000. Refusing on arrival would spare a task's second run, but was not built: the short wait also slows tills that try again at once.
+- **Since then** requests [wait for 2 s, and a full queue refuses them on arrival](../sql-waits-and-is-refused.md).
 - **A test of what is left,** expected to fail: `test_a_node_saves_nine_tenths_of_its_capacity_when_offered_three_times_that`. It takes over 20 s of two cores, so it runs only with `FENCEPOST_OVERLOAD=1`. A debug build on one core saved 63% and 81% in two runs. The simulator [does not show the loss](../cost-of-0.6.md), and no test shows it for pages.
 - **Tests:** `test_sql_overload.py`, in which nothing was refused without the fix, and the rule's own. For sessions, `a_crowd_of_begins_starts_in_rounds_and_counts_as_reached_only_then`.
