@@ -347,6 +347,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [`verify` demanded an upload that retention had dropped](verify-misses-an-expired-upload.md)
 - [A sequencer that handed its lane over took its own fence for a successor's](hand-over-meets-its-own-fence.md)
 - [A sequencer that woke from a pause logged damage in a whole bucket](woken-sequencer-logs-damage.md)
+- [A sequencer that woke from a pause refused a commit as `damaged`](woken-sequencer-refuses-a-commit-as-damaged.md)
 
 ## Memory or work without a bound
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use fencepost_core::{Commit, CommitId, Error, Lsn, Proposal, Receipt, Result, VolumeName};
 use fencepost_wire::segments::ShardHistory;
 
-use super::{Deferred, Sequencer, Submission};
+use super::{Asker, Deferred, Sequencer, Submission};
 use crate::{LinkId, Wanted, scan::Scan};
 
 /// A copy waits this long. Its node gives up sooner, but a resend that follows at once then finds
@@ -133,8 +133,10 @@ impl Sequencer {
                 let why = "the commits since the base could not be read in time; send it again";
                 self.answer(copy.asker, Err(Error::Unavailable(why.into())));
             } else if let Some(error) = failure.clone() {
-                // To a deposed sequencer, what its successor has collected looks like damage.
-                self.defer_without_lease(copy.asker, Deferred::Fixed(Err(error)));
+                // To a deposed sequencer, what its successor has collected looks like damage. That may
+                // have happened since the question, so the proof must be later than the failure.
+                let asker = Asker { serial: self.freshness.arrive(), ..copy.asker };
+                self.defer_without_lease(asker, Deferred::Fixed(Err(error)));
             } else {
                 self.submit(Submission { scan: step.scan, yields: true, ..copy });
             }

@@ -190,3 +190,19 @@ proptest! {
         }
     }
 }
+
+/// A successor may have come while the step was under way, and have collected its segment.
+#[test]
+fn a_failed_step_is_told_only_after_a_proof_that_is_later_than_it() {
+    let archive = Archive::padded();
+    let mut rig = Rig::compacted_at(archive.head());
+    let (sent, step) = (rig.commit(old([], &[0])), rig.sequencer.poll_scan().unwrap());
+    rig.commit(sale("earlier proof", archive.head(), 1000));
+    rig.store();
+    let missing = fencepost_core::Error::damaged("a segment", "it is missing");
+    rig.sequencer.scan_done(step, Err(missing));
+    assert_ne!(rig.answers([sent]), ["damaged"]);
+    rig.commit(sale("later proof", archive.head(), 1001));
+    rig.store();
+    assert_eq!(rig.answers([sent]), ["damaged"]);
+}
