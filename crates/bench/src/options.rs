@@ -124,6 +124,10 @@ pub enum Scenario {
     History,
     /// Import and export of 2 GiB x scale.
     Transfer,
+    /// 1,000,000 x scale small shops, with 2,000 x --rate very uneven sales a second: feeds of cold
+    /// shops, listings, and a consumer of all rows that stays away for --behind.
+    #[value(hide = true)]
+    ManyShops,
 }
 
 #[derive(Clone, Debug, clap::Args)]

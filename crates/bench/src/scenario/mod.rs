@@ -6,6 +6,7 @@ mod history;
 mod idle;
 mod late;
 mod lose_log;
+mod many_shops;
 mod overload;
 mod restart;
 mod stampede;
@@ -72,6 +73,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::WorstDay => worst_day::run(options, &mut report).await?,
         Scenario::Idle => idle::run(options, &mut report).await?,
         Scenario::History => return history::run(options, &mut report).await.map(|()| report),
+        Scenario::ManyShops => return many_shops::run(options, &mut report).await.map(|()| report),
         Scenario::Transfer => return transfer::run(options, &mut report).await.map(|()| report),
     };
     run.measured.report(&mut report);

@@ -3,13 +3,13 @@
 mod backlog;
 mod books;
 mod chores;
-mod hrana;
 mod prices;
+pub(crate) mod hrana;
 mod rows;
 mod sales;
 mod shop;
 mod sink;
-mod sql;
+pub(crate) mod sql;
 mod tills;
 mod worker;
 
