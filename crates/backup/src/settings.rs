@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use fencepost_access::merge_revoked;
 use fencepost_bucket::{Identity, Listed, Store, Version, envelope, envelope::Stored};
+use fencepost_consumers::{FOLDER as CONSUMERS, SPILLS, missing_spill, spill_keys};
 use fencepost_core::{Error, Result, Shard};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ const EXPIRY: &str = "expiry/";
 const BANS: &str = "bans/";
 
 /// Read before the logs, so that no cursor is past its volume's head.
-pub const BEFORE_LOGS: &[&str] = &["consumers/"];
+pub const BEFORE_LOGS: &[&str] = &[CONSUMERS];
 /// Read after them, so that `expiry/` covers all that the segments have lost to retention, and
 /// no consumer lacks its count of partitions.
 pub const AFTER_LOGS: &[&str] = &[
@@ -68,7 +69,13 @@ impl Settings {
         let mut damage = Vec::new();
         for (found, Listed { key, version, .. }) in found {
             let Some(found) = found else { continue };
-            match self.checked(&key, found.bytes, cluster) {
+            let checked = match self.checked(&key, found.bytes, cluster) {
+                Ok(bytes) if key.starts_with(CONSUMERS) => {
+                    self.add_spills(source, &key, bytes).await
+                }
+                checked => checked,
+            };
+            match checked {
                 Ok(bytes) => {
                     versions.extend(version.map(|version| (key.clone(), version)));
                     self.0.insert(key, bytes);
@@ -82,7 +89,48 @@ impl Settings {
                 Err(error) => return Err(error),
             }
         }
+        if names.contains(&CONSUMERS) {
+            self.drop_unnamed_spills();
+        }
         Ok(damage)
+    }
+
+    /// Takes in the objects that a consumer's record names, and gives that record. If one of them has
+    /// been replaced meanwhile, it is a later record.
+    async fn add_spills(&mut self, source: &Store, key: &str, mut record: Bytes) -> Result<Bytes> {
+        let mut missed = BTreeSet::new();
+        loop {
+            let mut lacking = spill_keys(key, &record)?;
+            lacking.retain(|spill| !self.0.contains_key(spill));
+            if lacking.is_empty() {
+                return Ok(record);
+            }
+            let found = try_join_all(lacking.iter().map(|it| source.get_unhurried(it))).await?;
+            let missed_before = missed.len();
+            for (spill, found) in lacking.into_iter().zip(found) {
+                match found {
+                    Some(found) => {
+                        envelope::version(&spill, &found.bytes)?;
+                        self.0.insert(spill, found.bytes);
+                    }
+                    None if missed.insert(spill.clone()) => {}
+                    None => return Err(missing_spill(&spill)),
+                }
+            }
+            if missed.len() > missed_before {
+                record = source.get_unhurried(key).await?.map_or(record, |found| found.bytes);
+            }
+        }
+    }
+
+    fn drop_unnamed_spills(&mut self) {
+        let owner = |key: &String| Some(key.strip_prefix(SPILLS)?.split_once('/')?.0.to_owned());
+        let owners = BTreeSet::from_iter(self.0.keys().filter_map(owner));
+        let records =
+            owners.iter().filter_map(|it| self.0.get_key_value(&format!("{CONSUMERS}{it}")));
+        let named = records.flat_map(|(key, record)| spill_keys(key, record).unwrap_or_default());
+        let named = BTreeSet::from_iter(named);
+        self.0.retain(|key, _| !key.starts_with(SPILLS) || named.contains(key));
     }
 
     /// Takes a shard's expiry from `earlier`. A later one could pass the heads of a shard that has
@@ -101,9 +149,10 @@ impl Settings {
         self
     }
 
-    /// All but those of bans, which do no harm where they are not needed.
+    /// All but those of bans and spills, which do no harm where they are not needed.
     pub fn keys(&self) -> BTreeSet<String> {
-        self.0.keys().filter(|key| !key.starts_with(BANS)).cloned().collect()
+        let matters = |key: &&String| !key.starts_with(BANS) && !key.starts_with(SPILLS);
+        self.0.keys().filter(matters).cloned().collect()
     }
 
     fn checked(&self, key: &str, bytes: Bytes, cluster: u128) -> Result<Bytes> {

@@ -1,6 +1,7 @@
 //! What a backup keeps over days and months, in virtual time.
 
 mod recoveries;
+mod spills;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -42,9 +43,14 @@ struct Site {
 
 impl Site {
     async fn new() -> Self {
+        Self::on(Arc::default()).await
+    }
+
+    /// With this bucket for the cluster.
+    async fn on(bucket: Arc<MemoryBucket>) -> Self {
         let host = Arc::new(VirtualHost::new(0));
-        let [cluster, vault, elsewhere] =
-            [(); 3].map(|()| Store::new(Arc::new(MemoryBucket::default()), host.clone()));
+        let buckets = [bucket, Arc::default(), Arc::default()];
+        let [cluster, vault, elsewhere] = buckets.map(|it| Store::new(it, host.clone()));
         Identity::establish(&cluster).await.unwrap();
         let manifest = Manifest::recovered(Shard::all().map(|shard| (shard, 0, Arc::default())));
         cluster.create(&Manifest::key(Lane::FIRST), manifest.seal()).await.unwrap();

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{ops::RangeInclusive, time::Duration};
 
+use fencepost_core::limits::CURSORS_MAX;
 use fencepost_proto::{self as proto, ConsumersRequest, SaveCursorsRequest};
 use tonic::{Response, Status};
 
@@ -47,15 +48,38 @@ impl Client {
     }
 
     /// The same for a feed that goes on beside a volume which has expired, and reports that itself.
-    /// Such a volume's cursor does not keep the others from being saved.
+    /// Such a volume's cursor does not keep the others from being saved. More cursors than one request
+    /// takes are saved in several.
     pub async fn save_cursors_of_feed(
         &self,
         consumer: &str,
         cursors: impl IntoIterator<Item = (VolumeName, impl Into<Cursor>)>,
     ) -> Result<()> {
-        match self.save(consumer, cursors, false).await {
-            Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => Ok(()),
-            saved => saved,
+        let cursors = cursors.into_iter().map(|(volume, at)| (volume, at.into()));
+        self.save_in_lots(consumer, cursors.collect(), false).await
+    }
+
+    /// With `all_or_none`, each request is so, and the first that is refused ends it.
+    pub(crate) async fn save_in_lots(
+        &self,
+        consumer: &str,
+        mut cursors: Vec<(VolumeName, Cursor)>,
+        all_or_none: bool,
+    ) -> Result<()> {
+        // A lot then has few shards, and the node rewrites only those.
+        if cursors.len() > CURSORS_MAX {
+            cursors.sort_by_cached_key(|(volume, _)| volume.shard());
+        }
+        loop {
+            let lot = cursors.split_off(cursors.len().saturating_sub(CURSORS_MAX));
+            match self.save(consumer, lot, all_or_none).await {
+                Err(error) if !all_or_none && matches!(error.kind(), ErrorKind::Expired { .. }) => {
+                }
+                saved => saved?,
+            }
+            if cursors.is_empty() {
+                return Ok(());
+            }
         }
     }
 

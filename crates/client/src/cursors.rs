@@ -14,6 +14,8 @@ pub struct Cursors {
     unfinished: FxHashSet<VolumeName>,
     /// Whether the last trouble came after parts of its volume's commit.
     pub has_discarded_parts: bool,
+    /// Rises whenever a cursor moves.
+    pub moves: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,16 +35,19 @@ struct Progress {
     snapshot: Option<Lsn>,
     /// Whether it may have no other snapshot than that, which can be none.
     is_fixed: bool,
+    /// [`Cursors::moves`] when `after` last moved.
+    moved: u64,
 }
 
 impl Cursors {
     pub fn new(prefix: Option<String>) -> Self {
         let (volumes, troubles, unfinished) = Default::default();
-        Self { volumes, prefix, troubles, unfinished, has_discarded_parts: false }
+        Self { volumes, prefix, troubles, unfinished, has_discarded_parts: false, moves: 0 }
     }
 
     /// Takes the cursors that a node starts from. It may add volumes, but move none.
     pub fn start(&mut self, started: Vec<proto::Cursor>, first: bool) -> Result<(), ErrorKind> {
+        self.volumes.reserve(started.len().saturating_sub(self.volumes.len()));
         for cursor in started {
             let (volume, after) = cursor.parse()?;
             let after = after.unwrap_or_default();
@@ -62,6 +67,22 @@ impl Cursors {
 
     pub fn iter(&self) -> impl Iterator<Item = (&VolumeName, Cursor)> {
         self.volumes.iter().map(|(volume, cursor)| (volume, cursor.after))
+    }
+
+    pub fn len(&self) -> usize {
+        self.volumes.len()
+    }
+
+    /// Those that have moved since [`Cursors::moves`] was this.
+    pub fn moved_after(&self, moves: u64) -> impl Iterator<Item = (&VolumeName, Cursor)> {
+        let moved = self.volumes.iter().filter(move |(_, cursor)| cursor.moved > moves);
+        moved.map(|(volume, cursor)| (volume, cursor.after))
+    }
+
+    /// Counts a volume as moved, since its consumer may not have its cursor.
+    pub fn note_named(&mut self, volume: &str) {
+        self.moves += 1;
+        self.volumes.get_mut(volume).into_iter().for_each(|cursor| cursor.moved = self.moves);
     }
 
     /// Lets each volume that is at 0 start with a snapshot.
@@ -138,9 +159,10 @@ impl Cursors {
         self.has_discarded_parts = self.unfinished.remove(&volume);
         // The consumer discards the parts that it has, so all of them are due again.
         if let Some(progress) = self.volumes.get_mut(&volume) {
-            let Progress { after, seen_alive, snapshot, is_fixed, .. } = *progress;
+            let Progress { after, seen_alive, snapshot, is_fixed, moved, .. } = *progress;
             let snapshot = snapshot.map(|lsn| if is_fixed { lsn } else { Lsn::EMPTY });
-            *progress = Progress { after, seen_alive, snapshot, is_fixed, ..Progress::default() };
+            *progress =
+                Progress { after, seen_alive, snapshot, is_fixed, moved, ..Progress::default() };
         }
         self.troubles.insert(volume, trouble.clone()).is_none().then_some(trouble)
     }
@@ -183,7 +205,9 @@ impl Cursors {
         self.troubles.remove(&event.volume);
         if !event.more {
             self.unfinished.remove(&event.volume);
+            self.moves += 1;
             *cursor = Progress {
+                moved: self.moves,
                 after: event.head.into(),
                 seen_alive: !event.head.deleted,
                 ..Progress::default()

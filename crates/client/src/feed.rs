@@ -1,5 +1,9 @@
 //! A subscription that outlives its connections.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use fencepost_core::limits::CURSORS_MAX;
 use fencepost_proto::{self as proto, FeedEvent, FollowRequest, RowDecoder};
 use futures::future::BoxFuture;
 
@@ -143,6 +147,8 @@ pub struct Feed {
     rows: RowDecoder,
     /// Counts failures since the feed last heard a commit or a heartbeat.
     tries: Option<Tries>,
+    /// [`Cursors::moves`] as of the latest save that has succeeded.
+    saved_moves: Arc<AtomicU64>,
 }
 
 enum State {
@@ -177,10 +183,19 @@ impl Client {
             cursors.await_snapshots(&request)?;
         }
         for named in &request.cursors {
+            cursors.note_named(&named.volume);
             named.snapshot.inspect(|&lsn| cursors.await_snapshot(&named.volume, Lsn(lsn)));
         }
         let (state, rows) = (State::Open(stream), RowDecoder::default());
-        Ok(Feed { client: self.clone(), request, cursors, state, rows, tries: None })
+        Ok(Feed {
+            client: self.clone(),
+            request,
+            cursors,
+            state,
+            rows,
+            tries: None,
+            saved_moves: Arc::default(),
+        })
     }
 }
 
@@ -252,21 +267,29 @@ impl Feed {
     }
 
     /// Saves the cursors under the feed's consumer name. Call it once the commits returned so far
-    /// have been handled.
+    /// have been handled. A feed of more than 100,000 volumes saves only those that have moved.
     pub fn save(&self) -> impl Future<Output = Result<()>> + Send + use<> {
         let (client, consumer) = (self.client.clone(), self.request.consumer.clone());
-        let cursors: Vec<_> =
-            self.cursors.iter().map(|(volume, at)| (volume.clone(), at)).collect();
+        let (moves, saved_moves) = (self.cursors.moves, self.saved_moves.clone());
+        let own = |(volume, at): (&VolumeName, Cursor)| (volume.clone(), at);
+        let cursors = match self.is_large() {
+            true => self.cursors.moved_after(saved_moves.load(Relaxed)).map(own).collect(),
+            false => self.cursors.iter().map(own).collect(),
+        };
         let has_rows = self.request.rows.is_some();
         async move {
             if consumer.is_empty() {
                 return Err(ErrorKind::Invalid("the feed has no consumer name".into()).into());
             }
-            match has_rows {
-                true => client.save_cursors_of_feed(&consumer, cursors).await,
-                false => client.save_cursors(&consumer, cursors).await,
-            }
+            client.save_in_lots(&consumer, cursors, !has_rows).await?;
+            saved_moves.fetch_max(moves, Relaxed);
+            Ok(())
         }
+    }
+
+    /// Whether it has more cursors than one request saves. Its consumer's prefix then stands for those at 0.
+    pub fn is_large(&self) -> bool {
+        self.cursors.len() > CURSORS_MAX
     }
 
     pub(crate) fn share(&self) -> Option<u64> {

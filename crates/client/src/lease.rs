@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use fencepost_core::limits::CURSORS_MAX;
 use fencepost_proto::{self as proto, HeartbeatRequest};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -183,6 +184,9 @@ impl Shared {
                 break;
             }
         }
+        while self.state.lock().unsaved.len() > CURSORS_MAX {
+            self.heartbeat(false).await?;
+        }
         self.heartbeat(true).await
     }
 
@@ -193,8 +197,14 @@ impl Shared {
             if is_hung && self.worker.is_some() {
                 (state.is_hung, state.granted) = (true, Share::default());
             }
-            // The worker may take up its grant while this heartbeat is on its way.
-            (state.following.0 | state.granted.0, is_last || state.is_hung, state.unsaved.clone())
+            let cursors = state.unsaved.iter().take(CURSORS_MAX);
+            let cursors = BTreeMap::from_iter(cursors.map(|(volume, at)| (volume.clone(), *at)));
+            match cursors.len() < state.unsaved.len() && !is_last {
+                // It frees no shard whose last cursors have to wait.
+                true => (Share::ALL.0, false, cursors),
+                // The worker may take up its grant while this heartbeat is on its way.
+                false => (state.following.0 | state.granted.0, is_last || state.is_hung, cursors),
+            }
         };
         let share = match self.worker.clone() {
             None => self.save_alone(cursors.clone()).await.map(|()| Share::ALL)?,
@@ -213,7 +223,7 @@ impl Shared {
         };
         let mut state = self.state.lock();
         state.unsaved.retain(|volume, cursor| cursors.get(volume) != Some(cursor));
-        state.granted = share;
+        state.granted = if state.is_hung { Share::default() } else { share };
         self.changed.notify_one();
         Ok(())
     }

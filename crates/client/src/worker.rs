@@ -85,8 +85,16 @@ impl Client {
     }
 
     /// A consumer's cursors. Beside a damaged shard, only those of `wanted` that a feed can start from.
-    async fn saved_cursors(&self, name: &str, wanted: Vec<VolumeName>) -> Result<Saved> {
+    async fn saved_cursors(&self, of: &FollowRequest, wanted: Vec<VolumeName>) -> Result<Saved> {
+        let name = &of.consumer;
         match self.consumer(name).await {
+            // A feed's start has only the cursors, and so has room for more volumes.
+            Err(error) if matches!(error.kind(), ErrorKind::TooLarge(_)) => {
+                let share = Some(Share::from_iter(wanted.iter().map(VolumeName::shard)).0);
+                let request = FollowRequest { rows: None, share, ..of.clone() };
+                let feed = self.follow(Follow(request)).await?;
+                Ok(feed.cursors().map(|(volume, lsn)| (volume.clone(), lsn)).collect())
+            }
             // That answer needs the heads of all volumes. A feed's start needs only its own.
             Err(error) if matches!(error.kind(), ErrorKind::Damaged { .. }) => {
                 let mut saved = Saved::new();
@@ -162,7 +170,7 @@ impl Worker {
             // A volume that has joined by its prefix has no cursor yet.
             let own = Saved::from_iter(own.chain(stopped.map(|it| (it.volume.clone(), it.after))));
             let wanted = own.keys().cloned().collect();
-            let mut saved = match self.client.saved_cursors(&self.request.consumer, wanted).await {
+            let mut saved = match self.client.saved_cursors(&self.request, wanted).await {
                 Err(_) if stopped.is_some() => Saved::new(),
                 saved => saved?,
             };
@@ -277,10 +285,10 @@ impl Worker {
             waiting.iter().filter(|it| self.feed.cursors.fixed_snapshot(it).is_some());
         let cursors = in_snapshots.map(|it| proto::Cursor::new(it.as_str(), None)).collect();
         let request = FollowRequest { cursors, prefix: None, ..self.request.clone() };
-        let client = self.client.clone();
+        let (client, whole) = (self.client.clone(), self.request.clone());
         Box::pin(async move {
             tokio::time::sleep(LOOK_GAP).await;
-            let mut saved = client.saved_cursors(&request.consumer, waiting).await?;
+            let mut saved = client.saved_cursors(&whole, waiting).await?;
             saved.extend(client.fixed_snapshots(request).await);
             Ok(saved)
         })
@@ -313,7 +321,10 @@ impl Worker {
         request.cursors.extend(resumed);
         let mut feed = self.client.follow(Follow(request)).await?;
         // A cursor at 0 moves nothing, but holds retention back in a volume that had none.
-        feed.cursors().for_each(|(volume, _)| self.lease.ack(volume, Cursor::default()));
+        let prefix = self.request.prefix.as_ref().filter(|_| feed.is_large());
+        let unheld =
+            feed.cursors().filter(|it| prefix.is_none_or(|p| !it.0.as_str().starts_with(p)));
+        unheld.for_each(|(volume, _)| self.lease.ack(volume, Cursor::default()));
         // A program that follows no rows may know no troubles, and must not take this one for an outage.
         let lasting = self.overtaken.take().filter(|_| self.request.rows.is_none());
         for (volume, after) in feed.cursors.succeed(&self.feed.cursors) {

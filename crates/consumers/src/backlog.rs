@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, ops::Bound, pin::pin, time::Duration};
 
-use fencepost_core::{Head, Lsn, Result, Timestamp, VolumeName};
+use fencepost_core::{Head, Lsn, Result, Share, Timestamp, VolumeName};
 use fencepost_service::{At, Service};
 use futures::{StreamExt, stream};
 
@@ -45,7 +45,7 @@ impl Backlog {
     pub async fn of(service: &dyn Service, roll: &Roll, now: Timestamp) -> Result<Self> {
         let (mut volumes, mut prefixes) = (BTreeSet::new(), BTreeSet::new());
         for (_, packed) in roll {
-            let standing = packed.unpack_in_turn().await;
+            let standing = packed.unpack_in_turn(Share::ALL).await;
             volumes.extend(standing.cursors.into_keys());
             prefixes.extend(standing.prefixes);
         }
@@ -92,7 +92,7 @@ impl Backlog {
     pub async fn date(&mut self, service: &dyn Service, roll: &Roll) {
         let mut chosen = BTreeSet::new();
         for (_, packed) in roll {
-            for (volume, after) in self.cursors(&packed.unpack_in_turn().await) {
+            for (volume, after) in self.cursors(&packed.unpack_in_turn(Share::ALL).await) {
                 let commits = self.commits(volume, after);
                 let is_head_next = commits == 1 && self.head_time(volume).is_some();
                 if commits > 0 && !is_head_next {

@@ -3,13 +3,13 @@
 use std::{convert::Infallible, time::Duration};
 
 use fencepost_bucket::envelope::{Decoder, Encoder, Stored};
-use fencepost_bucket::{Condition, Race, Store, Version};
+use fencepost_bucket::{Condition, Object, Race, Store, Version};
 use fencepost_core::{Error, Result, Timestamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::room::{Room, Taken};
-use crate::turn::Turn;
+use crate::{spills::missing_spill, turn::Turn};
 
 /// Some stores refuse faster changes to one key.
 const WRITE_GAP: Duration = Duration::from_secs(1);
@@ -78,6 +78,25 @@ pub trait Value: Serialize + DeserializeOwned + Default + Clone + PartialEq {
     }
 }
 
+/// Keeps a part of a value in other objects, which the value names. They are never changed.
+pub trait Annex<T> {
+    /// Fills the value in from them. Gives the key of one that is not there, if any.
+    async fn load(&self, _: &Store, _key: &str, _: &mut T) -> Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// Moves a part of the value to new ones, if it is about to be written and has too much.
+    async fn store(&self, _: &Store, _key: &str, _: &mut T) -> Result<()> {
+        Ok(())
+    }
+
+    /// Learns that a value has been written in the place of another.
+    fn replaced(&self, _: &Store, _key: &str, _old: &T, _new: &T) {}
+}
+
+/// For a value that has none, or a change that needs nothing of them.
+impl<T> Annex<T> for () {}
+
 /// An object as it was last seen. A missing one holds the default value.
 pub struct Cell<T> {
     store: Store,
@@ -94,6 +113,11 @@ pub struct Cell<T> {
 impl<T: Value> Cell<T> {
     pub async fn read(store: &Store, key: String) -> Result<Self> {
         let found = store.get(&key).await?;
+        Self::of(store, key, found)
+    }
+
+    /// From what a read of `key` has just found.
+    pub fn of(store: &Store, key: String, found: Option<Object>) -> Result<Self> {
         let mut cell = Self {
             store: store.clone(),
             key,
@@ -123,6 +147,19 @@ impl<T: Value> Cell<T> {
         Err(Error::Unavailable(format!("{key} was damaged, and has just changed; try again")))
     }
 
+    /// Fills the value in from its annex. It is read again if that has changed since, which this tells.
+    pub async fn fill(&mut self, annex: &impl Annex<T>) -> Result<bool> {
+        let mut missed = Vec::new();
+        while let Some(key) = annex.load(&self.store, &self.key, &mut self.value).await? {
+            if missed.contains(&key) {
+                return Err(missing_spill(&key));
+            }
+            missed.push(key);
+            *self = Self::read(&self.store, self.key.clone()).await?;
+        }
+        Ok(!missed.is_empty())
+    }
+
     pub fn value(&self) -> &T {
         &self.value
     }
@@ -137,7 +174,8 @@ impl<T: Value> Cell<T> {
     /// nothing. `change` runs after any wait, so that it can take in all that has come by then.
     pub async fn update<R>(&mut self, change: impl FnMut(&mut T) -> R) -> Result<R> {
         let never = |_: &T, _| None::<Infallible>;
-        let Ok(result) = self.update_in_turn(&mut Turn::default(), None, never, change).await?;
+        let Ok(result) =
+            self.update_in_turn(&mut Turn::default(), None, &(), never, change).await?;
         Ok(result)
     }
 
@@ -149,6 +187,7 @@ impl<T: Value> Cell<T> {
         &mut self,
         turn: &mut Turn,
         room: Option<&Room>,
+        annex: &impl Annex<T>,
         instead: impl Fn(&T, Duration) -> Option<I>,
         mut change: impl FnMut(&mut T) -> R,
     ) -> Result<Result<R, I>> {
@@ -175,14 +214,19 @@ impl<T: Value> Cell<T> {
                     continue;
                 }
             }
+            if self.fill(annex).await? {
+                continue;
+            }
             let mut value = self.value.clone();
             let result = change(&mut value);
             if value == self.value {
                 return Ok(Ok(result));
             }
+            annex.store(&self.store, &self.key, &mut value).await?;
             let stamped = Stamped::now(value, &self.store);
             match self.store.put(&self.key, stamped.seal(), self.condition.clone()).await? {
                 Race::Won(version) => {
+                    annex.replaced(&self.store, &self.key, &self.value, &stamped.value);
                     self.adopt(stamped, version);
                     turn.note_write(self.condition.clone());
                     return Ok(Ok(result));

@@ -5,15 +5,16 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use fencepost_bucket::{Listed, Store, Version, envelope::Stored};
+use fencepost_bucket::{Listed, Store, Version};
 use fencepost_core::Result;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::packed::{NameLists, Packed};
-use crate::{cell::Stamped, record::Record, room::Room};
+use crate::{cell::Cell, room::Room, spills::Spills};
 
+/// Where all consumers' records are.
 pub const FOLDER: &str = "consumers/";
 /// As many as the store runs in the background. 6,000 consumers then take 94 round trips.
 const PARALLEL_READS: usize = 64;
@@ -32,6 +33,7 @@ pub type Roll = Vec<(String, Arc<Packed>)>;
 pub struct Census {
     bytes_max: usize,
     reads: Room,
+    spills: Arc<Spills>,
     /// How many counts have started.
     started: AtomicU64,
     /// Held during a count.
@@ -59,9 +61,9 @@ struct Object {
 }
 
 impl Census {
-    pub fn new(bytes_max: usize) -> Self {
+    pub fn new(bytes_max: usize, spills: Arc<Spills>) -> Self {
         let (started, known, rested_at) = Default::default();
-        Self { bytes_max, reads: Room::new(READ_BYTES_MAX), started, known, rested_at }
+        Self { bytes_max, reads: Room::new(READ_BYTES_MAX), spills, started, known, rested_at }
     }
 
     /// The consumers that it keeps, in name order, and the objects of the others.
@@ -121,11 +123,10 @@ impl Census {
     ) -> impl Stream<Item = Result<(Listed, Option<Packed>)>> + Send + Unpin + 'a {
         let reads = stream::iter(objects).map(move |object| async move {
             let _room = self.reads.take(object.size_bytes as usize).await;
-            let (found, key) = (store.get_unhurried(&object.key).await?, &object.key);
-            let opened =
-                found.map(|found| Stamped::<Record>::open(key, &found.bytes)).transpose()?;
-            let record = opened.map(|stamped| stamped.value).unwrap_or_default();
-            Ok((object, record.into_standing().map(Packed::from)))
+            let found = store.get_unhurried(&object.key).await?;
+            let mut cell = Cell::of(store, object.key.clone(), found)?;
+            cell.fill(&*self.spills).await?;
+            Ok((object, cell.into_value().into_packed()))
         });
         reads.buffer_unordered(PARALLEL_READS)
     }

@@ -18,7 +18,10 @@ use crate::expiry::{Defence, Oldest};
 use crate::handover::{Handover, Peers, RECENT};
 use crate::lineage::{CopyId, Lineage};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record, Standing};
-use crate::{FixedSnapshots, Heartbeat, cell::Cell, partitions, room::Room, turn::Turn};
+use crate::spills::{Spills, UNSPILLED_MAX};
+use crate::{
+    CURSORS_MAX, FixedSnapshots, Heartbeat, Packed, cell::Cell, partitions, room::Room, turn::Turn,
+};
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
 const REQUESTS_MAX: usize = 80;
@@ -73,6 +76,7 @@ pub struct Consumers {
     /// For the consumers that are being written.
     writing: Room,
     census: Arc<Census>,
+    spills: Arc<Spills>,
     defence: Arc<Defence>,
     lineage: Arc<Lineage>,
     peers: Option<Arc<dyn Peers>>,
@@ -85,13 +89,16 @@ impl Consumers {
     }
 
     /// The same, with so much memory: half for the consumers that it writes, and half for its census.
+    /// Large consumers' spills, which the two share, may take as much again.
     pub fn within(store: Store, bytes: usize) -> Self {
+        let spills = Arc::new(Spills::new(UNSPILLED_MAX, bytes));
         let (waiting, defended, turns, defence, lineage) = Default::default();
         Self {
             store: store.at_most(Urgency::Data).queueing_past(REQUESTS_MAX),
             defended_max: DEFENDED_MAX.min(bytes / MEMORY_PER_DEFENDED),
             writing: Room::new(bytes / 2),
-            census: Census::new(bytes / 2).into(),
+            census: Census::new(bytes / 2, spills.clone()).into(),
+            spills,
             peers: None,
             waiting,
             defended,
@@ -99,6 +106,11 @@ impl Consumers {
             defence,
             lineage,
         }
+    }
+
+    /// Stores a consumer by shard once it has more cursors than this, so that a test needs few.
+    pub fn spilling_past(self, cursors: usize) -> Self {
+        Self { spills: self.spills.with_unspilled_max(cursors).into(), ..self }
     }
 
     /// Shares writes with other nodes too.
@@ -141,8 +153,8 @@ impl Consumers {
         }
         let mut lost = self.defence.defend(&self.store, &new).await?;
         if !lost.is_empty() {
-            let saved = self.load(name).await?.unwrap_or_default();
-            lost.retain(|volume, oldest| saved.get(volume).is_none_or(|at| at.lsn < *oldest));
+            let saved = self.read_whole(name).await?;
+            lost.retain(|volume, oldest| saved.cursor(volume).is_none_or(|at| at.lsn < *oldest));
             check_kept(&cursors, &lost)?;
         }
         self.save(name, cursors).await.map_err(|error| match error {
@@ -181,12 +193,12 @@ impl Consumers {
         named: &[VolumeName],
         tables: &[String],
     ) -> Result<Option<Cursors>> {
-        Ok(self.read(name).await?.into_value().into_snapshots(prefix, named, tables))
+        Ok(self.read_whole(name).await?.into_snapshots(prefix, named, tables))
     }
 
     /// The volumes whose snapshots are fixed, and not handled yet.
     pub async fn due_snapshots(&self, name: &str) -> Result<Vec<VolumeName>> {
-        Ok(self.read(name).await?.into_value().into_due_snapshots())
+        Ok(self.read_whole(name).await?.into_due_snapshots())
     }
 
     /// Saves a worker's cursors and renews its lease in one write, and gives its share.
@@ -248,25 +260,37 @@ impl Consumers {
 
     /// A consumer's cursors, if it exists.
     pub async fn load(&self, name: &str) -> Result<Option<CheckedCursors>> {
-        let record = self.read(name).await?.into_value();
-        Ok(record.has_position().then_some(record.cursors))
+        Ok(self.read_whole(name).await?.into_cursors(Share::ALL))
     }
 
     /// The same for a consumer that means to go on from them, which it may not in a copied store
     /// until an operator has confirmed that. If its feed has a prefix, that is stored.
     pub async fn resume(&self, name: &str, prefix: Option<&str>) -> Result<Option<CheckedCursors>> {
-        self.resume_from(self.read(name).await?.into_value(), name, prefix).await
+        self.resume_from(self.read_whole(name).await?, name, prefix, Share::ALL).await
     }
 
-    /// The same, but nothing is stored for one that has no cursors yet, as its feed may not start.
+    /// The same without a prefix, for those of these volumes that have a cursor.
+    pub async fn resume_volumes(
+        &self,
+        name: &str,
+        volumes: impl IntoIterator<Item = &VolumeName>,
+    ) -> Result<CheckedCursors> {
+        let record = self.read_whole(name).await?;
+        self.check_confirmed(&record, name).await?;
+        Ok(volumes.into_iter().filter_map(|it| Some((it.clone(), record.cursor(it)?))).collect())
+    }
+
+    /// [`Consumers::resume`] for the volumes of some shards. Nothing is stored for a consumer that has no
+    /// cursors yet, as its feed may not start.
     pub async fn resume_if_begun(
         &self,
         name: &str,
         prefix: Option<&str>,
+        shards: Share,
     ) -> Result<Option<CheckedCursors>> {
-        let record = self.read(name).await?.into_value();
+        let record = self.read_whole(name).await?;
         let prefix = prefix.filter(|_| record.has_position());
-        self.resume_from(record, name, prefix).await
+        self.resume_from(record, name, prefix, shards).await
     }
 
     /// Fails if retention has passed any of these cursors.
@@ -275,12 +299,7 @@ impl Consumers {
         check_kept(&cursors, &self.defence.defend(&self.store, &lsns).await?)
     }
 
-    async fn resume_from(
-        &self,
-        mut record: Record,
-        name: &str,
-        prefix: Option<&str>,
-    ) -> Result<Option<CheckedCursors>> {
+    async fn check_confirmed(&self, record: &Record, name: &str) -> Result<()> {
         // Even one that does not exist: it may have been made after the copy was taken.
         if self.lineage.unconfirmed(&self.store, record.confirmed).await?.is_some() {
             return Err(Error::Unconfirmed(format!(
@@ -289,20 +308,33 @@ impl Consumers {
                  then run `fencepost consumers {name} --confirm`, or `--confirm-all` without a name"
             )));
         }
-        if let Some(prefix) = prefix.filter(|prefix| !record.has_prefix(prefix)) {
-            // The write can wait for seconds, and nothing counts a copy of the cursors meanwhile.
-            let had_cursors = !std::mem::take(&mut record.cursors).is_empty();
-            self.write(name, CheckedCursors::new(), Occasion::Prefix(prefix.into())).await?;
-            if had_cursors {
-                return self.load(name).await;
-            }
+        Ok(())
+    }
+
+    async fn resume_from(
+        &self,
+        record: Record,
+        name: &str,
+        prefix: Option<&str>,
+        shards: Share,
+    ) -> Result<Option<CheckedCursors>> {
+        self.check_confirmed(&record, name).await?;
+        let Some(prefix) = prefix.filter(|prefix| !record.has_prefix(prefix)) else {
+            return Ok(record.into_cursors(shards));
+        };
+        // The write can wait for seconds, and nothing counts a copy of the cursors meanwhile.
+        let had_position = record.has_position();
+        drop(record);
+        self.write(name, CheckedCursors::new(), Occasion::Prefix(prefix.into())).await?;
+        match had_position {
+            true => Ok(self.read_whole(name).await?.into_cursors(shards)),
+            false => Ok(None),
         }
-        Ok(record.has_position().then_some(record.cursors))
     }
 
     /// What a consumer's lag is measured from, if it exists.
     pub async fn standing(&self, name: &str) -> Result<Option<Standing>> {
-        Ok(self.read(name).await?.into_value().into_standing())
+        Ok(self.read_whole(name).await?.into_packed().as_ref().map(Packed::unpack))
     }
 
     /// The copying of the store for which not all consumers are confirmed, if any.
@@ -327,6 +359,13 @@ impl Consumers {
 
     async fn read(&self, name: &str) -> Result<Cell<Record>> {
         Cell::read(&self.store, key(name)?).await
+    }
+
+    /// With its spills, which whatever looks at cursors needs.
+    async fn read_whole(&self, name: &str) -> Result<Record> {
+        let mut cell = self.read(name).await?;
+        cell.fill(&*self.spills).await?;
+        Ok(cell.into_value())
     }
 
     /// Every consumer, in name order. It costs a listing, and a read for each consumer that has
@@ -369,8 +408,13 @@ impl Consumers {
                     let mut removed = Record::default();
                     // The number is lost, and an earlier one may have a count of partitions.
                     removed.removals = self.store.host().random() >> 1;
+                    // So is the edition, but none has counted as fast as the clock.
+                    removed.spilled.edition = self.now().0;
                     removed.remove();
-                    return Cell::mend(&self.store, &object, removed).await.map(|()| true);
+                    let spilled = removed.spilled.clone();
+                    Cell::mend(&self.store, &object, removed).await?;
+                    self.spills.sweep(&self.store, &object, &spilled);
+                    return Ok(true);
                 }
                 cell => cell?,
             };
@@ -382,9 +426,12 @@ impl Consumers {
                 if record.removals == removals {
                     record.remove();
                 }
-                true
             };
-            cell.update(remove).await
+            cell.update(remove).await?;
+            if cell.value().spilled.edition > 0 {
+                self.spills.sweep(&self.store, &key(name)?, &cell.value().spilled);
+            }
+            Ok(true)
         })
         .await
     }
@@ -422,9 +469,11 @@ impl Consumers {
         batch: &mut Vec<Save>,
     ) -> Result<Vec<Result<Share>>> {
         let (own, mut silent) = (self.peers.as_ref().map(|peers| peers.address()), Vec::new());
+        // Only the start of a large consumer has so many, and another node would not answer in time.
+        let is_bulky = batch.iter().any(|save| save.cursors.len() > CURSORS_MAX);
         let (cell, merged) = loop {
             let other_writer = |record: &Record, age| {
-                let may_try = age < RECENT && silent.len() < HANDOVERS_MAX;
+                let may_try = age < RECENT && silent.len() < HANDOVERS_MAX && !is_bulky;
                 let is_other =
                     |it: &String| own.is_some_and(|own| own != it) && !silent.contains(it);
                 let writer = record.writer.clone().filter(|it| may_try && is_other(it))?;
@@ -452,7 +501,8 @@ impl Consumers {
                 merged
             };
             let mut cell = Cell::read(&self.store, key.into()).await?;
-            match cell.update_in_turn(turn, Some(&self.writing), other_writer, merge).await? {
+            let (room, spills) = (Some(&self.writing), &*self.spills);
+            match cell.update_in_turn(turn, room, spills, other_writer, merge).await? {
                 Ok(merged) => break (cell, merged),
                 Err(writers) => {
                     let removals = cell.into_value().removals;
@@ -495,12 +545,15 @@ impl Consumers {
             known.filter(|known| known.removals == record.removals).unwrap_or_default().volumes;
         let saved = batch.iter().flat_map(|save| save.cursors.keys());
         let new = saved.filter(|volume| !volumes.contains(*volume));
-        let new: Cursors = new
-            .filter_map(|volume| Some((volume.clone(), record.cursors.get(volume)?.lsn)))
-            .collect();
+        let new: Cursors =
+            new.filter_map(|volume| Some((volume.clone(), record.cursor(volume)?.lsn))).collect();
         let lost = self.defence.defend(&self.store, &new).await?;
         let has_grown = !new.is_empty();
-        volumes.extend(new.into_keys().filter(|volume| !lost.contains_key(volume)));
+        let safe = new.into_keys().filter(|volume| !lost.contains_key(volume));
+        match volumes.is_empty() {
+            true => volumes = safe.collect(),
+            false => volumes.extend(safe),
+        }
         let mut all = self.defended.lock();
         let count = |it: &Defended| DEFENDED_PER_CONSUMER + it.volumes.len();
         if has_grown && volumes.len() + all.values().map(count).sum::<usize>() > self.defended_max {

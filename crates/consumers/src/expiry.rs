@@ -18,7 +18,7 @@ use tokio::sync::Mutex;
 use crate::{
     Consumers, Cursors,
     cell::{Cell, Value},
-    horizon, retention,
+    retention::{horizon_in, retention},
 };
 
 /// For each volume, the oldest LSN that stays readable.
@@ -75,7 +75,7 @@ pub async fn expire(
     }
     let pass = Pass { nonce: store.host().random(), oldest };
     cell.update(|expiry| expiry.announced = Some(pass.clone())).await?;
-    let horizon = horizon(consumers).await?;
+    let horizon = horizon_in(consumers, [shard].into_iter().collect()).await?;
     let is_clear = has_not_grown(&horizon.periods, &pass.oldest)
         && pass
             .oldest
@@ -120,12 +120,12 @@ impl Defence {
     /// Makes sure that no pass overtakes `cursors`, which must be in the bucket already. Gives the
     /// volumes for which it is too late.
     pub async fn defend(&self, store: &Store, cursors: &Cursors) -> Result<Oldest> {
-        let mut by_shard = BTreeMap::<Shard, Cursors>::new();
+        let mut by_shard = BTreeMap::<Shard, Vec<_>>::new();
         for (volume, &cursor) in cursors {
-            by_shard.entry(volume.shard()).or_default().insert(volume.clone(), cursor);
+            by_shard.entry(volume.shard()).or_default().push((volume.clone(), cursor));
         }
         let defences = by_shard.into_iter().map(async |(shard, cursors)| {
-            let mut seen = self.read(store, shard).await?;
+            let (mut seen, cursors) = (self.read(store, shard).await?, Cursors::from_iter(cursors));
             if seen.threatens(&cursors) {
                 let cancel = |expiry: &mut Expiry| {
                     if expiry.threatens(&cursors) {

@@ -1,7 +1,8 @@
 //! Named consumers' cursors, and the settings of retention and lanes, kept in the bucket.
 //!
 //! Each consumer is one object that any node changes by compare-and-swap. None is ever
-//! deleted: a delete can land late, and would then hit a consumer that was made again.
+//! deleted: a delete can land late, and would then hit a consumer that was made again. A large one
+//! also names objects with most of its cursors, which are never changed.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -19,11 +20,12 @@ mod record;
 mod retention;
 mod room;
 mod snapshots;
+mod spills;
 mod turn;
 mod workers;
 
 pub use backlog::Backlog;
-pub use census::Roll;
+pub use census::{FOLDER, Roll};
 pub use consumers::Consumers;
 pub use expiry::{Oldest, check_expiry, expire, may_expire_before};
 pub use handover::Peers;
@@ -35,4 +37,5 @@ pub use retention::{
     Erased, begin_erasing, end_erasing, horizon, retention, set_prefix_retention, set_retention,
 };
 pub use snapshots::FixedSnapshots;
+pub use spills::{SPILLS, missing_spill, spill_keys};
 pub use workers::{Heartbeat, LEASE};

@@ -187,7 +187,7 @@ async fn inspect(store: &Store) -> Result<Option<CopyId>> {
         record.unconfirmed = is_copy.then_some(CopyId(nonce)).or(record.unconfirmed);
     };
     // A write whose answer was lost can look like a lost race, so only the record tells who won.
-    _ = cell.update_in_turn(&mut Turn::default(), None, is_replaced, replace).await?;
+    _ = cell.update_in_turn(&mut Turn::default(), None, &(), is_replaced, replace).await?;
     let has_won = new.is_some() && cell.value().witness == new;
     let (needless, deleter) = (if has_won { stale } else { vec![key] }, store.clone());
     store.host().detach(async move { drop(deleter.delete(&needless).await) });

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use fencepost_core::Lsn;
+use fencepost_core::{Lsn, Shard, Share};
 
-use crate::{Cursors, Standing};
+use crate::{Cursors, Standing, record::spilled::Spill};
 
 /// With its entry in a census.
 const BASE_BYTES: usize = 512;
@@ -16,6 +16,8 @@ pub struct Packed {
     /// For each volume, how many bytes of the name before it are its own too, and the rest of its name.
     names: Arc<[u8]>,
     lsns: Box<[u8]>,
+    /// The cursors of a large consumer that have not moved lately.
+    spills: Vec<(Shard, Arc<Spill>)>,
     /// It has no cursors.
     rest: Standing,
 }
@@ -26,6 +28,11 @@ pub type NameLists = BTreeSet<Arc<[u8]>>;
 impl Packed {
     /// The standing that was packed.
     pub fn unpack(&self) -> Standing {
+        self.unpack_in(Share::ALL)
+    }
+
+    /// The same with only the cursors in these shards.
+    pub fn unpack_in(&self, shards: Share) -> Standing {
         let names: Vec<(usize, &str)> = postcard::from_bytes(&self.names).expect("we packed it");
         let lsns: Vec<Lsn> = postcard::from_bytes(&self.lsns).expect("we packed it");
         let mut name = String::new();
@@ -33,15 +40,24 @@ impl Packed {
             name.replace_range(shared.., rest);
             name.parse().expect("it was a volume's name")
         });
-        Standing { cursors: volumes.zip(lsns).collect(), ..self.rest.clone() }
+        let recent = volumes.zip(lsns).filter(|(it, _)| shards == Share::ALL || shards.covers(it));
+        let spills = self.spills.iter().filter(|(shard, _)| shards.has(*shard));
+        let spilled = spills.flat_map(|(_, spill)| &spill.cursors);
+        let mut cursors = Cursors::from_iter(spilled.map(|(volume, at)| (volume.clone(), at.lsn)));
+        cursors.append(&mut recent.collect());
+        Standing { cursors, ..self.rest.clone() }
+    }
+
+    pub(crate) fn over(self, spills: Vec<(Shard, Arc<Spill>)>) -> Self {
+        Self { spills, ..self }
     }
 
     /// The same within a long list, in which other tasks must get their turn.
-    pub async fn unpack_in_turn(&self) -> Standing {
-        if self.lsns.len() > BASE_BYTES {
+    pub async fn unpack_in_turn(&self, shards: Share) -> Standing {
+        if self.lsns.len() > BASE_BYTES || !self.spills.is_empty() {
             tokio::task::yield_now().await;
         }
-        self.unpack()
+        self.unpack_in(shards)
     }
 
     /// Takes its names from `lists`, or adds them there and gives their bytes.
@@ -55,7 +71,8 @@ impl Packed {
     /// Without its names.
     pub(crate) fn own_bytes(&self) -> usize {
         let prefixes = self.rest.prefixes.iter().map(|prefix| PREFIX_BYTES + prefix.len());
-        BASE_BYTES + self.lsns.len() + prefixes.sum::<usize>()
+        let spills = self.spills.iter().map(|(_, spill)| spill.bytes());
+        BASE_BYTES + self.lsns.len() + prefixes.chain(spills).sum::<usize>()
     }
 }
 
@@ -69,7 +86,7 @@ impl From<Standing> for Packed {
         }));
         let names = postcard::to_stdvec(&names).expect("names are plain data");
         let lsns = postcard::to_stdvec(&Vec::from_iter(cursors.values())).expect("so are LSNs");
-        Self { names: names.into(), lsns: lsns.into(), rest }
+        Self { names: names.into(), lsns: lsns.into(), spills: Vec::new(), rest }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_bucket::Store;
 use fencepost_bucket::envelope::{Decoder, Encoder};
-use fencepost_core::{Error, Head, Lsn, Result, Timestamp, VolumeName};
+use fencepost_core::{Error, Head, Lsn, Result, Share, Timestamp, VolumeName};
 use fencepost_history::{Horizon, Period, Periods};
 use fencepost_wire::encoding::Added;
 use futures::TryStreamExt;
@@ -112,25 +112,30 @@ pub async fn end_erasing(store: &Store, states: &Erased) -> Result<()> {
 ///
 /// If any consumer cannot be read this fails, and the caller must let nothing expire.
 pub async fn horizon(consumers: &Consumers) -> Result<Horizon> {
+    horizon_in(consumers, Share::ALL).await
+}
+
+/// The same, but it is right only for the volumes of these shards.
+pub(crate) async fn horizon_in(consumers: &Consumers, shards: Share) -> Result<Horizon> {
     let store = consumers.store();
     let (periods, now) = (retention(store).await?, store.host().now());
     let Some(keep) = periods.shortest() else { return Ok(Horizon::default()) };
     let mut horizon = Horizon { keep, periods, now, ..Horizon::default() };
     let keep_us = u64::try_from(keep.as_micros()).unwrap_or(u64::MAX);
     horizon.before = Some(Timestamp(now.0.saturating_sub(keep_us)));
-    (horizon.keep_after, horizon.keep_whole) = held_by(consumers).await?;
+    (horizon.keep_after, horizon.keep_whole) = held_by(consumers, shards).await?;
     Ok(horizon)
 }
 
 /// The lowest position in each volume that has a cursor, and the prefixes that consumers follow.
-async fn held_by(consumers: &Consumers) -> Result<(Cursors, BTreeSet<String>)> {
+async fn held_by(consumers: &Consumers, shards: Share) -> Result<(Cursors, BTreeSet<String>)> {
     let mut followers = BTreeMap::<String, usize>::new();
     // With each lowest cursor, how many of the volume's followers have a cursor in it.
     let mut volumes = BTreeMap::<VolumeName, (Lsn, usize)>::new();
     let mut rolls = consumers.rolls();
     while let Some(roll) = rolls.try_next().await? {
         for (_, packed) in roll {
-            let standing = packed.unpack_in_turn().await;
+            let standing = packed.unpack_in_turn(shards).await;
             for (volume, &cursor) in &standing.cursors {
                 let (lowest, saved) = volumes.entry(volume.clone()).or_insert((cursor, 0));
                 *lowest = cursor.min(*lowest);

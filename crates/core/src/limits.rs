@@ -35,6 +35,8 @@ pub const INDEXED_PAGES_MAX: usize = 1024;
 pub const READS_MAX: usize = 2 * PAGES_MAX as usize;
 /// Cursors in one request to follow.
 pub const FOLLOWED_MAX: usize = 1 << 20;
+/// Cursors in one request that saves them. Until stored format 6, a consumer has no more in all.
+pub const CURSORS_MAX: usize = 100_000;
 /// Bytes that SQLite stores for one row of a feed of rows, and for a whole schema.
 pub const ROW_BYTES_MAX: usize = 16 << 20;
 /// Bytes in a text that names are compared with, such as a prefix.

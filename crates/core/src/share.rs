@@ -18,12 +18,23 @@ impl Share {
 
     /// The shards in the set.
     pub fn shards(self) -> impl Iterator<Item = Shard> {
-        Shard::all().filter(move |shard| self.0 >> shard.index() & 1 == 1)
+        Shard::all().filter(move |shard| self.has(*shard))
+    }
+
+    /// Whether the shard is in the set.
+    pub fn has(self, shard: Shard) -> bool {
+        self.0 >> shard.index() & 1 == 1
     }
 
     /// Whether the volume's shard is in the set.
     pub fn covers(self, volume: &VolumeName) -> bool {
-        self.0 >> volume.shard().index() & 1 == 1
+        self.has(volume.shard())
+    }
+}
+
+impl FromIterator<Shard> for Share {
+    fn from_iter<I: IntoIterator<Item = Shard>>(shards: I) -> Self {
+        Self(shards.into_iter().fold(0, |bits, shard| bits | 1 << shard.index()))
     }
 }
 

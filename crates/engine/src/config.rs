@@ -103,6 +103,12 @@ pub struct Tuning {
     pub replica_idle: Duration,
     /// A node keeps so many idle replicas, however small its cache.
     pub replicas_min: usize,
+    /// A feed by prefix with more volumes than this keeps no replica of the quiet ones. With `None`,
+    /// that is a feed which has too many for the node's memory, and was refused before.
+    ///
+    /// A few thousand here would save 3 KiB for each volume, and most of a large feed's start. That is off
+    /// until such feeds have had their independent check. Turn it on then. See `journal/quiet-volumes.md`.
+    pub quiet_past: Option<usize>,
     /// How often retention is looked up and applied.
     pub retention_gap: Duration,
     /// The shape of segments.
@@ -131,6 +137,7 @@ impl Default for Tuning {
             checkpoint_gap: Duration::from_secs(20),
             replica_idle: Duration::from_secs(3600),
             replicas_min: 32 << 10,
+            quiet_past: None,
             retention_gap: Duration::from_secs(60),
             history: fencepost_history::Tuning::default(),
         }

@@ -18,6 +18,7 @@ pub mod overlap;
 pub mod pins;
 mod protocol;
 pub mod segments;
+pub mod spills;
 pub mod strays;
 pub mod streams;
 mod tenures;

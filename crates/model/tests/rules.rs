@@ -180,6 +180,16 @@ model! {
 }
 
 model! {
+    spills::Spills,
+    needs_stores_first: StoresFirst,
+    needs_merges_the_old_object: MergesTheOldObject,
+    needs_swaps_the_record: SwapsTheRecord,
+    needs_spares_later_editions: SparesLaterEditions,
+    needs_keys_are_new: KeysAreNew,
+    needs_reads_again_after_a_miss: ReadsAgainAfterAMiss,
+}
+
+model! {
     backups::Backups,
     needs_lists_before_reading: ListsBeforeReading,
     needs_wins_its_number: WinsItsNumber,

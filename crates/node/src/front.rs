@@ -41,6 +41,8 @@ pub struct Parts {
     pub gate: Arc<Gate>,
     /// Which nodes use the same bucket.
     pub membership: Arc<peer::Membership>,
+    /// See [`Consumers::spilling_past`].
+    pub spills_past: Option<usize>,
 }
 
 pub struct Front {
@@ -60,6 +62,7 @@ impl Front {
         let peers = peer::Savers { network, service: service.clone() };
         let consumers =
             Consumers::within(store.clone(), budgets.all_consumers()).among(Arc::new(peers));
+        let consumers = parts.spills_past.into_iter().fold(consumers, Consumers::spilling_past);
         // If this fails, the first consumer's request tries again.
         let early = consumers.clone();
         store.host().detach(async move { drop(early.unconfirmed().await) });

@@ -15,6 +15,7 @@ mod homes;
 mod judge;
 mod load;
 mod loans;
+mod news;
 mod pipeline;
 mod plan;
 mod relays;

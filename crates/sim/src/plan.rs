@@ -104,6 +104,7 @@ fn any_tuning() -> Tuning {
         checkpoint_gap: dice::time(100..3000),
         replica_idle: dice::pick(&[ms(0), ms(2000), ms(3_600_000)]),
         retention_gap: dice::time(500..3000),
+        quiet_past: dice::pick(&[None, Some(0), Some(2)]),
         history,
         ..brisk_tuning()
     }

@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
+use fencepost_bucket::envelope;
 use fencepost_core::VolumeName;
 use futures::future::{RemoteHandle, join_all};
 use tokio::time::{sleep, timeout};
@@ -95,6 +96,8 @@ pub(crate) fn simulate(
     tells_story: bool,
     run: impl Future<Output = ()> + 'static,
 ) -> Trace {
+    // It is set for the process. Otherwise a seed's first saves would depend on the seeds before it.
+    envelope::raise_written_format(envelope::FORMAT_VERSION);
     trace::record(tells_story, || {
         let bounded = async { timeout(RUN_TIME_MAX, run).await.expect("the run ends") };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| block_on(seed, bounded))) {
@@ -135,6 +138,7 @@ impl Run {
         let (plan, cluster) = (&self.plan, &self.clients.cluster);
         if let Some(keep) = plan.retention {
             self.clients.retains.set(true);
+            self.clients.spills_past.set(dice::pick(&[None, Some(0), Some(1)]));
             assert!(self.clients.consume(None, &plan.volumes).await, "the store is sound");
             let set = fencepost_consumers::set_retention(&cluster.operator(), Some(keep)).await;
             set.expect("the store is sound");

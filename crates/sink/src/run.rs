@@ -53,6 +53,8 @@ pub struct Notes {
 /// One feed, and what it has brought.
 struct Pass {
     feed: Feed,
+    /// The cursors of the target that the consumer may not have yet.
+    unsaved: Cursors,
     /// Where the next step begins in each volume.
     committed: BTreeMap<VolumeName, Lsn>,
     /// The volumes that lacked tables when it began, each with those that it has.
@@ -77,8 +79,17 @@ impl Sink<'_> {
             // The first step marks the target as begun, and shows the consumer's lag.
             let (batch, due) = (Batch::default(), Some(Instant::now()));
             let incomplete = self.target.checkpoint().incomplete().clone();
-            let mut pass =
-                Pass { feed, committed, incomplete, batch, due, is_outdated: false, look_at: None };
+            let unsaved = feed.checked_cursors().map(|(name, at)| (name.clone(), at)).collect();
+            let mut pass = Pass {
+                feed,
+                unsaved,
+                committed,
+                incomplete,
+                batch,
+                due,
+                is_outdated: false,
+                look_at: None,
+            };
             let has_ended = self.pump(&mut pass).await?;
             let discarded = self.target.discard(pass.batch.into_leftovers()).await;
             discarded.with_context(|| self.settings.cannot_write())?;
@@ -287,11 +298,12 @@ impl Sink<'_> {
             return Ok(false);
         }
         self.ack(moved.iter().map(|(volume, _, to)| (volume, *to)));
+        pass.unsaved.extend(moved.iter().map(|(volume, _, to)| (volume.clone(), *to)));
         pass.committed.extend(moved.into_iter().map(|(volume, _, to)| (volume, to.lsn)));
         // A save can take a second, which a sink that catches up must not spend on each step.
         // The step that `--every` asks for still comes, and saves.
         if !is_hurried || pass.is_due() {
-            self.save(&pass.feed).await?;
+            self.save(pass).await?;
             pass.due = None;
         }
         Ok(true)
@@ -319,12 +331,14 @@ impl Sink<'_> {
         }
     }
 
-    async fn save(&self, feed: &Feed) -> Result<()> {
+    async fn save(&self, Pass { feed, unsaved, .. }: &mut Pass) -> Result<()> {
         let (Some(name), None) = (&self.settings.consumer, self.lease) else { return Ok(()) };
-        let cursors = feed.checked_cursors().map(|(volume, at)| (volume.clone(), at));
-        match self.client.save_cursors_of_feed(name.as_str(), cursors).await {
+        if !feed.is_large() {
+            unsaved.extend(feed.checked_cursors().map(|(volume, at)| (volume.clone(), at)));
+        }
+        match self.client.save_cursors_of_feed(name.as_str(), unsaved.clone()).await {
             Err(error) if error.kind().is_transient() => warn(&error),
-            saved => saved?,
+            saved => saved.map(|()| unsaved.clear())?,
         }
         Ok(())
     }

@@ -135,6 +135,15 @@ pub enum Question {
     Keep(VolumeName, u64),
     /// Queue for a turn on the whole volume. While the asker has a reservation, it passes the queue.
     ReservedTurn(VolumeName, TurnTerms),
+    /// The fresh heads of those of a shard's volumes that have had commits lately. From protocol 7 on.
+    News {
+        /// The shard.
+        shard: Shard,
+        /// What their names start with.
+        prefix: String,
+        /// Since when, as the last answer gave it.
+        after: Option<Bookmark>,
+    },
 }
 
 impl Question {
@@ -147,6 +156,7 @@ impl Question {
                 | Self::HeadPast(..)
                 | Self::Heads(..)
                 | Self::List { .. }
+                | Self::News { .. }
                 | Self::Locate(Locate { fresh: true, .. })
         )
     }
@@ -168,9 +178,23 @@ impl Question {
             | Self::Peek(volume, _)
             | Self::Turn(volume, ..) => volume.shard(),
             Self::Locate(locate) | Self::Pull(locate) => locate.volume.shard(),
-            Self::List { shard, .. } | Self::Heads(shard, _) | Self::Tenure(shard) => *shard,
+            Self::List { shard, .. }
+            | Self::News { shard, .. }
+            | Self::Heads(shard, _)
+            | Self::Tenure(shard) => *shard,
         }
     }
+}
+
+/// A moment in the commits of a shard. Only the sequencer that gave it can tell what came after it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// That sequencer's.
+    pub tenure: Tenure,
+    /// When it gave its first, as a tenure recurs in a bucket that is put back.
+    pub began: Timestamp,
+    /// In its own count.
+    pub place: u64,
 }
 
 /// What a node asks of a turn, beside its pages.
@@ -292,6 +316,8 @@ pub enum Answer {
     Activity(crate::Activity),
     /// For [`Question::Reserve`] and [`Question::Keep`].
     Reserved(Reserved),
+    /// For [`Question::News`]. If the volumes are not known, a listing after this answer has them.
+    News(Bookmark, Option<Vec<(VolumeName, Head)>>),
 }
 
 /// How a volume stands while the asker has reserved it.

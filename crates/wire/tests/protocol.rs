@@ -16,6 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 // Neighbouring fields differ in value, so that a swap changes the bytes.
 const TENURE: Tenure = Tenure { moves: 2, epoch: 3 };
+const BOOKMARK: Bookmark = Bookmark { tenure: TENURE, began: Timestamp(9), place: 4 };
 const EPOCH: Epoch = Epoch { number: 3, nonce: 9 };
 const VERSIONS: Versions = Versions { oldest: 5, newest: 6 };
 const TIME: Duration = Duration::new(1, 2);
@@ -223,6 +224,7 @@ fn questions() -> Vec<Question> {
         Question::Reserve(shop(), 5),
         Question::Keep(shop(), 5),
         Question::ReservedTurn(shop(), TurnTerms { id: 5, lapse: TIME, run: TIME, excerpt: None }),
+        Question::News { shard: shard(), prefix: "a".into(), after: Some(BOOKMARK) },
     ]
 }
 
@@ -261,6 +263,7 @@ fn answers() -> Vec<Answer> {
             tip: Lsn(5),
             is_wanted: true,
         }),
+        Answer::News(BOOKMARK, Some(vec![(shop(), head(4))])),
     ]
 }
 

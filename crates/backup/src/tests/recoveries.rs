@@ -9,12 +9,12 @@ use tokio::task::JoinHandle;
 use super::*;
 
 /// A way to a bucket that stops after some requests.
-struct Gate {
-    objects: Arc<MemoryBucket>,
-    sent: AtomicUsize,
-    limit: watch::Sender<usize>,
+pub struct Gate {
+    pub objects: Arc<MemoryBucket>,
+    pub sent: AtomicUsize,
+    pub limit: watch::Sender<usize>,
     /// Whether its policy is one for release 0.5, which lists the keys.
-    is_narrow: bool,
+    pub is_narrow: bool,
 }
 
 impl Gate {

@@ -1,21 +1,27 @@
 //! What the bucket holds for one consumer, and the changes to it. No I/O.
 
 mod earlier;
+pub mod spilled;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fencepost_bucket::envelope::{Decoder, Encoder};
+use fencepost_bucket::envelope::{Decoder, Encoder, written_format};
+pub use fencepost_core::limits::CURSORS_MAX;
 use fencepost_core::{Cursor, Error, Gap, Lsn, Result, Share, Timestamp, VolumeName};
 use serde::{Deserialize, Serialize};
 
+use self::spilled::Spilled;
+use crate::Packed;
 use crate::cell::{Stamped, Value};
 use crate::lineage::CopyId;
 use crate::snapshots::FixedSnapshots;
 use crate::workers::{Heartbeat, Workers};
 
-/// Volumes in one consumer, whose object is written whole. A save past this is `too_large`.
-pub const CURSORS_MAX: usize = 100_000;
-/// The same for its gaps.
+/// The first stored format that has spills.
+pub const SPILLS_FORMAT: u16 = 6;
+/// Volumes in a consumer that can have them.
+const SPILLED_CURSORS_MAX: usize = 2_000_000;
+/// The gaps of a consumer.
 const GAPS_MAX: usize = 10_000;
 /// The same for the prefixes that it has followed.
 const PREFIXES_MAX: usize = 10_000;
@@ -31,7 +37,8 @@ pub type CheckedCursors = BTreeMap<VolumeName, Cursor>;
 pub struct Record {
     /// How often the name has been removed. It keeps a repeated removal off a successor.
     pub removals: u64,
-    pub cursors: CheckedCursors,
+    /// Each is further than its volume's cursor in a spill, if there is one.
+    cursors: CheckedCursors,
     /// It started at the heads. If there was no volume then, only this shows that it is not new.
     has_begun: bool,
     workers: Workers,
@@ -43,7 +50,9 @@ pub struct Record {
     prefixes: BTreeSet<String>,
     /// The last copying of the store after which an operator has let this consumer go on.
     pub confirmed: Option<CopyId>,
+    /// But for the LSNs in shards that have a spill.
     snapshots: FixedSnapshots,
+    pub spilled: Spilled,
 }
 
 /// Where a consumer is, for its lag and for retention.
@@ -100,14 +109,32 @@ impl Record {
 
     /// Until it has one, it may still start at the heads.
     pub fn has_position(&self) -> bool {
-        self.has_begun || !self.cursors.is_empty()
+        self.has_begun || !self.cursors.is_empty() || !self.spilled.ids.is_empty()
+    }
+
+    pub fn cursor(&self, volume: &VolumeName) -> Option<Cursor> {
+        self.cursors.get(volume).copied().or_else(|| self.spilled.cursor(volume))
+    }
+
+    /// The cursors in the record itself.
+    pub fn recent_count(&self) -> usize {
+        self.cursors.len()
+    }
+
+    /// Its cursors in these shards. `None` unless it has a position.
+    pub fn into_cursors(mut self, shards: Share) -> Option<CheckedCursors> {
+        let has_position = self.has_position();
+        self.gather(shards);
+        self.cursors.retain(|volume, _| shards == Share::ALL || shards.covers(volume));
+        has_position.then_some(self.cursors)
     }
 
     /// `None` unless it exists.
-    pub fn into_standing(self) -> Option<Standing> {
-        let (exists, Self { cursors, prefixes, confirmed, .. }) = (self.exists(), self);
+    pub fn into_packed(self) -> Option<Packed> {
+        let (exists, Self { cursors, prefixes, confirmed, spilled, .. }) = (self.exists(), self);
         let cursors = cursors.into_iter().map(|(volume, cursor)| (volume, cursor.lsn)).collect();
-        exists.then_some(Standing { cursors, prefixes, confirmed })
+        let spills = spilled.all().map(|(shard, spill)| (shard, spill.clone())).collect();
+        exists.then(|| Packed::from(Standing { cursors, prefixes, confirmed }).over(spills))
     }
 
     /// Whether it has followed every volume that has this prefix.
@@ -117,11 +144,12 @@ impl Record {
 
     /// The LSNs of the snapshots that are due. `None` unless all these volumes' starts are decided.
     pub fn into_snapshots(
-        self,
+        mut self,
         prefix: Option<&str>,
         named: &[VolumeName],
         tables: &[String],
     ) -> Option<Cursors> {
+        self.gather(Share::ALL);
         let is_decided = |volume| self.has_moved(volume) || self.snapshots.decides(volume);
         (prefix.is_none_or(|it| self.snapshots.covers(it))
             && named.iter().all(is_decided)
@@ -130,18 +158,23 @@ impl Record {
     }
 
     /// The volumes whose snapshots are fixed, and not handled yet.
-    pub fn into_due_snapshots(self) -> Vec<VolumeName> {
+    pub fn into_due_snapshots(mut self) -> Vec<VolumeName> {
+        self.gather(Share::ALL);
         let due = self.snapshots.lsns.into_iter().filter(|(_, lsn)| *lsn > Lsn::EMPTY);
         due.map(|(volume, _)| volume).collect()
     }
 
     fn has_moved(&self, volume: &VolumeName) -> bool {
-        self.cursors.get(volume).is_some_and(|at| at.lsn > Lsn::EMPTY)
+        self.cursor(volume).is_some_and(|at| at.lsn > Lsn::EMPTY)
     }
 
-    /// Forgets all but the count of removals, and an operator's confirmation.
+    /// Forgets all but its counts, and an operator's confirmation.
     pub fn remove(&mut self) {
-        *self = Self { removals: self.removals + 1, confirmed: self.confirmed, ..Self::default() };
+        let (removals, confirmed) = (self.removals + 1, self.confirmed);
+        // A spill that is on its way for the next edition can then be swept at once.
+        let edition = self.spilled.edition + u64::from(self.spilled.edition > 0);
+        let spilled = Spilled { edition, ..Spilled::default() };
+        *self = Self { removals, confirmed, spilled, ..Self::default() };
     }
 
     /// Gives a worker's share, and an empty one on other occasions.
@@ -164,6 +197,7 @@ impl Record {
                 if self.snapshots.prefixes.len() >= PREFIXES_MAX {
                     return Err(too_many_prefixes());
                 }
+                self.gather(Share::ALL);
                 self.advance(cursors)?;
                 // Other tables number a snapshot's rows anew, so a later one is safer, unless a
                 // worker still sends the old one.
@@ -205,7 +239,8 @@ impl Record {
         if self.gaps.len() >= GAPS_MAX {
             return Err(Error::TooLarge(format!("a consumer has at most {GAPS_MAX} gaps")));
         }
-        gap.check_follows(self.cursors.get(&gap.volume).map_or(Lsn::EMPTY, |at| at.lsn))?;
+        gap.check_follows(self.cursor(&gap.volume).unwrap_or_default().lsn)?;
+        self.gather([gap.volume.shard()].into_iter().collect());
         if !self.snapshots.skip(gap)? {
             self.advance(cursors)?;
         }
@@ -214,20 +249,45 @@ impl Record {
     }
 
     fn advance(&mut self, cursors: &CheckedCursors) -> Result<()> {
-        let added = cursors.keys().filter(|volume| !self.cursors.contains_key(*volume)).count();
-        if self.cursors.len() + added > CURSORS_MAX {
-            return Err(Error::TooLarge(format!(
-                "a consumer has at most {CURSORS_MAX} volumes; share them among several consumers"
-            )));
-        }
+        self.check_room(cursors)?;
+        let mut moved = Vec::new();
         for (volume, &new) in cursors {
-            let cursor = self.cursors.entry(volume.clone()).or_default();
-            if new.lsn > cursor.lsn {
-                *cursor = new;
+            let old = self.cursor(volume);
+            if new.lsn > old.unwrap_or_default().lsn {
+                moved.push((volume.clone(), new));
                 self.snapshots.lsns.remove(volume);
+            } else if old.is_none() {
+                moved.push((volume.clone(), Cursor::default()));
             }
         }
+        extend(&mut self.cursors, moved);
         Ok(())
+    }
+
+    fn check_room(&self, cursors: &CheckedCursors) -> Result<()> {
+        let (most, remedy) = match written_format() {
+            ..SPILLS_FORMAT => (CURSORS_MAX, ", or run `fencepost upgrade --finish`"),
+            _ => (SPILLED_CURSORS_MAX, ""),
+        };
+        let spilled: usize = self.spilled.all().map(|(_, spill)| spill.cursors.len()).sum();
+        let count = || {
+            let recent = self.cursors.keys().filter(|it| self.spilled.cursor(it).is_none());
+            spilled + recent.count() + cursors.keys().filter(|it| self.cursor(it).is_none()).count()
+        };
+        if spilled + self.cursors.len() + cursors.len() > most && count() > most {
+            return Err(Error::TooLarge(format!(
+                "a consumer has at most {most} volumes; share them among several consumers{remedy}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Fills an empty map at once, and not by a search for each entry.
+fn extend(map: &mut CheckedCursors, more: Vec<(VolumeName, Cursor)>) {
+    match map.is_empty() {
+        true => *map = more.into_iter().collect(),
+        false => map.extend(more),
     }
 }
 

@@ -1,6 +1,8 @@
 //! A feed is a cursor for each volume. Nothing is queued for it, so a slow one costs no memory and
 //! cannot be skipped.
 
+mod resting;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::ready;
 use std::sync::{Arc, Weak};
@@ -13,8 +15,10 @@ use fencepost_service::{Allowance, Feed, FeedItem, Follow, Portion};
 use futures::{
     FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::FuturesUnordered,
 };
+use slab::Slab;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
+use self::resting::Resting;
 use super::appetite::Appetite;
 use super::portions::{Brake, FETCH_BYTES, Lent};
 use super::shelf::{Counted, Lot};
@@ -50,6 +54,8 @@ struct Followed {
     is_deleted: bool,
     /// Alive while the reader has a portion of it.
     brake: Weak<Brake>,
+    /// Since its last commit, in a feed that lets volumes rest.
+    idle_ticks: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +75,7 @@ type Fetch = BoxFuture<'static, (usize, Option<Result<Lot>>)>;
 
 struct Cursors {
     feeds: Arc<Feeds>,
-    volumes: Vec<Followed>,
+    volumes: Slab<Followed>,
     names: BTreeSet<VolumeName>,
     shards: BTreeSet<Shard>,
     alerts: Arc<Alerts>,
@@ -87,6 +93,8 @@ struct Cursors {
     ahead: Option<Fetch>,
     /// For a feed that follows a prefix.
     discovery: Option<Discovery>,
+    /// In its place, if the prefix has very many volumes. `volumes` then has those that are awake.
+    resting: Option<Resting>,
     share: Option<Share>,
     ticks: Interval,
     heartbeat_at: Instant,
@@ -109,7 +117,7 @@ impl Feeds {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut feed = Cursors {
             feeds: self.clone(),
-            volumes: Vec::new(),
+            volumes: Slab::new(),
             names: BTreeSet::new(),
             shards: BTreeSet::new(),
             alerts: Arc::default(),
@@ -122,6 +130,7 @@ impl Feeds {
             allowance: request.allowance,
             ahead: None,
             discovery: None,
+            resting: None,
             share: request.share,
             ticks,
             heartbeat_at: now,
@@ -137,23 +146,21 @@ impl Feeds {
                 .then(|| Lent::new(self.lent_bytes.clone(), self.env.config.window_bytes)),
         };
         let is_one_from_now = matches!(request.cursors[..], [(_, None)]) && request.share.is_none();
-        feed.add(request.cursors, request.awaited).await?;
-        match request.prefix {
-            Some(prefix) => {
-                feed.shards.extend(request.share.unwrap_or(Share::ALL).shards());
-                feed.add_prefix(&prefix, request.prefix_from_head).await?;
-            }
+        if let Some(prefix) = request.prefix {
+            let (named, from_head) = ((request.cursors, request.awaited), request.prefix_from_head);
+            Box::pin(feed.add_with_prefix(named, &prefix, from_head)).await?;
+        } else {
+            feed.add(request.cursors, request.awaited).await?;
             // A deleted volume does not keep others from being followed, but is nothing to follow.
-            None if is_one_from_now && feed.deleted == 1 => {
+            if is_one_from_now && feed.deleted == 1 {
                 let Followed { replica, cursor, .. } = &feed.volumes[0];
-                return Err(Error::NoSuchVolume {
-                    volume: replica.volume.clone(),
-                    head: cursor.lsn,
-                });
+                let (volume, head) = (replica.volume.clone(), cursor.lsn);
+                return Err(Error::NoSuchVolume { volume, head });
             }
-            None => feed.refuse_if_lost().await?,
+            feed.refuse_if_lost().await?;
         }
-        let started = feed.volumes.iter().map(|v| (v.replica.volume.clone(), v.cursor)).collect();
+        let awake = feed.all().map(|it| (it.replica.volume.clone(), it.cursor));
+        let started = awake.chain(feed.resting.iter().flat_map(|it| it.quiet.cursors())).collect();
         let items = stream::try_unfold(feed, |mut feed| async {
             Ok(feed.next().await?.map(|item| (item, feed)))
         });
@@ -201,6 +208,14 @@ impl Feeds {
 }
 
 impl Cursors {
+    fn all(&self) -> impl Iterator<Item = &Followed> {
+        self.volumes.iter().map(|(_, volume)| volume)
+    }
+
+    fn has_prefix(&self) -> bool {
+        self.discovery.is_some() || self.resting.is_some()
+    }
+
     async fn add(
         &mut self,
         cursors: Vec<(VolumeName, Option<Cursor>)>,
@@ -222,7 +237,7 @@ impl Cursors {
         cursors.retain(|(volume, _)| self.share.is_none_or(|share| share.covers(volume)));
         let own = self.names.len();
         cursors.retain(|(volume, _)| self.names.insert(volume.clone()));
-        let covered = self.allowance.as_ref().map_or(Ok(()), |it| it.cover(self.names.len()));
+        let covered = self.cover();
         let hold = |()| self.feeds.held.add(cursors.iter().map(|(volume, _)| volume), own);
         if let Err(refusal) = covered.and_then(hold) {
             cursors.iter().for_each(|(volume, _)| _ = self.names.remove(volume));
@@ -235,22 +250,53 @@ impl Cursors {
         }))
     }
 
+    fn cover(&self) -> Result<()> {
+        let resting = self.resting.as_ref().map_or(Ok(0), |it| it.quiet.count())?;
+        self.allowance.as_ref().map_or(Ok(()), |it| it.cover(self.names.len().max(resting)))
+    }
+
     fn watch(&mut self, (replica, cursor, is_deleted): Start) {
-        replica.watch(&self.alerts, self.volumes.len());
-        self.alerts.raise(self.volumes.len());
+        replica.watch(&self.alerts, self.volumes.vacant_key());
+        self.alerts.raise(self.volumes.vacant_key());
         self.shards.insert(replica.volume.shard());
         self.deleted += usize::from(is_deleted);
         let (progress, brake) = (Progress::Watching, Weak::new());
-        self.volumes.push(Followed { replica, cursor, progress, is_deleted, brake });
+        self.volumes.insert(Followed {
+            replica,
+            cursor,
+            progress,
+            is_deleted,
+            brake,
+            idle_ticks: 0,
+        });
     }
 
-    /// Adds the volumes with this prefix. Deleted ones count: their commits are history too.
-    async fn add_prefix(&mut self, prefix: &str, from_head: bool) -> Result<()> {
-        let share = self.share.unwrap_or(Share::ALL);
-        self.discovery = Some(self.feeds.catalogs.join(&self.feeds, prefix, share));
+    /// Adds some volumes, and the others with this prefix. Deleted ones count: their commits are
+    /// history too.
+    async fn add_with_prefix(
+        &mut self,
+        (mut named, awaited): (Vec<(VolumeName, Option<Cursor>)>, BTreeSet<VolumeName>),
+        prefix: &str,
+        from_head: bool,
+    ) -> Result<()> {
+        let (share, quiet_past) = (self.share.unwrap_or(Share::ALL), self.feeds.quiet_past());
+        self.shards.extend(share.shards());
+        named.retain(|(volume, _)| share.covers(volume));
+        let discovery = self.feeds.catalogs.join(&self.feeds, prefix, share);
         // One more than can be held shows that they are too many.
-        let limit = self.feeds.held.volumes_max + 1;
-        let listed = self.feeds.reads.list(share, prefix, "", limit, true).await?;
+        let limit = quiet_past.unwrap_or(self.feeds.held.volumes_max) + 1;
+        let are_many = |count: usize| quiet_past.is_some_and(|past| count > past);
+        let listed = match are_many(named.len()) {
+            true => Vec::new(),
+            false => self.feeds.reads.list(share, prefix, "", limit, true).await?,
+        };
+        if are_many(named.len().max(listed.len())) {
+            drop((discovery, listed));
+            let others = self.let_rest((prefix, share), from_head, named).await?;
+            return self.add(others, awaited).await;
+        }
+        self.discovery = Some(discovery);
+        self.add(named, awaited).await?;
         let start = |(volume, head): (_, Head)| {
             (volume, Some(if from_head { head.into() } else { Cursor::default() }))
         };
@@ -259,7 +305,8 @@ impl Cursors {
 
     /// Lets a single volume's feed fail before it starts, when it can still have a status code.
     async fn refuse_if_lost(&mut self) -> Result<()> {
-        let [Followed { replica, cursor, .. }] = &self.volumes[..] else { return Ok(()) };
+        let lone = self.volumes.get(0).filter(|_| self.volumes.len() == 1);
+        let Some(Followed { replica, cursor, .. }) = lone else { return Ok(()) };
         let After::Gap(_) = replica.after_for_feed(cursor.lsn, self.doubts_before, 0, 0) else {
             return Ok(());
         };
@@ -279,11 +326,13 @@ impl Cursors {
                     "this node is stopping; follow on from another".into(),
                 ));
             }
+            self.wake_due()?;
             self.start_fetches();
             let alerts = self.alerts.clone();
             let item = tokio::select! {
                 biased;
                 _ = self.ticks.tick() => Box::pin(self.tick()).await?,
+                step = Resting::next(&mut self.resting) => self.take_step(step?).map(|()| None)?,
                 Some((number, fetched)) = self.fetches.next() => {
                     self.volumes[number].progress = Progress::Watching;
                     match fetched {
@@ -307,11 +356,11 @@ impl Cursors {
 
     /// Whether every volume is deleted. A replica may be stale, so only fresh heads can say that.
     async fn has_ended(&mut self) -> Result<bool> {
-        if self.discovery.is_some() || self.share.is_some() || self.deleted < self.volumes.len() {
+        if self.has_prefix() || self.share.is_some() || self.deleted < self.volumes.len() {
             return Ok(false);
         }
-        let heads = Box::pin(self.fresh_heads(self.volumes.iter().collect())).await?;
-        for (volume, head) in self.volumes.iter_mut().zip(heads) {
+        let heads = Box::pin(self.fresh_heads(self.all().collect())).await?;
+        for ((_, volume), head) in self.volumes.iter_mut().zip(heads) {
             if head.lsn == volume.cursor.lsn {
                 volume.cursor.check(&volume.replica.volume, &head)?;
             } else {
@@ -335,13 +384,13 @@ impl Cursors {
 
     /// Such a feed's decoder stands idle between two portions. Several volumes fill each other's gaps.
     fn has_portions_of_one(&self) -> bool {
-        self.lent.is_some() && self.volumes.len() == 1
+        self.lent.is_some() && self.volumes.len() == 1 && self.resting.is_none()
     }
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let bytes_max = if self.has_portions_of_one() { FETCH_BYTES } else { ITEM_BYTES_MAX };
         let bytes_max = bytes_max.min(self.feeds.shelf.item_bytes_max());
-        let volume = &mut self.volumes[number];
+        let Some(volume) = self.volumes.get_mut(number) else { return Ok(None) };
         if volume.progress == Progress::InTable
             && let Some(cursor) = self.table.as_ref().and_then(|table| table.take_back(number))
         {
@@ -369,6 +418,7 @@ impl Cursors {
                     volume.progress = Progress::InTable;
                     volume.replica.unwatch(&self.alerts);
                 }
+                self.make_way(number);
                 Ok(None)
             }
             After::Commits(commits, reaches_head) => {
@@ -415,7 +465,7 @@ impl Cursors {
         fetched_bytes: usize,
     ) -> Result<FeedItem> {
         let volume = self.volumes[number].replica.volume.clone();
-        let is_one = self.volumes.len() == 1 && self.discovery.is_none() && self.share.is_none();
+        let is_one = self.volumes.len() == 1 && !self.has_prefix() && self.share.is_none();
         let handed_out = commits.as_ref().ok().and_then(|it| self.feeds.shelf.hand_out(it));
         let Some(lent) = &self.lent else {
             self.handed_out = handed_out;
@@ -440,12 +490,12 @@ impl Cursors {
     ) -> Result<()> {
         let volume = &mut self.volumes[number];
         let last = check_follow_on(&volume.replica, volume.cursor, commits)?;
-        volume.cursor = last.into();
+        (volume.cursor, volume.idle_ticks) = (last.into(), 0);
         let is_deleted = last.deleted;
         self.deleted = self.deleted + usize::from(is_deleted) - usize::from(volume.is_deleted);
         volume.is_deleted = is_deleted;
         // It joins the table only at its next look, when its reader has these commits.
-        if !reaches_head || self.table.is_some() {
+        if !reaches_head || self.table.is_some() || self.resting.is_some() {
             self.alerts.raise(number);
         }
         Ok(())
@@ -495,8 +545,15 @@ impl Cursors {
 
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.
     async fn tick(&mut self) -> Result<Option<FeedItem>> {
+        self.tend_resting();
         if let Some(discovery) = &mut self.discovery {
-            let made = discovery.new_volumes(&self.feeds).await?;
+            let mut made = discovery.new_volumes(&self.feeds).await?;
+            made.retain(|volume| !self.names.contains(volume));
+            let count = self.names.len() + made.len();
+            if !made.is_empty() && self.feeds.quiet_past().is_some_and(|past| count > past) {
+                let why = "this feed has grown too large to go on as it began; follow on";
+                return Err(Error::Unavailable(why.into()));
+            }
             let cursors = made.into_iter().map(|volume| (volume, Some(Cursor::default())));
             let starts = self.starts(cursors.collect(), BTreeSet::new())?;
             if starts.len() > 0 {
@@ -517,18 +574,20 @@ impl Cursors {
             .all(|shard| self.feeds.routes.proven_at(*shard).is_some_and(is_recent))
         {
             // The sequencer of a damaged shard lets nobody follow it, and says why only if it is asked.
-            let unanswered =
-                self.volumes.iter().filter(|v| v.replica.source.lock().is_unanswered());
+            let is_level = self.resting.as_ref().is_none_or(|it| it.is_level(is_recent));
+            let unanswered = self.all().filter(|v| v.replica.source.lock().is_unanswered());
             let by_shard = BTreeMap::from_iter(unanswered.map(|v| (v.replica.volume.shard(), v)));
             if !by_shard.is_empty() {
                 self.fresh_heads(by_shard.into_values().collect()).await?;
             }
             self.heartbeat_at = Instant::now();
-            Ok(Some(if (0..self.volumes.len()).all(|number| self.is_current(number)) {
-                FeedItem::Heartbeat
-            } else {
-                FeedItem::CatchingUp
-            }))
+            Ok(Some(
+                if is_level && self.volumes.iter().all(|(number, _)| self.is_current(number)) {
+                    FeedItem::Heartbeat
+                } else {
+                    FeedItem::CatchingUp
+                },
+            ))
         } else if self.heartbeat_at.elapsed() > UNPROVEN_MAX {
             Err(Error::Unavailable(
                 "this node cannot tell whether the feed is current; follow on from another".into(),
@@ -549,7 +608,7 @@ impl Drop for Cursors {
     fn drop(&mut self) {
         self.feeds.held.remove(self.names.iter());
         let Some(table) = &self.table else { return };
-        for (number, volume) in self.volumes.iter().enumerate() {
+        for (number, volume) in &self.volumes {
             if volume.progress == Progress::InTable {
                 table.leave(number, &volume.replica.volume);
             }

@@ -3,6 +3,7 @@
 //! [`cursors`] is one feed. [`catalog`] finds the new volumes of a prefix, [`portions`] lets each
 //! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
 //! for those of its feeds that are current. [`shelf`] bounds the commits that all of them hold.
+//! [`quiet`] has the volumes of a very large feed while they do not move.
 
 mod appetite;
 mod catalog;
@@ -10,6 +11,7 @@ mod cursors;
 mod held;
 mod partial;
 mod portions;
+mod quiet;
 mod shelf;
 mod table;
 

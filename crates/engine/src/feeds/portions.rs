@@ -8,7 +8,7 @@
 //! to the few portions that each is sure of.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -40,6 +40,7 @@ pub struct Brake {
     alerts: Arc<Alerts>,
     number: usize,
     charge: Mutex<Option<Charge>>,
+    is_light: AtomicBool,
     _handed_out: Option<Counted>,
 }
 
@@ -74,13 +75,20 @@ impl Brake {
         charge: Option<Charge>,
         _handed_out: Option<Counted>,
     ) -> Arc<Self> {
-        Arc::new(Self { alerts: alerts.clone(), number, charge: charge.into(), _handed_out })
+        let (charge, is_light) = (charge.into(), false.into());
+        Arc::new(Self { alerts: alerts.clone(), number, charge, is_light, _handed_out })
+    }
+
+    /// Whether its reader has said that it may keep it for long.
+    pub fn is_light(&self) -> bool {
+        self.is_light.load(Relaxed)
     }
 }
 
 impl fencepost_service::Brake for Brake {
     fn lighten(&self) {
         self.charge.lock().take();
+        self.is_light.store(true, Relaxed);
         self.alerts.raise(self.number);
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Head, Result, Shard, Share, VolumeName};
-use fencepost_sequencer::{Answer, LISTED_MAX, Question};
+use fencepost_sequencer::{Answer, Bookmark, LISTED_MAX, Question};
 use futures::{FutureExt, future::try_join_all};
 use tokio::{sync::Semaphore, sync::oneshot, time::timeout};
 
@@ -94,6 +94,20 @@ impl Reads {
         });
         let answers = try_join_all(questions.map(|question| self.ask_many(question))).await?;
         Ok(answers.into_iter().flatten().collect())
+    }
+
+    /// A new bookmark, and the volumes that have moved since `after`, if their sequencer knows them.
+    pub async fn news(
+        &self,
+        shard: Shard,
+        prefix: &str,
+        after: Option<Bookmark>,
+    ) -> Result<(Bookmark, Option<Listed>)> {
+        let question = Question::News { shard, prefix: prefix.into(), after };
+        match in_time(self.routes.ask(question)).await? {
+            Answer::News(bookmark, heads) => Ok((bookmark, heads)),
+            other => Err(unexpected(&other)),
+        }
     }
 
     async fn ask_many(&self, question: Question) -> Result<Listed> {

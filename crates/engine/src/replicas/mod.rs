@@ -172,8 +172,11 @@ impl Replicas {
         }
     }
 
+    /// A feed's quiet volume has no replica, and must not be woken in its sequencer.
     pub fn want_rows(&self, volume: &VolumeName) {
-        self.request(volume.shard(), Request::WantRows(volume.clone()));
+        if self.get(volume).is_some() {
+            self.request(volume.shard(), Request::WantRows(volume.clone()));
+        }
     }
 
     fn request(&self, shard: Shard, request: Request) {

@@ -54,6 +54,9 @@ impl Bounded for ToLane {
             Self::Request(Request::Ask(_, Question::List { prefix, after, .. })) => {
                 prefix.len().max(after.len()) <= NAME_PART_BYTES_MAX
             }
+            Self::Request(Request::Ask(_, Question::News { prefix, .. })) => {
+                prefix.len() <= NAME_PART_BYTES_MAX
+            }
             Self::Request(Request::Ask(_, Question::Heads(shard, volumes))) => {
                 volumes.len() <= LISTED_MAX && volumes.iter().all(|name| name.shard() == *shard)
             }

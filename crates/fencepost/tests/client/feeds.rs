@@ -336,7 +336,12 @@ async fn feeds_hold_no_more_volumes_than_their_node_has_memory_for() {
     };
     stream::iter(0..17_000).for_each_concurrent(1000, create).await;
     let follow = async |client: &Client, prefix| client.follow(Follow::new().prefix(prefix)).await;
-    assert_eq!(follow(client, "shop-").await.err().unwrap().code(), "too_large");
+    let name = |all: Follow, n: u32| all.volume(&format!("shop-{}-{n}", n % 2), None);
+    let by_name = client.follow((0..17_000).fold(Follow::new(), name)).await;
+    assert_eq!(by_name.err().unwrap().code(), "too_large");
+    // By a prefix it needs no replica of a volume that is level, and so takes no room from the others.
+    let all = client.follow(Follow::new().prefix_from_now("shop-")).await.unwrap();
+    assert_eq!(all.cursors().count(), 17_000);
     let even = [follow(client, "shop-0").await.unwrap(), follow(client, "shop-0").await.unwrap()];
     let odd = follow(&impatient(&cluster.node(0).url()), "shop-1").await;
     assert!(odd.err().unwrap().kind().is_transient());

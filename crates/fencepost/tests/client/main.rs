@@ -5,6 +5,7 @@ mod failover;
 mod feeds;
 mod frames;
 mod history;
+mod many_volumes;
 mod overloads;
 mod proxies;
 mod put_back;

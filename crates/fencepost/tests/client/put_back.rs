@@ -75,7 +75,7 @@ async fn nothing_goes_on_from_a_state_that_was_lost() {
     assert_eq!(kept.read(0).await.unwrap()[0], 10);
 }
 
-fn bucket(cluster: &Cluster) -> Store {
+pub fn bucket(cluster: &Cluster) -> Store {
     let bucket = S3Bucket::new(&cluster.store().s3_options("guest")).unwrap();
     Store::new(Arc::new(bucket), SystemHost::shared())
 }

@@ -131,8 +131,17 @@ impl Node {
         let engine = Engine::start(config, store.clone(), Arc::new(network));
         let gate = Arc::new(Gate::new(store.clone(), Tokens::read(&store).await.unwrap(), false));
         let (service, peer) = (engine.clone(), engine.clone());
-        let parts =
-            Parts { service, peer, store: store.clone(), address, keys, tls, gate, membership };
+        let parts = Parts {
+            service,
+            peer,
+            store: store.clone(),
+            address,
+            keys,
+            tls,
+            gate,
+            membership,
+            spills_past: None,
+        };
         server.open(parts);
         Self { engine, store, bucket, server, tls: connector }
     }

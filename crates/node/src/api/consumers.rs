@@ -132,7 +132,7 @@ impl Caller {
             let gap = Gap { volume, first, last, time: consumers.now(), reason };
             gap.check(head.lsn)?;
             // A skip must not carry a cursor of a lost history over into this one.
-            let saved = consumers.resume(name, None).await?.unwrap_or_default().remove(&gap.volume);
+            let saved = consumers.resume_volumes(name, [&gap.volume]).await?.remove(&gap.volume);
             if let Some(saved) = saved
                 && let Err(diverged @ Error::Diverged { .. }) =
                     self.compare(&gap.volume, saved).await
@@ -162,11 +162,7 @@ impl Caller {
         self.grant().may_steer(name)?;
         cursors.keys().try_for_each(|volume| self.grant().may_read(volume))?;
         let heads = self.heads_or_damage(&cursors);
-        // Only the cursors that were sent are counted, so the others must not stay.
-        let saved = self.node().consumers.resume(name, None).map_ok(|all| {
-            let sent = all.into_iter().flatten().filter(|(it, _)| cursors.contains_key(it));
-            CheckedCursors::from_iter(sent)
-        });
+        let saved = self.node().consumers.resume_volumes(name, cursors.keys());
         let (heads, saved) = try_join(heads, saved).await?;
         let mut checks = Vec::new();
         for (volume, cursor) in &mut cursors {
@@ -323,7 +319,8 @@ impl Caller {
         };
         // A token that only watches the consumer changes nothing of it.
         let prefix = follow.prefix.as_deref().filter(|_| self.grant().may_steer(name).is_ok());
-        let (mut saved, new_prefix) = match self.cursors(name, prefix).await? {
+        let shards = follow.share.filter(|_| follow.prefix.is_some()).unwrap_or(Share::ALL);
+        let (mut saved, new_prefix) = match self.cursors(name, prefix, shards).await? {
             Some(saved) => (saved, None),
             None if follow.start_at_head => (self.begin_at_heads(name, follow).await?, None),
             None => (CheckedCursors::new(), prefix.map(String::from)),
@@ -367,7 +364,7 @@ impl Caller {
         let heads = self.start_from_now(Follow { share: None, ..follow.clone() }).await?;
         self.node().consumers.begin(name, heads).await?;
         // Another feed may have made it first.
-        Ok(self.cursors(name, follow.prefix.as_deref()).await?.unwrap_or_default())
+        Ok(self.cursors(name, follow.prefix.as_deref(), Share::ALL).await?.unwrap_or_default())
     }
 
     /// The LSNs of a worker's snapshots. The first worker to ask fixes them at the heads, for all.
@@ -456,9 +453,10 @@ impl Caller {
         &self,
         name: &str,
         prefix: Option<&str>,
+        shards: Share,
     ) -> Result<Option<CheckedCursors>> {
         self.may_watch(name)?;
-        let mut cursors = self.node().consumers.resume_if_begun(name, prefix).await?;
+        let mut cursors = self.node().consumers.resume_if_begun(name, prefix, shards).await?;
         if let Some(cursors) = &mut cursors {
             cursors.retain(|volume, _| self.grant().covers(volume));
         }

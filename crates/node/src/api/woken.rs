@@ -61,8 +61,9 @@ impl WorkersFeed {
 
     /// Whether a new feed would start some volume past what this one has sent.
     async fn is_overtaken(&self, caller: &Caller, watch: &Watch) -> bool {
-        let (caller, name) = (caller.clone(), self.consumer.clone());
-        let saved = detached(async move { caller.answer(0, caller.cursors(&name, None)).await });
+        let (caller, name, share) = (caller.clone(), self.consumer.clone(), self.share);
+        let saved =
+            detached(async move { caller.answer(0, caller.cursors(&name, None, share)).await });
         saved.await.ok().flatten().unwrap_or_default().iter().any(|(volume, saved)| {
             let has_prefix = self.prefix.as_ref().is_some_and(|it| volume.as_str().starts_with(it));
             let is_due = has_prefix && self.share.covers(volume);

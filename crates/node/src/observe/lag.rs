@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use fencepost_consumers::{Backlog, Consumers, Standing};
-use fencepost_core::{Result, Timestamp};
+use fencepost_core::{Result, Share, Timestamp};
 use fencepost_service::Service;
 use futures::TryStreamExt;
 
@@ -41,7 +41,7 @@ pub async fn of_consumers(service: Arc<dyn Service>, consumers: Consumers) -> Re
         let (copy, backlog) =
             (consumers.unconfirmed().await?, Backlog::of(&*service, &roll, now).await?);
         for (name, packed) in roll {
-            let standing = packed.unpack_in_turn().await;
+            let standing = packed.unpack_in_turn(Share::ALL).await;
             let behind = behind(&name, &standing, &backlog);
             let diverged = behind.diverged || standing.is_unconfirmed(copy);
             measured.push(Behind { diverged, ..behind });

@@ -46,7 +46,8 @@ impl Subscribers {
 impl Watch {
     pub fn started(&self, cursors: &[(VolumeName, Cursor)]) {
         let lsns = cursors.iter().map(|(volume, cursor)| (volume.clone(), cursor.lsn));
-        self.subscriber.cursors.lock().extend(lsns);
+        let mut cursors = Cursors::from_iter(lsns);
+        self.subscriber.cursors.lock().append(&mut cursors);
     }
 
     /// Notes so many commits, up to `lsn`.

@@ -63,6 +63,7 @@ impl Scripted {
         let (engine, (keys, tls)) = (Arc::<Self>::default(), keys(1));
         let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
         server.open(Parts {
+            spills_past: None,
             service: engine.clone(),
             peer: engine.clone(),
             gate: Arc::new(Gate::new(

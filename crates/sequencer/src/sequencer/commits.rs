@@ -149,6 +149,7 @@ impl Sequencer {
     /// Shows a commit that has become durable to readers and followers.
     pub(super) fn publish(&mut self, (name, commit): VolumeCommit) {
         let shard = self.shards.get_mut(&name.shard()).expect("a shard moves only when drained");
+        shard.news.note(&name);
         let volume = shard.volume(&name);
         assert_eq!(commit.lsn(), volume.durable.next(), "slots become durable in order");
         volume.durable = commit.lsn();

@@ -56,6 +56,7 @@ impl Sequencer {
         self.lapse_turns();
         self.release_locates();
         self.expire_parked();
+        self.shards.values_mut().for_each(|shard| shard.news.tick(self.now));
         let (delay, was_rationing) = (self.usual_delay(), self.is_rationing());
         self.admission.tick(self.now, delay, self.is_backed_up());
         self.pipeline.is_congested = self.is_congested();

@@ -28,6 +28,7 @@ use crate::effort::Effort;
 use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
 use crate::freshness::{Freshness, Serial};
 use crate::load::{LaneCounts, ShardCounts};
+use crate::news::News;
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::volumes::Volumes;
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
@@ -75,6 +76,7 @@ struct Carried {
     /// The nonces of this tenure's uploads that may have been deleted.
     fenced_uploads: BTreeSet<u64>,
     counts: ShardCounts,
+    news: News,
 }
 
 /// Why a shard takes no questions.
@@ -370,6 +372,10 @@ impl Sequencer {
                 let head = |name| self.head(&name).map(|head| (name, head));
                 let listed = names.into_iter().filter_map(head).collect();
                 self.defer(asker, 0, Deferred::Fixed(Ok(Answer::Listed(listed))));
+            }
+            Question::News { shard, prefix, after } => {
+                let news = self.news(shard, &prefix, after);
+                self.defer(asker, 0, Deferred::Fixed(Ok(news)));
             }
             Question::List { shard, prefix, after, limit, deleted } => {
                 let listed = self.list(shard, &prefix, &after, limit, deleted);

@@ -1,12 +1,12 @@
 //! What the sequencer tells readers. Only durable commits are shown.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use fencepost_core::{CommitId, Head, Lsn, Shard, Tenure, VolumeName};
 use fencepost_wire::{Activity, encoding::Added, segments::ShardHistory};
 
-use super::{Asker, Sequencer, deferred::Deferred};
-use crate::{Answer, LinkId, Locate, Located, Reply, volume::Volume};
+use super::{Asker, Carried, Sequencer, deferred::Deferred};
+use crate::{Answer, Bookmark, LinkId, Locate, Located, Reply, volume::Volume};
 
 /// Enough to name one that has the pages when another has failed and a third is cold.
 const WRITERS_NAMED: usize = 3;
@@ -29,6 +29,18 @@ impl Sequencer {
         let heads = self.shards[&shard].volumes.heads(prefix, after);
         let listed = heads.filter(|(_, head)| is_listed(*head)).take(limit);
         listed.map(|(name, head)| (name.clone(), head)).collect()
+    }
+
+    pub(super) fn news(&mut self, shard: Shard, prefix: &str, after: Option<Bookmark>) -> Answer {
+        let Carried { news, tenure, volumes, .. } =
+            self.shards.get_mut(&shard).expect("it is open");
+        let (bookmark, moved) = news.since(after, *tenure, (self.now, self.time_of_day));
+        let head = |name: &VolumeName| Some((name.clone(), volumes.peek(name, Volume::head)?));
+        let heads = moved.map(|names| {
+            let own = BTreeSet::from_iter(names.filter(|name| name.as_str().starts_with(prefix)));
+            own.into_iter().filter_map(head).collect()
+        });
+        Answer::News(bookmark, heads)
     }
 
     pub(super) fn locate(&self, link: LinkId, locate: &Locate) -> Answer {

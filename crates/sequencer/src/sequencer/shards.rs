@@ -41,6 +41,7 @@ impl Sequencer {
             damage,
             fenced_uploads: Default::default(),
             counts: ShardCounts::default(),
+            news: Default::default(),
         };
         assert!(self.shards.insert(shard, carried).is_none(), "a shard is carried once");
     }

@@ -53,8 +53,10 @@ impl Clients {
             }
         }
         let cursors = volumes.iter().map(|volume| (volume.clone(), self.archived(volume)));
-        let saved =
-            Consumers::new(self.cluster.operator()).save("auditor", cursors.collect()).await;
+        let consumers = Consumers::new(self.cluster.operator());
+        let consumers =
+            self.spills_past.get().into_iter().fold(consumers, Consumers::spilling_past);
+        let saved = consumers.save("auditor", cursors.collect()).await;
         if let Err(error @ (Error::Expired { .. } | Error::ExpiredIn { .. })) = &saved {
             trace::violation(format_args!("a cursor that was kept all along got {error:?}"));
         }

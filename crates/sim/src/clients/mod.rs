@@ -62,6 +62,8 @@ pub struct Clients {
     pub paths: Paths,
     /// Whether history may expire.
     pub retains: Cell<bool>,
+    /// If set, the auditor is stored by shard once it has more cursors than this.
+    pub spills_past: Cell<Option<usize>>,
     /// Whether a script has damaged the bucket, so that nodes may say so.
     pub expects_damage: Cell<bool>,
     /// Whether nothing is wrong with the cluster, so that no call may fail for want of it.
@@ -86,6 +88,7 @@ impl Clients {
             cluster,
             paths: Paths::default(),
             retains: Cell::new(false),
+            spills_past: Cell::new(None),
             expects_damage: Cell::new(false),
             demanding: Cell::new(false),
             quitting: Cell::new(0.0),

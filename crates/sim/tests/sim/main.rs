@@ -25,6 +25,7 @@ mod overlap;
 mod past;
 mod peeks;
 mod planted;
+mod quiet;
 mod recovery;
 mod relays;
 mod removals;

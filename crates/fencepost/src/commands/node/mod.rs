@@ -105,6 +105,7 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
         tls,
         gate: gate.clone(),
         membership: membership.clone(),
+        spills_past: args.many_volumes,
     });
     tokio::spawn(witness.clone().keep());
     let scheme = if args.demands_tls() { "https" } else { "http" };
@@ -144,6 +145,7 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
     let (disk, disk_bytes) = opened.inspect_err(warn).ok().unzip();
     let mut tuning = Tuning::default();
     tuning.lane_aim = args.lane_rate.map_or(tuning.lane_aim, |rate| rate.get().into());
+    tuning.quiet_past = args.many_volumes.or(tuning.quiet_past);
     let defaults = Config::new(address.into());
     Config {
         tuning,

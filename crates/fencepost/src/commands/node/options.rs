@@ -51,6 +51,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LANE_RATE", value_name = "N")]
     pub lane_rate: Option<std::num::NonZeroU32>,
 
+    /// For tests: a consumer with more volumes than this is stored by shard, and a feed by prefix with
+    /// more keeps no replica of the quiet ones.
+    #[arg(long, env = "FENCEPOST_MANY_VOLUMES", value_name = "N", hide = true)]
+    pub many_volumes: Option<usize>,
+
     /// The most puts of commits that each of this node's lanes starts in a second. Fewer cost less, and
     /// make commits wait longer. A lane needs them all only on a very fast bucket [default: 500].
     #[arg(long, env = "FENCEPOST_LANE_PUTS", value_name = "N", value_parser = clap::value_parser!(u32).range(10..=10_000))]

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
-use fencepost::{Client, Cursor, Event, Feed, VolumeName, Worker};
+use fencepost::{Client, Cursor, Event, Feed, VolumeName, Worker, limits::CURSORS_MAX};
 use futures::FutureExt;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -86,14 +86,18 @@ pub struct Saver {
 impl Saver {
     pub fn start(client: &Client, consumer: &str) -> Self {
         let (handled, mut news) = watch::channel(Cursors::new());
-        let (saver, name) = (client.clone(), consumer.to_owned());
+        let (saver, name, unsaved) = (client.clone(), consumer.to_owned(), handled.clone());
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
                 if let Err(closed) = news.changed().await {
                     return closed.into();
                 }
                 let cursors = news.borrow_and_update().clone();
-                match save(&saver, &name, cursors).await {
+                match save(&saver, &name, cursors.clone()).await {
+                    // So many are not sent again.
+                    Ok(()) if cursors.len() > CURSORS_MAX => {
+                        unsaved.send_modify(|all| all.retain(|it, at| cursors.get(it) != Some(at)));
+                    }
                     Ok(()) => {}
                     Err(error) if error.kind().is_transient() => {
                         warn(&error);
