@@ -35,6 +35,8 @@ Detail = Literal["numbers", "changes", "pages"]
 DETAILS = {"numbers": pb.DETAIL_NUMBERS, "changes": pb.DETAIL_CHANGES, "pages": pb.DETAIL_PAGES}
 # Callers read on after `Damaged`. If it stops the whole feed, each read is a new stream.
 _DAMAGE_PAUSE_S = 0.5
+# The cursors that one request can save.
+_SAVED_CURSORS_MAX = 100_000
 
 
 class _Outdated(Exception):
@@ -114,10 +116,10 @@ class Feed:
         elif request.consumer:
             # From here on, retention spares what this consumer has yet to handle.
             # In a feed of rows, a volume whose history is gone gets a snapshot, or is reported.
-            if self._cursors:
+            if unheld := self._unheld():
                 has_rows = request.HasField("rows")
                 with suppress(Expired) if has_rows else nullcontext():
-                    save_cursors(nodes, request.consumer, self._cursors, all_or_none=not has_rows)
+                    save_cursors(nodes, request.consumer, unheld, all_or_none=not has_rows)
             self._saver = Saver(nodes, request.consumer)
         self._due: _Due | None = None
         # It pauses when an item is due, and before it waits for a message. An exception ends it.
@@ -243,9 +245,17 @@ class Feed:
             self._cursors = {at.volume: self._cursors[at.volume] for at in first.started}
             self._troubles = {v: t for v, t in self._troubles.items() if v in self._cursors}
             # A cursor at 0 moves nothing, but holds retention back in a volume that had none.
-            for volume in self._cursors:
+            for volume in self._unheld():
                 self._saver.advance(volume, 0)
         return stream
+
+    def _unheld(self) -> Mapping[str, Cursor]:
+        """The cursors to save at a start. Past what one request takes, the consumer's prefix stands
+        for those that the program has not named."""
+        if len(self._cursors) <= _SAVED_CURSORS_MAX:
+            return self._cursors
+        named = (at.volume for at in self._request.cursors if at.volume in self._cursors)
+        return {volume: self._cursors[volume] for volume in named}
 
     def _start(self, message: pb.FeedMessage) -> None:
         for cursor in message.started:

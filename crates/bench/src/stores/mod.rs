@@ -3,8 +3,8 @@
 mod backlog;
 mod books;
 mod chores;
-mod prices;
 pub(crate) mod hrana;
+mod prices;
 mod rows;
 mod sales;
 mod shop;

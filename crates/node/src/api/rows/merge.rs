@@ -4,10 +4,12 @@
 //! something. The engine keeps a volume's next portion back until that stream is dropped, so a volume
 //! that is slow, or in trouble, costs the others nothing.
 
+use std::collections::BTreeSet;
 use std::task::{Context, Poll, ready};
 use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
 
 use async_stream::try_stream;
+use fencepost_core::limits::CURSORS_MAX;
 use fencepost_core::{Commit, Error, Lsn, Result, VolumeName};
 use fencepost_service::{At, Brake, Feed, FeedItem, Portion};
 use futures::stream::{BoxStream, FuturesUnordered, StreamFuture};
@@ -49,6 +51,10 @@ pub struct Merge {
     speaking: Option<Items>,
     /// The volumes whose snapshots are still to come, each with its LSN and the portion that follows.
     snapshots: FxHashMap<VolumeName, (Lsn, Option<Portion>)>,
+    /// Those of them that have no strand yet. A strand takes kilobytes, and a chain may have a million.
+    unstarted: BTreeSet<VolumeName>,
+    /// Those that have one, and have had no trouble.
+    running: BTreeSet<VolumeName>,
     /// If those are a worker's.
     skips: Option<SkipWatch>,
     catching_up: Arc<Semaphore>,
@@ -76,16 +82,34 @@ impl Merge {
             strands: FuturesUnordered::new(),
             speaking: None,
             snapshots: FxHashMap::default(),
+            unstarted: BTreeSet::new(),
+            running: BTreeSet::new(),
             catching_up: Semaphore::new(CATCHING_UP_MAX).into(),
             bulk: Bulk::new(large * LARGE_COMMIT_BYTES),
             heartbeats,
         };
-        for (volume, lsn) in snapshots {
-            let strand = merge.strand(&volume).snapshot(lsn);
-            merge.strands.push(strand.boxed().into_future());
-            merge.snapshots.insert(volume, (lsn, None));
-        }
+        let at_once = if snapshots.len() > CURSORS_MAX { CATCHING_UP_MAX } else { snapshots.len() };
+        merge.snapshots.extend(snapshots.iter().map(|(it, lsn)| (it.clone(), (*lsn, None))));
+        let mut volumes = snapshots.into_iter().map(|(volume, _)| volume);
+        volumes.by_ref().take(at_once).for_each(|volume| merge.start_snapshot(volume));
+        merge.unstarted = volumes.collect();
         merge
+    }
+
+    fn start_snapshot(&mut self, volume: VolumeName) {
+        let strand = self.strand(&volume).snapshot(self.snapshots[&volume].0);
+        self.strands.push(strand.boxed().into_future());
+        self.running.insert(volume);
+    }
+
+    /// Call it when a volume's commit has ended or is in trouble, as that may be its snapshot.
+    fn start_next_snapshot(&mut self, after: &VolumeName) {
+        if self.running.remove(after)
+            && self.running.len() < CATCHING_UP_MAX
+            && let Some(volume) = self.unstarted.pop_first()
+        {
+            self.start_snapshot(volume);
+        }
     }
 
     fn strand(&self, volume: &VolumeName) -> Strand {
@@ -97,6 +121,10 @@ impl Merge {
     }
 
     fn start(&mut self, portion: Portion) {
+        // The engine has room for only so many volumes that wait.
+        if let Some(volume) = self.unstarted.take(&portion.volume) {
+            self.start_snapshot(volume);
+        }
         if let Some((_, next)) = self.snapshots.get_mut(&portion.volume) {
             return *next = Some(portion);
         }
@@ -123,6 +151,7 @@ impl Merge {
                     return Poll::Ready(item);
                 }
                 Ok(Item::Rows(volume, _, part)) if part.is_last => {
+                    self.start_next_snapshot(volume);
                     self.snapshots
                         .remove(volume)
                         .and_then(|it| it.1)
@@ -130,6 +159,7 @@ impl Merge {
                         .for_each(|p| self.start(p));
                 }
                 Ok(Item::Trouble(volume, _)) => {
+                    self.start_next_snapshot(volume);
                     if let Some((skips, (lsn, _))) =
                         self.skips.as_mut().zip(self.snapshots.get(volume))
                     {
