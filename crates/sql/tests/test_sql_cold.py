@@ -18,13 +18,13 @@ HOLD_PAGES = {"kind": "hang", "path": ".upload"}
 
 
 @pytest.fixture
-def cold(start_cluster, volume, tmp_path):
+def cold(start_cluster, volume, tmp_path, request):
     """One node, which has no page of a large shop."""
     with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
         file.executescript(f"""{SHOP};
             CREATE TABLE sales(id INTEGER PRIMARY KEY, returns DEFAULT 0, receipt);
             {COUNT_TO.format(SALES)} INSERT INTO sales SELECT i, 0, zeroblob(1000) FROM n""")
-    cluster = start_cluster(nodes=1)
+    cluster = start_cluster(nodes=1, **getattr(request, "param", {}))
     cluster.run("import", volume, tmp_path / "shop.db")
     return cluster
 
@@ -115,6 +115,17 @@ def test_each_of_many_cold_writers_is_saved_once(cold, stream):
         results = sorted(pool.map(sell, range(60)))
     assert results == [[[(1,)], [(SALES + 1 + number,)]] for number in range(60)]
     assert stream(on=cold).run("SELECT count(*), sum(returns) FROM sales") == [[(SALES + 60, 60)]]
+
+
+@pytest.mark.parametrize("cold", [{"latency": "200-200", "node_args": ["--scouts"]}], indirect=True)
+def test_scouts_fetch_pages_and_save_nothing(cold, stream):
+    # A scout does not see the first statement's change, and so takes other sales.
+    seen = [(1000 + 2000 * line, 31_000 + 2000 * line) for line in range(6)]
+    lines = [OLD_SALE.format(f"iif(({TEA}) = 9, {real}, {other})") for real, other in seen]
+    assert stream(on=cold).run("BEGIN IMMEDIATE", SELL, *lines, "COMMIT")[2:-1] == [[(1,)]] * 6
+    cold.set_store_faults(HOLD_PAGES)
+    returns = [f"SELECT returns FROM sales WHERE id = {sale}" for sale in seen[0]]
+    assert stream(on=cold).run(*returns, TEA) == [[(1,)], [(0,)], [(9,)]]
 
 
 def test_a_writer_that_wants_other_pages_at_each_run_is_saved(cold, stream):

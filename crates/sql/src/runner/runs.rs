@@ -114,7 +114,8 @@ impl Runs<'_> {
             () if failure.is_worn() => plan.may_inherit = false,
             () if failure.is_cold() => {
                 METERS.count_rerun("cold");
-                self.in_time(self.runner.prefetch(self.attempt(None, Misses::Prefetch))).await??;
+                let attempt = || self.attempt(None, Misses::Prefetch);
+                self.in_time(self.runner.prefetch_with_scouts(attempt)).await??;
                 if let Some(id) = failure.searched_id() {
                     // Its real run will meet whatever is wrong.
                     drop(self.in_time(await_search(&self.remote, &id)).await?);

@@ -96,6 +96,9 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     first_token::remember(&args.cache_dir, &identity, &gate);
     tokio::spawn(hear_of_ended_tokens(network, engine.clone(), gate.clone(), keys.clone()));
     let keeping = keep_mark(&address, membership.mark(), &store, &engine);
+    if args.scouts {
+        fencepost_sql::send_scouts();
+    }
     server.open(Parts {
         service,
         peer,
