@@ -25,7 +25,8 @@ pub fn sell(
 ) -> Result<impl Future<Output = ()> + use<>> {
     let urls = rig.urls.iter().map(|url| url.parse()).collect::<Result<Vec<Url>, _>>()?;
     let (gaps, ranks) = (Exp::new(per_s)?, Zipf::new(chain.shops as f64, 1.0)?);
-    let (connections, mut rng) = (Connections::new(&rig.access), SmallRng::seed_from_u64(rig.seed));
+    let (connections, mut rng) =
+        (Connections::new(&rig.access, None), SmallRng::seed_from_u64(rig.seed));
     let causes = Arc::new(parking_lot::Mutex::new(BTreeSet::new()));
     Ok(async move {
         let (tills, mut due) = (TaskTracker::new(), clock::now());
