@@ -127,7 +127,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 ## Feeds
 
 - [Named consumers in the bucket](consumers.md)
-- A million shops under one consumer: [cursors by shard](cursors-by-shard.md), and [a feed without a replica for each](quiet-volumes.md)
+- A million shops under one consumer: [cursors by shard](cursors-by-shard.md), [a feed without a replica for each](quiet-volumes.md), and [scouts for a cold sale](scouts.md)
 - [Cursors that name their state](cursors-with-checksums.md). **Replaced in part:** a copy now comes from [a backup](backup.md), and needs no node to stop.
 - [Telling consumers that the bucket is a copy](put-back-consumers.md)
 - [`follow --exec`: a pipe cannot acknowledge](follow-handlers.md)

@@ -36,4 +36,37 @@ Each column is one run, on a machine with a load of 50 to 80 on 32 cores, so go 
 
 The two changes meet in no request but a feed's first listing, so the first two rows are the B-tree's gain and the others the leaves'.
 
-The targets are 5 ms and 4 s, and neither is shown yet. The first feed now mostly waits for the bucket, with 2,514 reads and at most 8 fetches at once.
+The first feed then mostly waited for the bucket, with 2,514 reads and at most 8 fetches at once.
+
+## A million shops under one consumer
+
+With [cursors by shard](cursors-by-shard.md) and [quiet volumes](quiet-volumes.md), this runs:
+
+`fencepost bench --scenario many-shops --nodes 2 --node-arg=--memory=4GiB --seconds 8 --warmup 12 --behind 20`
+
+Each shop is an SQLite database of three pages, and all open alike, so their history is far smaller than a real chain's. Tills send 2,000 sales a second as SQL over HTTP, by Zipf's law. One consumer takes all rows and saves each second.
+It is stopped without a last save, and resumed through the other node. The audit holds each till's answer against the consumer's rows, and replays each shop's stock.
+
+These are single runs of a release build without link-time optimisation. Nodes, store and clients shared 8 cores of a busy machine, and the bucket took 20-80 ms. The smaller one had `--scale 0.1 --node-arg=--many-volumes=16384`. No sale failed, and no answer was wrong.
+
+| | 100,000 shops | 1,000,000 | an earlier build, 1,000,000 | target |
+|---|---|---|---|---|
+| The consumer's first start, at the heads | 1.8 s | 5.3 s | 7.7 s | |
+| Its start from saved cursors | 0.6 s | 3.9 s | 4.8 s | |
+| Current again after 20 s away, with that start | 3.0 s | 11.8 s | 13.4 s | 60 s |
+| Sales' p99; while it catches up | 130; 143 ms | 130; 218 ms | 146; 237 ms | 400 ms |
+| The same in the first seconds after a restart of all | | 359 ms | 1,115 ms | |
+| A page of 1,000 names at the client, p50; p99 | 3.7; 19 ms | 5.1; 33 ms | 5.4; 30 ms | 5 ms |
+| Sales' p99 beside the listing, against the usual | 0.91 | 1.13 | 0.91 | 1.1 |
+| Three feeds of 10,000 cold shops | 1.4; 0.7; 0.7 s | 1.9; 1.0; 0.9 s | | 4 s |
+| The larger node's memory: idle; at most | 281; 1,408 MiB | 747; 2,064 MiB | 465; 2,206 MiB | |
+
+The earlier build filled a million-entry map one search at a time, in four places, and its client's table grew by doubling. Its run also did not wait for compaction before the restart. The starts' profile is now mostly first touches of memory and comparisons of names.
+The cold feeds needed no more fetches at once, as a block holds many of these small shops.
+
+### What stands in the way
+
+- **A start is one request, and has 10 s.** In one run beside a build, with nodes that were late 80% of the time, the consumer could not follow on within its 30 s, and some sales were refused. A start should come shard by shard, in both directions. That also lifts the limit of 1,048,576 volumes in a feed.
+- **The lag of such a consumer is not shown.** `fencepost consumers NAME` is `too_large` on a node of 4 GiB. On a loaded machine the list of all consumers and the metrics of their lag ran out of time, which hides the small consumers too. They should be summed shard by shard.
+- **Each generation of a backup holds all spills,** about 25 MB for a million cursors. By arithmetic that is 70 GB at the default times. They never change, so they could lie beside the segments.
+- **Retention builds one map of all cursors for each look,** and a sink's checkpoint has all cursors in one file. Neither was measured at a million, nor were snapshots or workers.
