@@ -2,7 +2,7 @@
 
 ## The problem
 
-In a large chain most sales meet a cold shop. A [prefetch run](cold-shops.md) takes a request's statements in turn, and SQLite learns each page's number from the page before. So the first sale of 12 lines in a shop of 2 GiB took about 50 round trips in series.
+In a large chain most sales meet a cold shop. A [prefetch run](cold-tills.md) takes a request's statements in turn, and SQLite learns each page's number from the page before. So the first sale of 12 lines in a shop of 2 GiB took about 50 round trips in series.
 A shop of up to 1 MiB already comes whole with its first miss.
 
 ## Options
