@@ -16,7 +16,7 @@ The node *reserves* the volume at its sequencer. That keeps all other writers wa
 | Ids 64 apart, as the prototype tried | The extension would still ignore locks and times. |
 | Send all SQL to one home, however small the shop | That is done too, once a node reserves. But it does nothing for the extension, or while a home moves. |
 
-Safety still rests on the replay alone. A reservation that lapses, or is lost with its sequencer, counts as wanted, and those under it finish at their own risk.
+Safety still rests on the replay alone. When a reservation is lost, or 0.5 s pass without news of it, each transaction's next statement waits for a new one.
 
 `Admission`, in `crates/concurrency`, has the rules:
 
@@ -25,11 +25,11 @@ Safety still rests on the replay alone. A reservation that lapses, or is lost wi
 - **A new reservation opens only when the tip under it is saved,** and a transaction on an older snapshot moves on. Otherwise it would draw an id that the other writer has just used.
 - **One that was admitted before gets in even while the node hands over.** It may hold a lock that the others wait for, and they are what it would wait for.
 - **Batches join while an interactive transaction is there.** As other writers they would cause one handover after another. Alone they keep no reservation alive, and run as before.
-- **A change of the schema steps out,** and waits as another writer, if its transaction has been told nothing under a lock. One that has stays inside, and can fail open sales whose results it changes.
+- **A change of the schema steps out,** as does a batch that leaves a transaction open. It waits as another writer, if it has been told nothing under a lock. One that has stays inside, and can fail open sales whose results it changes.
 
 ## When a shop goes concurrent
 
-A transaction is concurrent if another writer of its shop is under way on the node, or two were in the last 2 s. A writer counts from its first request to its last answer. So one till alone never leaves the serial path, and of 40 that start at once only the first takes it.
+A transaction is concurrent if another writer of its shop is under way on the node, or two were in the last 2 s, or a transaction's turn then found unsaved commits. The last shows rivals on other nodes. A writer counts from its first request to its last answer. So one till alone never leaves the serial path, and of 40 that start at once only the first takes it.
 Waiting for a queue at the turn would have come too late: a lone `BEGIN IMMEDIATE` gives its turn back at once, so all 40 would have begun as serial ones.
 
 The setting is one object, with rules for volumes and prefixes. Nodes read the time zone every 5 s, but this only while writers queue, so an idle cluster pays nothing. A node whose read is 8 s old is serial, and the command waits that long when it may take concurrency away.
@@ -38,3 +38,40 @@ The setting is one object, with rules for volumes and prefixes. Nodes read the t
 
 - Locks, places and the reservation all wait for the volume's [patience](../crates/sql/src/patience.rs), which concurrent writers now teach too. So a client with pauses of 0.7 s fails once at most, as on the serial path. A silence of over 5 s teaches nothing.
 - A transaction that has lost its place used to fail. So did every program that logs through a second connection inside a transaction. It now goes on as a serial one that has given way: it steps out, and is replayed without pins. After 5 s it fails at once, so that a stalled session does not delay the others twice.
+- A `BEGIN IMMEDIATE` that loses a deadlock, outgrows its ids or is overtaken does the same. Twelve tills that copy a counter with `INSERT ... SELECT` lost ten sales at their start before that, and none after.
+
+## What it gains and costs
+
+These are single runs of a debug build on eight quiet cores, with three nodes and a bucket of 20-80 ms. For 5 s, 24 tills in one Python process sell through all three nodes, beside one other writer of the same rows. No sale failed.
+
+| the other writer | sales a second, serial | concurrent | its median time in ms, serial | concurrent |
+|---|---|---|---|---|
+| None | 16 | 181 | | |
+| The extension, twice a second | 16 | 158 | 1,121 | 145 |
+| The extension, without a pause | 15 | 116 | 429 | 181 |
+| A till on `unsaved/`, without a pause | 15 | 138 | 1,643 | 216 |
+
+- Three tills on three nodes of a small shop, which had lost up to 88% of their sales, lost none of 866.
+- One till alone made 15 sales a second before and after, at 11.5 and 12.0 ms of CPU before, and 13.1 and 11.9 after. Batches made 750 before, and 745 and 753 after, at 0.89 and 0.93 ms before, and 0.91 and 1.07 after. So a cost of some percent would not have shown.
+- A session that stalled for 12 s, with a place, a lock or both, delayed twelve tills once, by 0.6 s.
+
+## How it was tested
+
+`tests/admission.rs` runs seeded tills and another writer against the machine, with stalls, lost tips and lost reservations. It catches eight planted faults. It first missed two, as its sales asked again without being woken, and as its tills left gaps in which the other writer got through anyway.
+The sequencer's rules have tests of their own, but the simulator makes no reservations.
+
+With the reservation left out, seven of the twelve tests that `test_sql_reservations.py` then had failed. The older tests of SQL were also run with every transaction forced to be concurrent.
+That showed one needless `SQLITE_BUSY`, for a request that reads, commits and then writes. Nine other tests expect a wait, a limit or an error that only the serial path has. They now ask for that mode, or run in both.
+
+## Wrong guesses
+
+- **"Without a reservation, transactions can run at their own risk."** The replay keeps that serializable, but `BEGIN IMMEDIATE` is also a lock. An independent check under faults held the extension's transaction for 12 s. The request for the reservation timed out, and a till was told "unpaid" too.
+  Now nobody is admitted without one. The test is `test_no_sale_is_told_anything_while_another_writer_keeps_the_volume`.
+- **"Writers queue on one node."** Six tills on six nodes of a small shop never met each other there, and stayed at 16 sales a second.
+
+## What is left
+
+- **The default is still serial,** as the check under faults had not ended. [This patch](patches/concurrent-by-default.patch) changes it, with the manual and the changelog.
+- **Patience is the shop's, and not a client's.** After one pause of 3 s by any writer, a stall in the next minute stops the shop for 5 s, as on the serial path. So does a session that sends a trifle now and then, or is too large to replay. Eight that stall at once on one row are waited for in turn, which took 4.1 s.
+- A transaction that changes the schema after it was told something under a lock stays inside the reservation, as does one that outgrows its transcript then. Either can fail open sales.
+- The first transactions under a new reservation wait for the commits before it to be saved, even if they read other pages.

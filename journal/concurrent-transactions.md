@@ -51,7 +51,7 @@ A statement that would tell of a change after its snapshot moves to a later one,
 - **A deferred transaction** locks exclusively only with a statement that has led to such a write.
 - **Row locks and the gate.** Row locks let transactions on different rows pass each other, but can deadlock. One gate for the shop cannot deadlock, but serializes all. A deadlock needs two transactions that each wait while they hold something. So the home counts such waits, by a transaction's first statement. If more than one transaction in 16 has one, those transactions take the gate before all else. A new statement starts at the gate, and leaves it after 8 transactions that took their locks in one step, or 64 others. A deferred transaction that reads first never takes it. Twenty counters never wait while holding, rows that rarely collide seldom do, and unsorted baskets of best sellers do all the time.
 - **One wait-for graph** has the waits for locks, for earlier askers and for the order. The prototype kept the order apart, and so deadlocked with the gate until a timeout. A cycle through a queue is cured by letting one pass. Otherwise the victim is a batch, or else a deferred transaction, or else the youngest.
-- **A client that is silent** for 0.5 s while another waits for it loses its locks and its place. With a place it fails, as it must not commit after those behind it. Without one it goes on at its own risk.
+- **A client that is silent** for 0.5 s while another waits for it loses its locks and its place. With a place it must not commit its ids after those behind it, so it [goes on as a serial one](concurrent-by-default.md#silent-and-slow-clients). Without one it goes on at its own risk.
 - **Memory.** A set of claims widens to whole trees at 2,048 items. Recent changes are kept in two generations, and a snapshot that is older than both counts as outdated.
 
 ### A lost tip
@@ -66,10 +66,10 @@ One that has not been sent could overtake them before they learn of the loss. So
 | Resends | `fencepost_id` is looked for on the snapshot, so that a resend is refused early, and again in the replay's turn, which decides. |
 | Notes, savepoints, triggers | The replay runs the same statements, so they come out the same. |
 | Feeds' origins | The replay counts as the request's own statements, so a sale still cannot share a migration's commit. |
-| Batches | While a shop has concurrent transactions, each batch takes a place and claims its writes too, whatever its URL. |
+| Batches | While a shop has concurrent transactions, each batch takes a place and claims its writes too. |
 | A change of the schema, or a transaction too large to replay | It moves to the turn before that statement, and goes on as a serial one. |
-| Writers on other nodes, and the extension | They take `max(rowid) + 1` and know of no claims, so they fail sales, though never wrongly. The home is to hold one turn for all its open transactions. When another asks for it, the home admits no more, lets those finish, and hands it over. |
-| A quiet shop | It is to keep the serial path, until writers queue. |
+| Writers on other nodes, and the extension | They take `max(rowid) + 1` and know of no claims. So the home [reserves the volume](concurrent-by-default.md), and hands it over between its transactions. |
+| A quiet shop | It keeps the serial path, until writers queue. |
 
 ## The model
 
@@ -78,10 +78,10 @@ Twelve planted faults are each caught by it.
 
 ## On real nodes
 
-Only a URL that ends in `/sql/concurrent/` begins such transactions. No run waits inside SQLite: it is dropped, and its request starts again after the wait, with a replay.
+At first only a URL that ended in `/sql/concurrent/` began such transactions. [A setting](concurrent-by-default.md) has replaced it, and the benchmark's `--mode concurrent` its `--suffix`. No run waits inside SQLite: it is dropped, and its request starts again after the wait, with a replay.
 
 `test_sql_concurrent_random.py` runs all saved transactions again on a local SQLite, in the order of their LSNs, and matches each other one to a saved state. Pollers of ids and times run beside it,
-also with serial tills, and while a home or a sequencer is killed or paused. It does not yet cut a node off. With the replay's comparison taken out, five of its six cases failed. With locks and the gate taken out, all passed.
+also with serial tills, and the extension, and while a home or a sequencer is killed, paused or cut off. With the replay's comparison taken out, five of its six cases failed. With locks and the gate taken out, all passed.
 
 The older tests of SQL were run once under the new URL too. That found [a stale read](bugs/stale-read-after-a-concurrent-reader.md). Of the 18 other failures one lacked the extension.
 The rest expect an error at the write that now comes at COMMIT, or a wait or a time limit that is gone, or show a needless `SQLITE_BUSY` that is listed below.
@@ -120,10 +120,7 @@ So the combination gets the better of the two everywhere but on sorted baskets. 
 
 ## What is left
 
-- **The home does not hold the turn.** A serial transaction, the extension or another node fails every open sale that has drawn a time, or an id in its table.
 - A transaction that outgrows its block of ids fails once, unless that is its first statement. So a large one can fail before it moves to the turn.
-- A slow client is always evicted after 0.5 s, so it never finishes on a busy row. The serial path learns to be patient.
-- A request that ends a concurrent reader and then writes fails if what it read has changed.
 - Reads inside a trigger count as told if the statement has `RETURNING`, and so do those of FTS5's own statements. Those idioms run at the serial rate, 18 a second.
 - Claims and pins are bounded, but do not count as a node's memory for SQL.
 - Commits in the order each wait for the one before to be sent, and a sale took 3-4 ms of a debug build's CPU. Neither has been measured on a quiet machine.
