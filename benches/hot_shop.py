@@ -46,6 +46,7 @@ class Shop:
     extension: str
     nodes: list[str]
     opts_in: bool
+    has_http_tills: bool
 
 
 class ExtensionTill:
@@ -91,7 +92,7 @@ def run_till(
 ) -> tuple[int, list[float]]:
     """How many sales it saved, and how long each of those after `start` took."""
     node = shop.nodes[number // 2 % len(shop.nodes)]
-    till = HttpTill(shop, node) if number % 2 else ExtensionTill(shop, node)
+    till = HttpTill(shop, node) if number % 2 and shop.has_http_tills else ExtensionTill(shop, node)
     till.run(["SELECT sum(stock) FROM items"])
     due, saved, waits = time.time(), 0, []
     while (due := due + random.expovariate(rate)) < end:
@@ -118,8 +119,10 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=300)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--no-opt-in", action="store_true", help="do not ask for unsaved commits")
+    parser.add_argument("--no-http", action="store_true", help="all tills use the extension")
     args = parser.parse_args()
-    shop = Shop(f"hot-{secrets.token_hex(4)}", args.extension, args.nodes, not args.no_opt_in)
+    volume = f"hot-{secrets.token_hex(4)}"
+    shop = Shop(volume, args.extension, args.nodes, not args.no_opt_in, not args.no_http)
     with ProcessPoolExecutor(args.tills) as pool:
         pool.submit(set_up, shop).result()
         start = time.time() + WARM_UP_S

@@ -11,6 +11,7 @@ Its each_ms has one transaction's mean time, the nodes' CPU for it, its runs of 
 
   --binary PATH    The fencepost program, whose three nodes it starts [target/release/fencepost]
   --latency MS-MS  The time of a request to their bucket [20-80]
+  --log MS-MS      Puts the log on three log buckets, whose requests take so long
   --suffix TEXT    Added to the shop's URL, such as unsaved/
   --mode MODE      Sets its transactions to serial or concurrent
   --spread         Tills use all three nodes, and not only the shop's home
@@ -35,6 +36,7 @@ export function parseOptions(args) {
     options: {
       binary: { type: "string", default: "target/release/fencepost" },
       latency: { type: "string", default: "20-80" },
+      log: { type: "string" },
       suffix: { type: "string", default: "" },
       mode: { type: "string" },
       spread: { type: "boolean", default: false },

@@ -20,8 +20,9 @@ const RECEIVER_DELAY_MS = 25;
 const CLOCK_TICKS_PER_SECOND = 100;
 
 /** @param {import("./options.js").Options} options @returns {Promise<Server>} */
-export async function startFencepost({ binary, latency, suffix, mode }) {
+export async function startFencepost({ binary, latency, log, suffix, mode }) {
   const args = ["dev", "--port", "0", "--latency", latency];
+  if (log) args.push("--log-buckets", "3", "--log-latency", log);
   const dev = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"] });
   await once(dev, "spawn");
   /** @type {{url: string, pid: string}[]} */

@@ -80,6 +80,11 @@ impl BucketError {
 /// was dropped.
 #[async_trait]
 pub trait Bucket: Send + Sync {
+    /// Its URL and endpoint, which alone tell it from an exact copy. One bucket may have several.
+    fn address(&self) -> String {
+        String::new()
+    }
+
     /// Reads an object, or the part of `range` that it has. `None` if there is no such key.
     async fn get(
         &self,

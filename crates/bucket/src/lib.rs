@@ -41,6 +41,7 @@ mod virtual_host;
 
 pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use connections::{CONNECTIONS_MAX, Urgency};
+pub use elsewhere::{Health, Watching};
 pub use event_loop::is_on_loop;
 pub use host::{Host, SystemHost, Task, raise_open_file_limit};
 pub use identity::{FormerSecret, Identity, Rotation, any_data, check_format};

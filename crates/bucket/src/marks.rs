@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fencepost_core::{Result, VolumeName};
+use fencepost_core::{Error, Result, VolumeName};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::format::{FORMAT_VERSION, written_format};
-use crate::{Condition, Store, Version};
+use crate::{Condition, Identity, Store, Version};
 
 const FOLDER: &str = "nodes/";
 const GONE: &str = "An operator has named this node as gone.\n";
@@ -40,6 +40,9 @@ pub struct Mark {
     /// Why it cannot use the buckets of that request, if so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
+    /// If it can, the addresses at which it reaches those and the main bucket.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reaches: Vec<String>,
 }
 
 /// Asks a node to forget all that the bucket no longer has of these volumes' shards.
@@ -47,14 +50,19 @@ pub struct Mark {
 struct Request {
     nonce: u64,
     volumes: Vec<VolumeName>,
-    /// It is also to try whether it can use the buckets at these locations.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    locations: Vec<String>,
+    /// It is also to try whether it can use the buckets at these locations, each of which has
+    /// these bytes as its identity.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    locations: BTreeMap<String, Vec<u8>>,
 }
 
 impl Mark {
     /// A node reads its own mark this often.
     pub const LOOK_GAP: Duration = Duration::from_secs(5);
+
+    /// A running node answers a request within this time. Until then nobody is called silent, and no
+    /// mark is struck, as a node that is gone may have left its address to one that runs.
+    pub const ANSWER_TIME: Duration = Self::LOOK_GAP.saturating_mul(3);
 
     /// That of a node of this release.
     pub fn new(address: &str) -> Self {
@@ -66,6 +74,7 @@ impl Mark {
             request: None,
             confirmed: None,
             refusal: None,
+            reaches: Vec::new(),
         }
     }
 
@@ -103,12 +112,12 @@ impl Mark {
     ) -> Result<()> {
         let key = Self::key(id);
         let Some(found) = store.get(&key).await? else { return self.enter(store, id).await };
-        let mut refusal = None;
+        let mut access = Ok(Vec::new());
         let confirmed = match Self::parse(&found.bytes).map(|stored| stored.request) {
             Some(None) => return Ok(()),
             Some(Some(Request { nonce, volumes, locations })) => match forget(volumes).await {
                 Ok(()) => {
-                    refusal = try_access(store, &locations).await.err();
+                    access = try_access(store, &locations).await;
                     Some(nonce)
                 }
                 // The request goes, so that it holds up no other erasure. Its command asks again.
@@ -119,7 +128,8 @@ impl Mark {
             },
             None => None,
         };
-        let answer = Self { confirmed, refusal, ..self.clone() }.to_bytes();
+        let (refusal, reaches) = (access.clone().err(), access.unwrap_or_default());
+        let answer = Self { confirmed, refusal, reaches, ..self.clone() }.to_bytes();
         store.put(&key, answer, Condition::Is(found.version)).await.map(drop)
     }
 
@@ -132,16 +142,26 @@ impl Mark {
     }
 }
 
-/// Writes, reads and lists in each bucket, as a sequencer would.
-async fn try_access(store: &Store, locations: &[String]) -> Result<(), String> {
-    for location in locations {
+/// Sees that each bucket is the one meant, and then writes, reads and lists in it, as a sequencer would.
+/// Gives the addresses.
+async fn try_access(
+    store: &Store,
+    locations: &BTreeMap<String, Vec<u8>>,
+) -> Result<Vec<String>, String> {
+    let mut addresses = Vec::from_iter((!locations.is_empty()).then(|| store.address()));
+    for (location, identity) in locations {
         let tried = async {
+            store.close(location);
             let other = store.elsewhere(location)?;
-            futures::try_join!(other.time(), other.list("probes/"))
+            if other.get(Identity::KEY).await?.is_none_or(|found| found.bytes != *identity) {
+                let why = format!("it reaches another bucket, {}", other.address());
+                return Err(Error::Invalid(why));
+            }
+            futures::try_join!(other.time(), other.list("probes/")).map(|_| other.address())
         };
-        tried.await.map_err(|error| format!("{location}: {error}"))?;
+        addresses.push(tried.await.map_err(|error| format!("{location}: {error}"))?);
     }
-    Ok(())
+    Ok(addresses)
 }
 
 /// A mark as it was read from the bucket.
@@ -191,8 +211,8 @@ pub struct RollCall {
     request: Request,
     /// The keys of the marks that have no answer yet.
     open: Vec<String>,
-    /// The nodes that have answered that they lack access.
-    pub refusals: Vec<Mark>,
+    /// The nodes that have answered.
+    pub answers: Vec<Mark>,
 }
 
 impl RollCall {
@@ -204,18 +224,28 @@ impl RollCall {
         // A node looks at a whole shard, so one name for each keeps the marks small.
         let by_shard = BTreeMap::from_iter(erased.into_iter().map(|it| (it.shard(), it.clone())));
         let volumes = by_shard.into_values().collect();
-        Self::of(store, volumes, Vec::new()).await
+        Self::of(store, volumes, BTreeMap::new()).await
     }
 
     /// One that asks instead whether they can use the buckets at these locations.
-    pub async fn for_access(store: &Store, locations: Vec<String>) -> Result<Self> {
-        Self::of(store, Vec::new(), locations).await
+    pub async fn for_access(store: &Store, locations: &[String]) -> Result<Self> {
+        let mut identities = BTreeMap::new();
+        for location in locations {
+            let found = store.elsewhere(location)?.get(Identity::KEY).await?;
+            let lost = || Error::Unavailable(format!("{location} has lost its identity"));
+            identities.insert(location.clone(), found.ok_or_else(lost)?.bytes.into());
+        }
+        Self::of(store, Vec::new(), identities).await
     }
 
-    async fn of(store: &Store, volumes: Vec<VolumeName>, locations: Vec<String>) -> Result<Self> {
+    async fn of(
+        store: &Store,
+        volumes: Vec<VolumeName>,
+        locations: BTreeMap<String, Vec<u8>>,
+    ) -> Result<Self> {
         let request = Request { nonce: store.host().random(), volumes, locations };
         let open = StoredMark::list(store).await?.into_iter().map(|mark| mark.key).collect();
-        Ok(Self { store: store.clone(), request, open, refusals: Vec::new() })
+        Ok(Self { store: store.clone(), request, open, answers: Vec::new() })
     }
 
     /// The nodes that have neither confirmed nor stopped. It asks those that are not busy with
@@ -224,7 +254,7 @@ impl RollCall {
         let mut silent = StoredMark::read(&self.store, self.open.clone()).await?;
         let answered =
             silent.extract_if(.., |mark| mark.node.confirmed == Some(self.request.nonce));
-        self.refusals.extend(answered.map(|mark| mark.node).filter(|it| it.refusal.is_some()));
+        self.answers.extend(answered.map(|mark| mark.node));
         self.open = silent.iter().map(|mark| mark.key.clone()).collect();
         let idle = silent.iter().filter(|mark| mark.node.request.is_none());
         let ask = async |mark: &StoredMark| {

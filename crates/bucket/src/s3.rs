@@ -51,6 +51,7 @@ fn version(tag: Option<String>) -> Result<Version, BucketError> {
 /// One prefix of a bucket.
 pub struct S3Bucket {
     client: AmazonS3,
+    address: String,
     /// Empty, or ends in a slash.
     prefix: String,
     has_role: bool,
@@ -72,6 +73,12 @@ impl S3Bucket {
         let (bucket, prefix) = split_url(&options.url)?;
         Ok(Self {
             client: options.client(bucket, endpoint)?,
+            address: match endpoint {
+                Some(url) => {
+                    format!("{} at {}", options.place()?, url.as_str().trim_end_matches('/'))
+                }
+                None => options.place()?,
+            },
             prefix,
             has_role: options.keys.is_none(),
             sends_md5: options.sends_md5(),
@@ -125,6 +132,10 @@ impl S3Bucket {
 
 #[async_trait]
 impl Bucket for S3Bucket {
+    fn address(&self) -> String {
+        self.address.clone()
+    }
+
     async fn get(
         &self,
         key: &str,

@@ -43,6 +43,10 @@ impl Spread {
 
 #[async_trait]
 impl Bucket for Spread {
+    fn address(&self) -> String {
+        self.servers[0].address()
+    }
+
     async fn get(
         &self,
         key: &str,

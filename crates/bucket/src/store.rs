@@ -14,7 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connections::{Connections, Permit, Urgency};
-use crate::elsewhere::Elsewhere;
+use crate::elsewhere::{Elsewhere, Health};
 use crate::schedule::{BACKOFF_MAX, PATIENCE, Schedule, overdue_after};
 use crate::thin_link::ThinLink;
 use crate::{Bucket, BucketError, Condition, Host, Listed, Object, Pace, TransferId, Version};
@@ -159,6 +159,7 @@ pub struct Store {
     urgency_max: Urgency,
     pub(crate) may_be_thin: bool,
     pub(crate) elsewhere: Option<Arc<Elsewhere>>,
+    pub(crate) health: Arc<Health>,
     /// Where its calls wait before they ask for a connection.
     queue: Option<Arc<Semaphore>>,
     is_wanted: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
@@ -175,6 +176,7 @@ impl Store {
             urgency_max: Urgency::Commit,
             may_be_thin: false,
             elsewhere: None,
+            health: Arc::default(),
             queue: None,
             is_wanted: None,
         }
@@ -215,6 +217,11 @@ impl Store {
     /// The host that this store was made with.
     pub fn host(&self) -> &Arc<dyn Host> {
         &self.host
+    }
+
+    /// See [`Bucket::address`].
+    pub fn address(&self) -> String {
+        self.bucket.address()
     }
 
     pub(crate) fn bucket(&self) -> &dyn Bucket {

@@ -59,6 +59,10 @@ impl Stragglers {
 
 #[async_trait]
 impl Bucket for Stragglers {
+    fn address(&self) -> String {
+        self.bucket.address()
+    }
+
     async fn get(
         &self,
         key: &str,

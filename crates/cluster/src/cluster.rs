@@ -44,7 +44,12 @@ impl Cluster {
     /// Starts the store, then all nodes at once, and waits until each serves.
     pub async fn start(options: Options) -> Result<Self> {
         let nodes = options.nodes;
+        let is_kept = options.dir.is_some();
         let mut cluster = Self::start_store(options).await?;
+        if is_kept && !cluster.store.logs().is_empty() {
+            // The stores have new ports each time. This fails on a folder that is new.
+            drop(cluster.administer("log-buckets", ["--moved".into()].into_iter()).await);
+        }
         for _ in 0..nodes {
             cluster.spawn_node(&[])?;
         }

@@ -6,6 +6,7 @@ use fencepost_bucket::Store;
 use fencepost_core::{Error, Lane, Result};
 use futures::future::{join_all, try_join, try_join_all};
 
+use crate::identity::{is_owned, read_owner};
 use crate::overlap::{REACH, holders};
 use crate::{Epoch, LogSetting, Manifest, Position, Slot, SlotStore};
 use crate::{audit::check_end, ending::fence_run};
@@ -18,10 +19,11 @@ const FENCE_BYTES_MAX: u64 = 55;
 pub async fn list_all_traffic(main: &Store) -> Result<BTreeSet<String>> {
     let (mut keys, setting) = try_join(list_traffic(main), LogSetting::load(main)).await?;
     for location in setting.locations() {
-        let listed = async { list_traffic(&main.elsewhere(location)?).await }.await;
+        let listed = async { setting.list_traffic(&main.elsewhere(location)?).await }.await;
         keys.extend(listed.map_err(|error| {
             Error::Unavailable(format!(
-                "the log bucket {location} may hold commits, and cannot be listed: {error}"
+                "the log bucket {location} may hold commits, and cannot be listed: {error}; if it \
+                 is gone for good, tell `fencepost log-buckets --lost`"
             ))
         })?);
     }
@@ -110,14 +112,19 @@ pub async fn collect_epoch(store: &Store, lane: Lane, end: Position) -> Result<(
 }
 
 /// The same in an epoch's log buckets, with one try at each. Whatever that leaves is found by a later
-/// listing. A bucket that was away, or was wiped, first gets the fences that it lacks.
+/// listing. A bucket that was away first gets the fences that it lacks, and so does one that was wiped
+/// and has joined again.
 pub async fn collect_from_log_buckets(
     slots: &SlotStore,
     lane: Lane,
     end: Position,
     successor: u64,
 ) {
+    let Ok(owner) = read_owner(slots.main()).await else { return };
     let collect = async |store| {
+        if !is_owned(store, owner).await? {
+            return Ok(());
+        }
         fence_run(store, lane, end, successor).await;
         collect_epoch(store, lane, end).await
     };

@@ -8,6 +8,7 @@ use fencepost_wire::lease::LEASE_WAIT;
 use futures::future::{join_all, try_join, try_join_all};
 use tokio::time::{sleep, timeout};
 
+use crate::member::Member;
 use crate::overlap::{REACH, holders};
 use crate::{Content, Fence, FenceKind, Position, Slot, SlotStore, Unleased};
 
@@ -51,8 +52,12 @@ impl Ending {
         let shut_out = self.shut_out.clone();
         main.host().detach(async move {
             let rest = slots.members().iter().enumerate().filter(|(it, _)| !shut_out.contains(it));
-            let rest = rest.filter_map(|(_, member)| member.store().ok());
-            join_all(rest.map(|store| fence_run(store, lane, at, successor))).await;
+            let fence = async |(_, member): (_, &Member)| {
+                if let Ok(store) = member.known_store().await {
+                    fence_run(&store, lane, at, successor).await;
+                }
+            };
+            join_all(rest.map(fence)).await;
         });
         sleep(LEASE_WAIT).await;
         self.slots.confirm(lane, &self.shut_out).await

@@ -4,7 +4,7 @@
 //! and its object's date together tell a bucket from a later life of it, and from any copy. The main
 //! bucket has such an object too, since a copy of a cluster must keep away from the original's log.
 
-use fencepost_bucket::{Identity, Store, envelope::Stored};
+use fencepost_bucket::{Condition, Identity, Store, envelope::Stored};
 use fencepost_core::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,19 @@ pub(crate) async fn read_owner(main: &Store) -> Result<Option<LogIdentity>> {
 pub(crate) async fn establish_owner(main: &Store) -> Result<LogIdentity> {
     let owner = Found::establish(main, OWNER_KEY, None).await?.identity();
     owner.ok_or_else(|| Error::damaged(OWNER_KEY, "it cannot be read"))
+}
+
+/// Gives a copy of the main bucket an identity of its own.
+pub(crate) async fn renew_owner(main: &Store) -> Result<()> {
+    let condition = main.version(OWNER_KEY).await?.map_or(Condition::Absent, Condition::Is);
+    let label = Label { nonce: main.host().random(), owner: None };
+    main.put(OWNER_KEY, label.seal(), condition).await.map(drop)
+}
+
+/// Whether a log bucket is that owner's now, in any of its lives. A location says nothing: the bucket
+/// may have been emptied, and given to another cluster.
+pub(crate) async fn is_owned(log: &Store, by: Option<LogIdentity>) -> Result<bool> {
+    Ok(matches!(Found::read(log, LOG_KEY).await?, Found::Label { owner, .. } if owner == by))
 }
 
 impl LogBucket {

@@ -3,25 +3,52 @@
 //! No answer's safety rests on it. A successor that has an old setting only opens its epoch on the
 //! old buckets, and each reader goes by the manifest.
 
+use std::collections::BTreeSet;
+
 use fencepost_bucket::envelope::{Stored, require_format};
 use fencepost_bucket::{Condition, Race, Store};
-use fencepost_core::{Lane, Result};
+use fencepost_core::{Error, Lane, Result};
+use futures::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{establish_owner, read_owner};
-use crate::{
-    Layout, LogBucket, LogIdentity, Manifest, collect_lingering, list_traffic, survey::View,
-};
+use crate::identity::{establish_owner, is_owned, read_owner, renew_owner};
+use crate::{Layout, LogBucket, LogIdentity, Manifest, list_traffic, survey::View};
 
 /// A cluster's log buckets. Without this object it has never had any.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSetting {
     /// Three, or none for the main bucket.
     pub buckets: Vec<LogBucket>,
-    /// The locations of earlier ones that may still hold commits, which erasing must know of.
+    /// The locations of earlier ones. A put may land in one at any later time, so nodes go on emptying
+    /// them, and erasing looks there, until the operator says that they are gone.
     pub former: Vec<String>,
     /// The identity of the main bucket for which they were set.
     owner: Option<LogIdentity>,
+    /// The addresses at which the main bucket and the log buckets have been seen to be themselves. They
+    /// are only compared, and no request is ever sent to one because it is here.
+    addresses: BTreeSet<String>,
+}
+
+/// Whether a main bucket is the one whose log buckets its setting names. No process may use those of a
+/// copy, as it would fence the original's sequencers and delete their slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// It is, or the setting names none.
+    Original,
+    /// It has the original's objects and dates, but another address. It may have moved, or be a copy.
+    Unknown,
+    /// Its objects have other dates.
+    Copy,
+}
+
+/// A lane whose uncompacted slots are not all on the buckets of the setting.
+pub struct Straggler {
+    /// Which lane it is.
+    pub lane: Lane,
+    /// One that does not is moved by another lane's node, within about a minute.
+    pub carries_shards: bool,
+    /// The log buckets on which those slots lie.
+    pub locations: BTreeSet<String>,
 }
 
 impl Stored for LogSetting {
@@ -50,10 +77,50 @@ impl LogSetting {
         self.buckets.iter().map(|bucket| &bucket.location).chain(&self.former)
     }
 
-    /// Whether the main bucket is a copy of the one whose log buckets these are. No process may then
-    /// use it, as it would fence the original's sequencers and delete their slots.
-    pub async fn is_of_a_copy(&self, main: &Store) -> Result<bool> {
-        Ok(self.locations().next().is_some() && read_owner(main).await? != self.owner)
+    /// A process that can reach no log bucket can do no harm there, so its address does not count.
+    pub async fn provenance(&self, main: &Store) -> Result<Provenance> {
+        Ok(if self.locations().next().is_none() {
+            Provenance::Original
+        } else if read_owner(main).await? != self.owner {
+            Provenance::Copy
+        } else if main.reaches_elsewhere() && !self.addresses.contains(&main.address()) {
+            Provenance::Unknown
+        } else {
+            Provenance::Original
+        })
+    }
+
+    /// Notes further addresses of the main bucket or of log buckets.
+    pub async fn vouch(main: &Store, addresses: &[String]) -> Result<Self> {
+        Self::update(main, |setting| setting.addresses.extend(addresses.iter().cloned())).await
+    }
+
+    /// Notes this process's address of a log bucket, if the bucket there is the cluster's.
+    pub async fn vouch_for(&self, main: &Store, location: &str) -> Result<()> {
+        let log = main.elsewhere(location)?;
+        if !self.addresses.contains(&log.address()) && is_owned(&log, self.owner).await? {
+            Self::vouch(main, &[log.address()]).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a bucket that does not show itself as the cluster's lies at an unknown address. It may
+    /// then be the wrong bucket, and not a wiped one.
+    pub async fn check_address(&self, main: &Store, location: &str) -> Result<()> {
+        let log = main.elsewhere(location)?;
+        let address = log.address();
+        if self.addresses.contains(&address) || is_owned(&log, self.owner).await? {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "the cluster has never had a log bucket {address}; correct the file in --log-access"
+        )))
+    }
+
+    /// Takes from a copy all that it has of the original's log buckets. No lane may need them.
+    pub async fn disown(main: &Store) -> Result<()> {
+        renew_owner(main).await?;
+        Self::update(main, |setting| *setting = Self::default()).await.map(drop)
     }
 
     /// Fails until the cluster writes a format that has log buckets.
@@ -67,33 +134,25 @@ impl LogSetting {
         Self::require_format()?;
         let owner = Some(establish_owner(main).await?);
         let is_left = |it: &&String| buckets.iter().all(|bucket| bucket.location != **it);
+        let logs = buckets.iter().filter_map(|it| Some((it, main.elsewhere(&it.location).ok()?)));
+        let logs = Vec::from_iter(logs);
         let switch = |setting: &mut Self| {
-            // A copy has no say in the original's buckets.
-            let former = setting.locations().filter(is_left).filter(|_| setting.owner == owner);
-            *setting = Self { buckets: buckets.to_vec(), former: former.cloned().collect(), owner };
+            // One that stays may not have been reached.
+            let new = logs.iter().filter(|(it, _)| !setting.buckets.contains(it));
+            let addresses = Vec::from_iter(new.map(|(_, log)| log.address()));
+            setting.addresses.extend(addresses.into_iter().chain([main.address()]));
+            setting.former = setting.locations().filter(is_left).cloned().collect();
+            (setting.buckets, setting.owner) = (buckets.to_vec(), owner);
         };
         Self::update(main, switch).await
     }
 
-    /// Empties a former bucket of commits and forgets it, unless a lane still has slots there. Its
-    /// fences stay. Says whether it is forgotten.
-    pub async fn retire(main: &Store, location: &str) -> Result<bool> {
-        let names_it = |manifest: &Manifest| {
-            manifest.layout.sets().flatten().any(|it| it.location == location)
-        };
-        if View::load(main).await?.manifests.iter().any(names_it) {
-            return Ok(false);
-        }
-        let log = main.elsewhere(location)?;
-        let keys = list_traffic(&log).await?;
-        // Another command may have named the bucket again. Floors only rise, so this spares its slots.
-        for manifest in View::load(main).await?.manifests.iter() {
-            collect_lingering(&log, manifest, &keys).await?;
-        }
-        if !list_traffic(&log).await?.is_empty() {
-            return Ok(false);
-        }
-        Self::forget(main, location).await.map(|_| true)
+    /// What [`list_traffic`] finds in a log bucket, if that is still this cluster's afterwards. Nothing
+    /// else may be deleted there.
+    pub async fn list_traffic(&self, log: &Store) -> Result<BTreeSet<String>> {
+        let keys = list_traffic(log).await?;
+        let other = || Error::Unavailable("it has been wiped, or is not this cluster's".into());
+        is_owned(log, self.owner).await?.then_some(keys).ok_or_else(other)
     }
 
     /// Forgets a former bucket, whatever it holds.
@@ -101,21 +160,37 @@ impl LogSetting {
         Self::update(main, |setting| setting.former.retain(|it| it != location)).await
     }
 
-    /// The lanes that carry shards, and have uncompacted slots anywhere but in these buckets.
-    pub async fn lanes_elsewhere(&self, main: &Store) -> Result<Vec<Lane>> {
-        let is_elsewhere = |manifest: &&Manifest| {
-            let Manifest { layout, epoch, .. } = manifest;
-            manifest.held().next().is_some()
-                && (layout.buckets(*epoch) != self.buckets
-                    || layout.sets().any(|it| it != self.buckets))
+    /// The lanes that have yet to follow this setting.
+    pub async fn stragglers(&self, main: &Store) -> Result<Vec<Straggler>> {
+        let straggler = |manifest: &Manifest| {
+            let Manifest { lane, layout, epoch, .. } = manifest;
+            let carries_shards = manifest.held().next().is_some();
+            let locations = layout.sets().flatten().map(|it| it.location.clone()).collect();
+            let is_behind = layout.sets().any(|it| it != self.buckets)
+                || (carries_shards && layout.buckets(*epoch) != self.buckets);
+            is_behind.then_some(Straggler { lane: *lane, carries_shards, locations })
         };
-        Ok(View::load(main)
-            .await?
-            .manifests
-            .iter()
-            .filter(is_elsewhere)
-            .map(|it| it.lane)
-            .collect())
+        Ok(View::load(main).await?.manifests.iter().filter_map(straggler).collect())
+    }
+
+    /// The lanes with slots on log buckets of which two have been wiped, or are at `lost` locations.
+    pub async fn damaged_lanes(main: &Store, lost: &[String]) -> Result<Vec<Lane>> {
+        let manifests = View::load(main).await?.manifests;
+        let sets = BTreeSet::from_iter(manifests.iter().flat_map(|it| it.layout.sets()));
+        let is_gone = async |bucket: &LogBucket| {
+            lost.contains(&bucket.location) || bucket.is_whole(main).await == Ok(false)
+        };
+        let is_damaged = async |set: &&[LogBucket]| {
+            // Two that are whole, or two that are gone, settle it without the third.
+            let looks = set.iter().map(|it| Box::pin(is_gone(it)));
+            let (first, _, rest) = select_all(looks).await;
+            let (second, _, rest) = select_all(rest).await;
+            if first == second { first } else { select_all(rest).await.0 }
+        };
+        let verdicts = join_all(sets.iter().map(is_damaged)).await;
+        let damaged = Vec::from_iter(sets.iter().zip(verdicts).filter(|it| it.1).map(|it| *it.0));
+        let lanes = manifests.iter().filter(|it| it.layout.sets().any(|it| damaged.contains(&it)));
+        Ok(lanes.map(|it| it.lane).collect())
     }
 
     /// Edits the stored setting, and gives the result. After a lost race, `edit` runs again.
@@ -135,9 +210,12 @@ impl LogSetting {
         }
     }
 
-    /// Gives a wiped bucket a new identity, under which the next epochs use it again.
+    /// Gives a wiped bucket a new identity, under which the next epochs use it again. An empty bucket
+    /// at an address that nobody has vouched for may just be the wrong one.
     pub async fn rejoin(main: &Store, wiped: &LogBucket) -> Result<()> {
-        if Self::load(main).await?.buckets.contains(wiped) {
+        let setting = Self::load(main).await?;
+        if setting.buckets.contains(wiped) {
+            setting.check_address(main, &wiped.location).await?;
             let renewed = LogBucket::establish(main, &wiped.location).await?;
             let renew = |setting: &mut Self| {
                 let stale = setting.buckets.iter_mut().filter(|bucket| *bucket == wiped);

@@ -1,43 +1,28 @@
 //! Sends requests to the buckets that hold an epoch's slots, and waits for a majority.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{pin::Pin, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Listed, Race, RequestKind, Store, envelope::Stored};
+use fencepost_bucket::{probe_conditions, prove_conditions};
 use fencepost_core::{Error, Lane, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all, try_join_all};
-use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::{LogBucket, Position, Slot, identity::read_identity, majority::majority};
+use crate::{LogBucket, Position, Slot, majority::majority, member::Member};
 
 /// A request to the last bucket goes on for so long after a majority has answered.
 const STRAGGLER_TIME: Duration = Duration::from_secs(2);
+
+/// How the damage begins from which only a salvage leads on.
+pub const TWO_LOST: &str = "two of its log buckets may have lost commits";
 
 /// The buckets that hold one epoch's slots: the main bucket alone, or its log buckets.
 #[derive(Clone)]
 pub struct SlotStore {
     main: Store,
     members: Arc<[Member]>,
-}
-
-/// One of those buckets.
-#[derive(Clone)]
-pub(crate) struct Member {
-    /// It is an error if this process has no access.
-    store: Result<Store>,
-    /// The main bucket has none. Its loss is outside the assumptions, and is noticed elsewhere.
-    check: Option<Arc<IdentityCheck>>,
-}
-
-struct IdentityCheck {
-    bucket: LogBucket,
-    /// Numbers those who ask.
-    asked: AtomicU64,
-    /// How many had asked when the last read began that found the identity.
-    confirmed: Mutex<u64>,
-    is_wiped: AtomicBool,
 }
 
 /// What a sequencer knows of a request while it is under way.
@@ -62,75 +47,29 @@ impl Sender for Unleased {
     }
 }
 
-impl Member {
-    /// Its store, unless that is known to be of no use.
-    pub fn store(&self) -> Result<&Store> {
-        match &self.check {
-            Some(check) if check.is_wiped.load(Relaxed) => {
-                Err(Error::Unavailable("it has lost its objects".into()))
-            }
-            _ => self.store.as_ref().map_err(Error::clone),
-        }
-    }
-
-    /// Makes a request, and gives its answer only if the bucket has its identity afterwards.
-    pub async fn ask<T, F>(&self, request: impl FnOnce(Store) -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let answer = request(self.store()?.clone()).await?;
-        self.confirm().await.map(|()| answer)
-    }
-
-    /// Succeeds if a read that began after this call has found the identity. Callers share reads.
-    pub async fn confirm(&self) -> Result<()> {
-        let Some(check) = &self.check else { return Ok(()) };
-        let number = check.asked.fetch_add(1, Relaxed);
-        let mut confirmed = check.confirmed.lock().await;
-        if *confirmed <= number {
-            let asked = check.asked.load(Relaxed);
-            if read_identity(self.store()?).await? != Some(check.bucket.identity) {
-                check.is_wiped.store(true, Relaxed);
-                return self.store().map(drop);
-            }
-            *confirmed = asked;
-        }
-        Ok(())
-    }
-
-    fn is_wiped(&self) -> bool {
-        self.check.as_ref().is_some_and(|check| check.is_wiped.load(Relaxed))
-    }
-}
-
 impl SlotStore {
     /// These log buckets, or with none the main bucket. It sends no request.
     pub fn new(main: &Store, buckets: &[LogBucket]) -> Self {
-        let member = |bucket: &LogBucket| {
-            let (asked, confirmed, is_wiped) = Default::default();
-            let check = IdentityCheck { bucket: bucket.clone(), asked, confirmed, is_wiped };
-            Member { store: main.elsewhere(&bucket.location), check: Some(Arc::new(check)) }
-        };
         let members = match buckets {
-            [] => [Member { store: Ok(main.clone()), check: None }].into(),
-            _ => buckets.iter().map(member).collect(),
+            [] => [Member::main(main)].into(),
+            _ => buckets.iter().map(|bucket| Member::log(main, bucket)).collect(),
         };
         Self { main: main.clone(), members }
     }
 
     /// Whether the slots lie in the main bucket.
     pub fn is_main(&self) -> bool {
-        self.members[0].check.is_none()
+        self.members[0].bucket().is_none()
     }
 
     /// The log buckets, of which there are none for the main bucket.
     pub fn buckets(&self) -> impl Iterator<Item = &LogBucket> {
-        self.members.iter().filter_map(|member| Some(&member.check.as_ref()?.bucket))
+        self.members.iter().filter_map(Member::bucket)
     }
 
     /// The stores that this process can reach, whatever their identities.
     pub fn stores(&self) -> impl Iterator<Item = &Store> {
-        self.members.iter().filter_map(|member| member.store.as_ref().ok())
+        self.members.iter().filter_map(Member::reached)
     }
 
     /// The time within which a majority finishes nearly all small requests of a kind.
@@ -145,12 +84,13 @@ impl SlotStore {
     /// bucket has something else there.
     pub async fn create(&self, slot: &Slot, lane: Lane, sender: impl Sender) -> Result<bool> {
         let (key, bytes) = (slot.position.key(lane), slot.seal());
-        let create = move |store: Store| {
-            let (key, bytes) = (key.clone(), bytes.clone());
-            async move { Ok(matches!(store.create(&key, bytes).await?, Race::Won(_))) }
+        let create = move |store: Store| async move {
+            Ok(matches!(store.create(&key, bytes).await?, Race::Won(_)))
         };
-        let mut puts = self.send(&sender, create);
+        let is_decided = Arc::<AtomicBool>::default();
+        let mut puts = self.send(&sender, &is_decided, create);
         let is_stored = self.agree(lane, &mut puts).await;
+        is_decided.store(true, Relaxed);
         // The third copy is what lets readers and successors do without any one bucket.
         if is_stored == Ok(true) && !puts.0.is_empty() {
             self.main.host().detach(timeout(STRAGGLER_TIME, join_all(puts.0)).map(drop));
@@ -160,8 +100,9 @@ impl SlotStore {
 
     /// It is true once a majority lacks a slot, and false once any bucket has it.
     pub async fn lacks(&self, at: Position, lane: Lane, sender: impl Sender) -> Result<bool> {
-        let lacks = |store: Store| async move { Ok(store.get(&at.key(lane)).await?.is_none()) };
-        self.agree(lane, &mut self.send(&sender, lacks)).await
+        let lacks =
+            move |store: Store| async move { Ok(store.get(&at.key(lane)).await?.is_none()) };
+        self.agree(lane, &mut self.send(&sender, &Arc::default(), lacks)).await
     }
 
     /// Makes a request of each bucket, and gives the answers of a majority.
@@ -225,29 +166,61 @@ impl SlotStore {
         try_join_all(numbers.iter().map(confirm)).await.map(drop)
     }
 
-    /// Reads the identities for ever, each at its own pace, and calls `is_wiped` for a bucket after
-    /// each look at which it lacks its own.
+    /// Reads the identities for ever, each at its own pace, and notes each bucket's health. After each
+    /// look it calls `looked` with the bucket, its store, and whether it lacks its identity.
     pub async fn watch<F: Future<Output = ()>>(
         &self,
         gap: Duration,
-        is_wiped: impl Fn(LogBucket) -> F,
+        looked: impl Fn(LogBucket, Store, bool) -> F,
     ) {
-        let is_wiped = &is_wiped;
+        let looked = &looked;
         let watch = |member: Member| async move {
-            let Some(check) = &member.check else { return };
+            let Some((bucket, store)) = member.bucket().zip(member.reached()) else { return };
+            let _watching = store.health().watch();
             loop {
-                tokio::time::sleep(gap).await;
-                if member.confirm().await.is_err() && member.is_wiped() {
-                    is_wiped(check.bucket.clone()).await;
-                }
+                drop(store.health().look(member.confirm()).await);
+                looked(bucket.clone(), store.clone(), member.is_wiped()).await;
+                sleep(gap).await;
             }
         };
         join_all(self.members.iter().cloned().map(watch)).await;
     }
 
+    /// Tries for ever whether each log bucket honours conditions, at first and whenever `progress` has
+    /// changed. One that does not would let a deposed sequencer overwrite its fences, so none of its
+    /// answers counts in this process until it passes a whole trial.
+    pub async fn probe(&self, key: &str, gap: Duration, progress: impl Fn() -> u64) {
+        let progress = &progress;
+        let probe = |member: Member| async move {
+            let Some((bucket, store)) = member.bucket().zip(member.reached()) else { return };
+            let (location, health, mut probed_at) = (&bucket.location, store.health(), None);
+            loop {
+                let (pause, now) = (sleep(gap), Some(progress()));
+                if health.check_fit().is_err() {
+                    if prove_conditions(store).await.is_ok() {
+                        tracing::warn!(location, "a log bucket has passed its trial again");
+                        health.note_trial(Ok(()));
+                    }
+                } else if std::mem::replace(&mut probed_at, now) != now
+                    && member.known_store().await.is_ok()
+                    && let Ok(Err(fault)) = timeout(gap, probe_conditions(store, key)).await
+                {
+                    tracing::error!(location, "a log bucket no longer counts: {fault}");
+                    health.note_trial(Err(fault));
+                }
+                pause.await;
+            }
+        };
+        join_all(self.members.iter().cloned().map(probe)).await;
+    }
+
     /// Deletes objects from every bucket. What fails is tried again in the background.
     pub async fn delete(&self, keys: &[String]) {
         join_all(self.stores().map(|store| store.delete(keys))).await;
+    }
+
+    pub(crate) fn main(&self) -> &Store {
+        &self.main
     }
 
     pub(crate) fn members(&self) -> &[Member] {
@@ -259,24 +232,35 @@ impl SlotStore {
     }
 
     /// Sends a sequencer's request, whose answer `true` is a sign that it is still in charge.
+    ///
+    /// A bucket that lags gets it only if the others have not decided it in their usual time. So
+    /// requests do not pile up at one that is frozen, and it still counts as soon as it is needed.
     fn send<F, S, R>(
         &self,
         sender: &S,
+        is_decided: &Arc<AtomicBool>,
         request: R,
     ) -> Unanswered<impl Future<Output = (usize, Result<bool>)> + Send + use<F, S, R>>
     where
         F: Future<Output = Result<bool>> + Send + 'static,
         S: Sender,
-        R: Fn(Store) -> F,
+        R: FnOnce(Store) -> F + Clone + Send + 'static,
     {
         let send = |(number, member): (usize, &Member)| {
             let (member, sender, asker) = (member.clone(), sender.clone(), sender.clone());
-            let store =
-                member.store().map(|store| store.repeating_while(move || asker.is_wanted()));
-            let request = store.map(&request);
+            let (request, is_decided) = (request.clone(), is_decided.clone());
+            let delay = member.is_lagging().then(|| self.usual_time(RequestKind::Put));
             let answer = async move {
-                let is_in_charge = request?.await?;
-                if is_in_charge && member.check.is_some() && !sender.is_leased() {
+                if let Some(delay) = delay {
+                    sleep(delay).await;
+                    if is_decided.load(Relaxed) {
+                        return Err(Error::Unavailable("it lags".into()));
+                    }
+                }
+                let _owed = member.owe();
+                let store = member.known_store().await?.repeating_while(move || asker.is_wanted());
+                let is_in_charge = request(store).await?;
+                if is_in_charge && member.bucket().is_some() && !sender.is_leased() {
                     member.confirm().await?;
                 }
                 Ok(is_in_charge)
@@ -314,7 +298,7 @@ impl SlotStore {
             |(number, error): &(usize, Error)| format!("{}: {error}", buckets[*number].location);
         let causes = Vec::from_iter(failures.iter().map(cause)).join("; ");
         if self.members.iter().filter(|member| !member.is_wiped()).count() < self.majority() {
-            let reason = format!("two of its log buckets may have lost commits ({causes})");
+            let reason = format!("{TWO_LOST} ({causes})");
             return Error::damaged(format!("lanes/{lane}/"), reason);
         }
         Error::Unavailable(format!("too few log buckets can be used ({causes})"))

@@ -1,11 +1,11 @@
 //! Becoming a lane's sequencer: walk the log, fence it, claim the manifest.
 
-use std::{mem, ops::RangeInclusive, pin::pin, time::Duration};
+use std::{ops::RangeInclusive, pin::pin, time::Duration};
 
 use fencepost_bucket::{RequestKind, Store};
 use fencepost_core::{Lane, Result, Shard, VolumeCommit};
 use fencepost_history::History;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,7 +53,7 @@ pub struct Takeover {
     /// Whether the audit has just read the log, and found no commit in it.
     is_quiet: bool,
     /// Where new epochs go. It is read beside all else.
-    setting: oneshot::Receiver<LogSetting>,
+    setting: Shared<oneshot::Receiver<LogSetting>>,
 }
 
 impl Takeover {
@@ -87,7 +87,7 @@ impl Takeover {
         }
         Self {
             store: store.clone(),
-            setting,
+            setting: setting.shared(),
             counter: manifest.counter,
             walk: Walk::new(store, manifest, Some(nonce)),
             deposing,
@@ -207,8 +207,7 @@ impl Takeover {
 
     /// Those of the setting. If that is late or was not read, the lane stays where it was for now.
     async fn next_buckets(&mut self) -> Vec<LogBucket> {
-        let setting = mem::replace(&mut self.setting, oneshot::channel().1);
-        match timeout(self.store.usual_time(RequestKind::Get), setting).await {
+        match timeout(self.store.usual_time(RequestKind::Get), self.setting.clone()).await {
             Ok(Ok(setting)) => setting.buckets,
             _ => self.walk.manifest.layout.buckets(self.walk.manifest.epoch).to_vec(),
         }
@@ -271,7 +270,7 @@ impl Takeover {
                 run.clone().chain(leads.clone()).filter(|it| !self.walk.has_seen(bucket, *it))
             {
                 let fence = Slot { position: epoch.slot(slot), content: content.clone() };
-                let put = member.ask(|store| async move { fence.contest(&store, lane).await });
+                let put = member.write(|store| async move { fence.contest(&store, lane).await });
                 puts.push(put.map(move |found| (bucket, found)));
                 open[bucket] += 1;
             }

@@ -15,7 +15,7 @@ use super::Running;
 use crate::transport::{trial_key, try_put};
 
 /// A lane probes when it starts, and then this often if it has stored a slot since.
-const PROBE_GAP: Duration = Duration::from_secs(3);
+pub(super) const PROBE_GAP: Duration = Duration::from_secs(3);
 /// A trial put and its read have this long, or the time of so many reads on a slow store.
 const TRIAL_TIME: Duration = Duration::from_millis(1500);
 const TRIAL_READS: u32 = 10;

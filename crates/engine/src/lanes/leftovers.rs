@@ -48,11 +48,14 @@ impl Sweeper {
     async fn list(&mut self, setting: &LogSetting) -> Vec<Lingering> {
         let main = &self.env.store;
         let list = async |location: Option<String>| {
-            let (store, patience) = match &location {
-                Some(location) => (main.elsewhere(location).ok()?, LOG_LISTING_PATIENCE),
-                None => (main.clone(), Duration::MAX),
+            let (store, keys) = match &location {
+                Some(location) => {
+                    let log = main.elsewhere(location).ok()?;
+                    let keys = timeout(LOG_LISTING_PATIENCE, setting.list_traffic(&log)).await;
+                    (log, keys.ok()?.ok()?)
+                }
+                None => (main.clone(), list_traffic(main).await.ok()?),
             };
-            let keys = timeout(patience, list_traffic(&store)).await.ok()?.ok()?;
             Some((location, store, keys))
         };
         let locations = Vec::from_iter(setting.locations().cloned().map(Some).chain([None]));

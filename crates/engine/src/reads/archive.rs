@@ -5,9 +5,10 @@
 use std::{hash::BuildHasher, pin::pin, sync::Arc, time::Duration};
 
 use fencepost_core::{
-    Attributes, Bulk, Commit, Error, Head, Lsn, PageNo, PageSet, Result, Timestamp, VolumeName,
-    Write,
+    Attributes, Bulk, Commit, Error, Fork, Head, Lsn, PageNo, PageSet, Result, Timestamp,
+    VolumeName, Write,
 };
+use fencepost_history::Tail;
 use fencepost_history::{History, Need, Priority, ShardHistory, is_damage_of_a_parent};
 use fencepost_sequencer::{Answer, Locate, Located, Question};
 use rustc_hash::FxBuildHasher;
@@ -146,6 +147,19 @@ impl Reads {
         let (older, newer) = self.locate(between(volume, at.previous(), at), read).await?;
         let head = older.or(newer.commits.first().map(|commit| commit.head));
         head.ok_or_else(|| unexpected(&Answer::Located(newer)))
+    }
+
+    /// Whether a fork's parent has the very state that the fork names, though retention may have left
+    /// only its pages.
+    pub async fn has_parent(self: &Arc<Self>, fork: &Fork) -> Result<bool> {
+        let (volume, at) = (&fork.parent, fork.state.lsn);
+        let read = |Segments { history, listed, .. }| {
+            let fork = fork.clone();
+            async move { history.has_parent(&listed, &Tail::default(), &fork).await }
+        };
+        let (older, newer) = self.locate(between(volume, at.previous(), at), read).await?;
+        let has_it = older.or(newer.commits.first().map(|commit| commit.head == fork.state));
+        has_it.ok_or_else(|| unexpected(&Answer::Located(newer)))
     }
 
     /// The last state at or before `time`, given that the state at `upto` is later.

@@ -26,6 +26,9 @@ pub struct Args {
     /// Starts three more stores, and puts the log on two of those three.
     #[arg(long, env = "FENCEPOST_DEV_LOG_BUCKETS", value_name = "3", value_parser = ["3"], hide = true)]
     log_buckets: Option<String>,
+    /// The milliseconds that a request to one of those takes. [default: none]
+    #[arg(long, env = "FENCEPOST_DEV_LOG_LATENCY", requires = "log_buckets", hide = true)]
+    log_latency: Option<Latency>,
 }
 
 #[tokio::main]
@@ -35,7 +38,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
         store: StoreKind::Disk,
         latency: args.latency,
-        log_latency: args.log_buckets.map(|_| Latency::default()),
+        log_latency: args.log_buckets.map(|_| args.log_latency.unwrap_or_default()),
         dir: args.dir,
         first_port: Some(args.port).filter(|port| *port != 0),
         ..Options::new(std::env::current_exe()?, args.nodes.into())

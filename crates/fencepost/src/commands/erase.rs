@@ -19,9 +19,6 @@ use super::{signals::interruption, values};
 
 const LOOK_GAP: Duration = Duration::from_secs(3);
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
-/// A running node confirms within this time. Until then nobody is called silent, and no mark is
-/// struck, as a node that is gone may have left its address to one that runs.
-const CONFIRMING_TIME: Duration = Mark::LOOK_GAP.saturating_mul(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -180,7 +177,7 @@ async fn erase_in_nodes(
         if silent.is_empty() {
             return Ok(());
         }
-        if began.elapsed() > CONFIRMING_TIME {
+        if began.elapsed() > Mark::ANSWER_TIME {
             let (gone, awaited): (Vec<_>, _) = silent.iter().partition(|it| roll.is_gone(&it.node));
             for mark in gone {
                 mark.strike(store).await?;

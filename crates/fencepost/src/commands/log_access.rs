@@ -6,11 +6,17 @@
 //! { "s3://log-a/prod": { "AWS_REGION": "eu-west-1", "AWS_ACCESS_KEY_ID": "..." } }
 //! ```
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use fencepost_bucket::{S3Options, Store};
+use fencepost_bucket::{Mark, RollCall, S3Options, Store, probe_listing};
 use fencepost_core::{Error, Result};
-use fencepost_log::LogSetting;
+use fencepost_log::{LogSetting, Provenance};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+pub const LOOK_GAP: Duration = Duration::from_millis(500);
+/// A node starts without a word from a log bucket that takes longer.
+const START_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct LogAccess {
@@ -45,21 +51,69 @@ impl LogAccess {
     }
 }
 
+/// Whether the prefix is the one whose log buckets it names. An unknown address of it is settled by
+/// asking the nodes through it: only those of the original can be running.
+pub async fn provenance(store: &Store, setting: &LogSetting) -> Result<Provenance> {
+    let provenance = setting.provenance(store).await?;
+    if provenance == Provenance::Unknown {
+        let (mut call, began) = (RollCall::for_access(store, &[]).await?, Instant::now());
+        while !call.silent().await?.is_empty()
+            && call.answers.is_empty()
+            && began.elapsed() < Mark::ANSWER_TIME
+        {
+            sleep(LOOK_GAP).await;
+        }
+        if !call.answers.is_empty() {
+            return LogSetting::vouch(store, &[store.address()])
+                .await
+                .map(|_| Provenance::Original);
+        }
+    }
+    Ok(provenance)
+}
+
 /// A copy of a cluster would write to the original's log buckets, and read its commits from them.
 pub async fn refuse_a_copy(store: &Store) -> Result<LogSetting> {
     let setting = LogSetting::load(store).await?;
-    match setting.is_of_a_copy(store).await? {
-        false => Ok(setting),
-        true => Err(Error::Invalid(
+    let salvage = "give it a log of its own with `fencepost log-buckets --salvage`";
+    Err(Error::Invalid(match provenance(store, &setting).await? {
+        Provenance::Original => return Ok(setting),
+        Provenance::Copy => format!(
             "this prefix is a copy of a cluster that has log buckets, and must not use the \
-             original's; give it a log of its own with `fencepost log-buckets --salvage`"
-                .into(),
-        )),
-    }
+             original's; {salvage}"
+        ),
+        Provenance::Unknown => format!(
+            "the cluster has log buckets, and has never been reached as {}. If that is a copy, \
+             {salvage}. If it is the original, say so with `fencepost log-buckets --moved`",
+            store.address()
+        ),
+    }))
 }
 
-/// A node that could not reach them would be offered lanes, and fail each takeover.
+/// A node that could not use them would be offered lanes, and fail each takeover. It starts without any
+/// one of them, since that may be the one that is lost.
 pub async fn check_node(store: &Store) -> Result<()> {
-    let setting = refuse_a_copy(store).await?;
-    setting.buckets.iter().try_for_each(|it| store.elsewhere(&it.location).map(drop))
+    let setting = &refuse_a_copy(store).await?;
+    let logs = setting.buckets.iter().map(|it| Ok((&it.location, store.elsewhere(&it.location)?)));
+    let logs: Vec<_> = logs.collect::<Result<_>>()?;
+    let try_one = async |(location, log): &(&String, Store)| {
+        let tried = async {
+            probe_listing(log).await?;
+            setting.vouch_for(store, location).await?;
+            setting.check_address(store, location).await
+        };
+        match timeout(START_PATIENCE, tried).await {
+            Ok(Err(Error::Invalid(why))) => Some(format!("{location}: {why}")),
+            _ => None,
+        }
+    };
+    match &Vec::from_iter(join_all(logs.iter().map(try_one)).await.into_iter().flatten())[..] {
+        [] => {}
+        [one] => tracing::warn!("this node cannot use the log bucket {one}"),
+        more => {
+            let why = more.join("; ");
+            return Err(Error::Invalid(format!("too few log buckets can be used ({why})")));
+        }
+    }
+    Ok(())
 }

@@ -171,8 +171,12 @@ fn describe(report: &Report) -> anyhow::Result<String> {
         ),
         format!("Errors     {}", if errors.is_empty() { "none".into() } else { errors.join(", ") }),
     ];
+    let logs = report.log_buckets.iter().map(|it| match &it.error {
+        Some(why) => format!("Log        {}, away for {} s: {why}", it.location, it.away_s),
+        None => format!("Log        {}, in use", it.location),
+    });
     let parts = [
-        summary.map(|line| printable(&line)).join("\n"),
+        Vec::from_iter(summary.into_iter().chain(logs).map(|line| printable(&line))).join("\n"),
         lanes(report),
         hottest(report),
         lag("Subscribers on this node", &report.subscribers),

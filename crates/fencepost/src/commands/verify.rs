@@ -4,7 +4,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_access::Tokens;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
-use fencepost_log::{MIXED_TIMES, Report};
+use fencepost_log::{MIXED_TIMES, Report, TWO_LOST};
 use fencepost_sql::{modes::Modes, time_zone::TimeZone};
 use serde_json::{Value, json};
 
@@ -59,7 +59,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 /// A manifest describes its whole lane at one moment, so an older one would drop commits.
 fn remedy(object: &str, reason: &str) -> &'static str {
-    if reason.contains("has a later claim") {
+    if reason.starts_with(TWO_LOST) {
+        "check the file in --log-access. If they are lost, stop all nodes, and keep what is left with \
+         `fencepost log-buckets --salvage`"
+    } else if reason.contains("has a later claim") {
         "do not put back an older manifest alone. If a whole copy was put back over a cluster with \
          more lanes, each lane that the copy lacks is left over: delete its folder under lanes/. \
          Otherwise restore the very last version of every manifest"

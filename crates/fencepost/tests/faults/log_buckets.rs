@@ -1,8 +1,9 @@
 //! The log lies on three buckets, which fail and change.
 
-use std::process::Output;
+use std::{fs, path::PathBuf, process::Output, time::Duration};
 
 use fencepost_cluster::{Cluster, Disk, Latency, Options, Store};
+use serde_json::Value;
 
 use crate::rig::{Rig, options};
 use crate::waiting::eventually;
@@ -51,6 +52,12 @@ async fn no_call_fails_while_each_log_bucket_is_lost_in_turn() {
             shown.contains(&format!("{}  cannot be reached", urls(&rig.cluster)[index])),
             "{shown}"
         );
+        let is_told = async || {
+            let node = rig.cluster.node(rig.sequencer().await).url();
+            let status = run(&rig.cluster, "status", &["--node", &node]).await.unwrap();
+            status.contains(&format!("{}, away for", urls(&rig.cluster)[index]))
+        };
+        eventually("the status shows it", is_told).await;
         // It comes back empty. The next can be lost only once it has joined again.
         rig.cluster.restart_log(index).await.unwrap();
         let has_joined = async || {
@@ -88,12 +95,15 @@ async fn a_lane_is_taken_and_backed_up_without_one_of_its_log_buckets() {
 async fn no_call_fails_while_the_log_goes_back_to_the_main_bucket_and_out_again() {
     let rig = start().await;
     let (cluster, [a, b, c]) = (&rig.cluster, urls(&rig.cluster));
+    let all =
+        Vec::from_iter(cluster.nodes().iter().map(|it| it.advertised().to_string())).join(",");
     for (args, why) in [
         (&[&*a, &b][..], "three log buckets, not 2"),
-        (&[&a, &b, &format!("{b}/")], "are one bucket"),
+        (&[&a, &b, &format!("{b}/")], "may be one bucket"),
         (&[&a, &b, "s3://other/dev"], "no entry for s3://other/dev"),
         (&["--lost", &a], "is in use"),
         (&["--salvage"], "may be running"),
+        (&["--salvage", "--gone", &all], "these nodes are running"),
     ] {
         let refusal = run(cluster, "log-buckets", args).await.unwrap_err();
         assert!(refusal.contains(why), "{refusal}");
@@ -134,6 +144,10 @@ async fn two_wiped_log_buckets_are_damage_until_the_third_is_salvaged() {
     let damage = run(&cluster, "verify", &[]).await.unwrap_err();
     assert!(damage.contains("two of its log buckets may have lost commits"), "{damage}");
 
+    assert!(damage.contains("--salvage"), "{damage}");
+    let shown = run(&cluster, "log-buckets", &[]).await.unwrap_err();
+    assert!(shown.contains("Lane 00 is damaged"), "{shown}");
+
     let gone = cluster.node(0).advertised().to_string();
     run(&cluster, "log-buckets", &["--salvage", "--gone", &gone]).await.unwrap();
     run(&cluster, "verify", &[]).await.unwrap();
@@ -157,4 +171,88 @@ async fn a_node_without_keys_keeps_the_log_where_it_is_and_cannot_start_once_it_
     cluster.use_log_buckets().await.unwrap();
     let refusal = cluster.restart(0, Disk::Old).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("/nowhere.json"), "{refusal:#}");
+}
+
+/// Writes a copy of the cluster's file of keys, with a change.
+fn edited_access(cluster: &Cluster, edit: impl FnOnce(&mut Value)) -> PathBuf {
+    let mut entries = fs::read(cluster.store().log_env().unwrap().1).unwrap();
+    let mut access = serde_json::from_slice(&entries).unwrap();
+    edit(&mut access);
+    entries = serde_json::to_vec(&access).unwrap();
+    let file = cluster.dir().join("edited.json");
+    fs::write(&file, entries).unwrap();
+    file
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_reaches_the_wrong_bucket_keeps_the_log_where_it_is_until_its_file_is_mended() {
+    let mut cluster = Cluster::start_store(with_log_buckets()).await.unwrap();
+    let ([a, b, c], wrong) = (urls(&cluster), cluster.store().endpoint());
+    let file = edited_access(&cluster, |it| it[&a]["AWS_ENDPOINT_URL"] = wrong.into());
+    cluster.spawn_node(&["--log-access", file.to_str().unwrap()]).unwrap();
+    cluster.wait_for_all().await.unwrap();
+    let gone = cluster.node(0).advertised().to_string();
+    let refusal = run(&cluster, "log-buckets", &[&a, &b, &c, "--gone", &gone]).await.unwrap_err();
+    assert!(refusal.contains("it reaches another bucket"), "{refusal}");
+
+    // The file has the same bucket twice, with two spellings of its endpoint.
+    let again = format!("{a}-too");
+    edited_access(&cluster, |it| {
+        it[&again] = it[&a].clone();
+        it[&again]["AWS_ENDPOINT_URL"] =
+            format!("{}/", cluster.store().logs()[0].endpoint()).into();
+    });
+    let args = [&a, &b, &again, "--log-access", file.to_str().unwrap()];
+    assert!(run(&cluster, "log-buckets", &args).await.unwrap_err().contains("may be one bucket"));
+    cluster.use_log_buckets().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_bucket_is_given_up_while_a_lane_has_its_log_there() {
+    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    run(&cluster, "sql", &["shop", "CREATE TABLE sales(n)"]).await.unwrap();
+    cluster.kill_all();
+    let gone = cluster.node(0).advertised().to_string();
+    let shown = run(&cluster, "log-buckets", &["--main", "--gone", &gone]).await.unwrap();
+    assert!(shown.contains("Keep it") && !shown.contains("destroy"), "{shown}");
+    let refusal = run(&cluster, "log-buckets", &["--lost", &urls(&cluster)[0]]).await.unwrap_err();
+    assert!(refusal.contains("no bucket was forgotten"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_address_of_the_main_bucket_needs_the_word_of_a_node_or_of_the_operator() {
+    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    let run_at = async |host: &str, args: &[&str]| {
+        let mut command = cluster.command();
+        let endpoint = cluster.store().endpoint().replace("127.0.0.1", host);
+        command
+            .env("AWS_ENDPOINT_URL", endpoint)
+            .args(args)
+            .args(["--store", &cluster.store().url()]);
+        tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap()
+    };
+    assert!(run_at("localhost", &["verify"]).await.status.success());
+    cluster.stop_nodes().await;
+    assert!(run_at("localhost", &["verify"]).await.status.success());
+
+    let mapped = "[::ffff:127.0.0.1]";
+    let refusal = String::from_utf8(run_at(mapped, &["verify"]).await.stderr).unwrap();
+    assert!(refusal.contains("has never been reached as"), "{refusal}");
+    assert!(run_at(mapped, &["log-buckets", "--moved"]).await.status.success());
+    assert!(run_at(mapped, &["verify"]).await.status.success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_with_tokens_commits_while_only_the_main_bucket_is_frozen() {
+    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    let issued = run(&cluster, "token", &["--all", "--write"]).await.unwrap();
+    let token = issued.lines().next().unwrap();
+    let sql = async |text| run(&cluster, "sql", &["--token", token, "shop", text]).await.unwrap();
+    sql("CREATE TABLE sales(n)").await;
+    cluster.store().processes().iter().for_each(|it| it.pause());
+    // A node serves requests without a token for 8 s.
+    for _ in 0..6 {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        sql("INSERT INTO sales VALUES (1)").await;
+    }
 }

@@ -1,12 +1,14 @@
 //! Taking and reading a lane whose slots lie on three log buckets, from states planted in each.
 
+mod upkeep;
+
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use fencepost_bucket::{Bucket, BucketError, Condition, Identity, Listed, Object, Pace, Version};
 use fencepost_history::History;
-use fencepost_log::{Depth, LogBucket, LogSetting, SlotStore, Unleased, read_shards, salvage};
+use fencepost_log::{Depth, LogBucket, LogSetting, SlotStore, Unleased, read_shards};
 use fencepost_wire::lease::LEASE;
 use tokio::time::sleep;
 
@@ -20,13 +22,14 @@ const C: usize = 2;
 /// A way to a bucket that can be cut, and on which puts of a manifest can be slow.
 struct Path {
     bucket: Arc<dyn Bucket>,
+    address: &'static str,
     is_cut: AtomicBool,
     manifest_delay: Duration,
 }
 
 impl Path {
     fn new(bucket: Arc<dyn Bucket>, manifest_delay: Duration) -> Arc<Self> {
-        Arc::new(Self { bucket, is_cut: AtomicBool::new(false), manifest_delay })
+        Arc::new(Self { bucket, address: "", is_cut: AtomicBool::new(false), manifest_delay })
     }
 
     fn bucket(&self) -> Result<&dyn Bucket, BucketError> {
@@ -39,6 +42,10 @@ impl Path {
 
 #[async_trait::async_trait]
 impl Bucket for Path {
+    fn address(&self) -> String {
+        self.address.into()
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -319,43 +326,4 @@ async fn a_manifest_from_before_the_move_to_log_buckets_is_damage() {
     let put_back = Manifest::load(&rig.main, LANE).await.unwrap();
     let refusal = Takeover::audited(&rig.main, &history, put_back).await.err().unwrap();
     assert_eq!(refusal.code(), "damaged");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_copy_of_the_main_bucket_is_told_from_the_original_and_gets_none_of_its_log_buckets() {
-    let rig = Rig::new().await;
-    let setting = LogSetting::load(&rig.main).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    let copy = rig.main.through(|_| Arc::new(MemoryBucket::default()));
-    sleep(Duration::from_secs(1)).await;
-    for Listed { key, .. } in rig.main.list("").await.unwrap() {
-        copy.create(&key, rig.main.get(&key).await.unwrap().unwrap().bytes).await.unwrap();
-    }
-    assert_eq!(setting.is_of_a_copy(&rig.main).await, Ok(false));
-    assert_eq!(setting.is_of_a_copy(&copy).await, Ok(true));
-    assert_eq!(LogBucket::establish(&copy, "a").await.unwrap_err().code(), "invalid");
-    assert_eq!(LogSetting::switch(&copy, &[]).await.unwrap().locations().count(), 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_salvage_keeps_what_the_last_bucket_holds_up_to_its_first_gap() {
-    let rig = Rig::new().await;
-    rig.plant(&[A, B, C], 0, 0).await;
-    let second = take(&rig.main, "second").await.unwrap().unwrap().manifest.epoch;
-    // The first sequencer's next put lands in a bucket that has lost its fences.
-    rig.wipe(A).await;
-    rig.plant(&[A], 1, 1).await;
-    for (number, holder) in [(0, C), (1, B), (2, C)] {
-        let batches = vec![PackedBatch::of(&Batch::new(batch(number + 1)))];
-        let content = Content::Commits { durable: number, batches };
-        plant(&rig.log(holder), [Slot { position: second.slot(number), content }]).await;
-    }
-    rig.wipe(B).await;
-    assert_eq!(rig.take().await.unwrap_err().code(), "damaged");
-    rig.cut_only(&[B]);
-    assert_eq!(salvage(&rig.main, &[]).await.unwrap_err().code(), "unavailable");
-    assert_eq!(salvage(&rig.main, &["b".into()]).await.unwrap(), [(LANE, 2)]);
-    switch(&rig.main, &[]).await;
-    assert_eq!(rig.read().await.unwrap(), [1, 2]);
-    assert_eq!(rig.take().await.unwrap(), [1, 2]);
 }

@@ -53,6 +53,8 @@ pub struct Meters {
 pub struct Readings {
     pub cluster: Status,
     pub store: RequestCounts,
+    pub log_buckets: Vec<super::LogBucket>,
+    pub log_requests: BTreeMap<String, RequestCounts>,
     pub undeleted: usize,
     /// In seconds since 1970.
     pub certificate_expiry: Option<i64>,
@@ -124,6 +126,7 @@ impl Meters {
         sheet.counters("row_commits", "Commits whose rows feeds needed", "source", by_source);
         sheet.counter("feed_commits", "Commits sent to subscribers", self.feed_commits.get());
         sheet.add_store(readings);
+        sheet.add_log_buckets(readings);
         sheet.add_node(readings);
         sheet.add_lanes(&readings.cluster);
         sheet.add_commit_waits(&readings.cluster);
@@ -149,6 +152,18 @@ impl Sheet {
         self.counter("store_throttled", "Requests that the store throttled", store.throttled);
         self.counter("store_deletes_failed", "Bulk deletes that failed", store.deletes_failed);
         self.gauge("store_undeleted_objects", "Objects whose delete is to be repeated", *undeleted);
+    }
+
+    fn add_log_buckets(&mut self, Readings { log_buckets, log_requests, .. }: &Readings) {
+        if log_requests.is_empty() {
+            return;
+        }
+        let reads = log_requests.iter().map(|(location, it)| (location, it.reads));
+        self.counters("log_bucket_reads", "Gets from a log bucket", "bucket", reads);
+        let writes = log_requests.iter().map(|(location, it)| (location, it.writes));
+        self.counters("log_bucket_writes", "Its puts, listings and deletes", "bucket", writes);
+        let away = log_buckets.iter().map(|it| (&it.location, it.away_s as usize));
+        self.gauges("log_bucket_away_seconds", "How long it has been of no use", "bucket", away);
     }
 
     fn add_node(&mut self, Readings { cluster, uptime, certificate_expiry, .. }: &Readings) {

@@ -21,7 +21,7 @@ use fencepost_service::Service;
 use tokio::time::{Instant, MissedTickBehavior};
 
 pub(crate) use metrics::Operation;
-pub use report::{Behind, Lag, Report, Sample};
+pub use report::{Behind, Lag, LogBucket, Report, Sample};
 pub(crate) use subscribers::Watch;
 
 use metrics::Meters;
@@ -133,6 +133,7 @@ impl Observer {
             subscribers: Lag::dated(subscribers),
             consumers: Lag::dated(consumers),
             samples: self.timeline.last(samples),
+            log_buckets: LogBucket::all(&self.store),
         }
     }
 
@@ -147,6 +148,13 @@ impl Observer {
         self.meters.encode(&metrics::Readings {
             cluster,
             store: self.store.counts(),
+            log_buckets: LogBucket::all(&self.store),
+            log_requests: self
+                .store
+                .opened()
+                .into_iter()
+                .map(|(at, it)| (at, it.counts()))
+                .collect(),
             undeleted: self.store.undeleted(),
             certificate_expiry: self.tls.expiry(),
             uptime: self.started.elapsed(),

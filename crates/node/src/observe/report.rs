@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use fencepost_bucket::Store;
 use fencepost_core::{Error, VolumeName};
 use fencepost_service::Status;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,31 @@ pub struct Report {
     pub consumers: Lag,
     /// The last seconds, oldest first.
     pub samples: Vec<Sample>,
+    /// Those of the lanes that it sequences.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_buckets: Vec<LogBucket>,
+}
+
+/// What a sequencer sees of a log bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogBucket {
+    /// Its URL.
+    pub location: String,
+    /// For how long it has been of no use.
+    pub away_s: u64,
+    /// Why, if it is of none now.
+    pub error: Option<String>,
+}
+
+impl LogBucket {
+    pub(super) fn all(main: &Store) -> Vec<Self> {
+        let watched = main.opened().into_iter().filter(|(_, log)| log.health().is_watched());
+        let describe = |(location, log): (_, Store)| {
+            let (time, error) = log.health().away().unzip();
+            Self { location, away_s: time.unwrap_or_default().as_secs(), error }
+        };
+        watched.map(describe).collect()
+    }
 }
 
 /// How far some readers are behind.

@@ -117,6 +117,7 @@ type Rule = Box<dyn FnMut(Request<'_>) -> Option<Fate> + Send>;
 #[derive(Default)]
 struct State {
     weather: Weather,
+    lacks_a_lock: bool,
     ignores_conditions: bool,
     servers: Option<Servers>,
 }
@@ -179,6 +180,11 @@ impl SimStore {
 
     /// Makes the store check a put's condition some time before it writes, with no lock.
     pub fn lose_atomicity(&self) {
+        self.state.lock().lacks_a_lock = true;
+    }
+
+    /// Makes the store take every put.
+    pub fn ignore_conditions(&self) {
         self.state.lock().ignores_conditions = true;
     }
 
@@ -332,8 +338,9 @@ impl Bucket for Reach {
         condition: Condition,
         pace: Pace,
     ) -> Result<Version, BucketError> {
-        let checked_early = self.store.state.lock().ignores_conditions
+        let checked_early = self.store.state.lock().lacks_a_lock
             && (condition == Condition::Absent) == self.store.read(key).is_none();
+        let checked_early = checked_early || self.store.state.lock().ignores_conditions;
         let (owned, body) = (key.to_owned(), bytes.clone());
         let put = move |store: &SimStore| {
             if checked_early {

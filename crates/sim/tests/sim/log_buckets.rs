@@ -4,9 +4,9 @@ use std::rc::Rc;
 
 use fencepost_consumers::begin_erasing;
 use fencepost_core::{Lane, Lsn, VolumeName};
-use fencepost_log::{Manifest, Remains, read_states};
-use fencepost_service::Service;
-use fencepost_sim::world::{Fate, Request, Weather, ms, now, trace};
+use fencepost_log::{Manifest, Remains, Salvage, list_all_traffic, read_states};
+use fencepost_service::{At, ForkRequest, Service};
+use fencepost_sim::world::{Fate, Kind, Request, Weather, ms, now, trace};
 use fencepost_sim::{Clients, Cluster, Setup, sale, script, trial};
 use tokio::time::sleep;
 
@@ -144,5 +144,125 @@ fn a_dropped_lane_does_not_depend_on_its_log_buckets() {
             let manifest = Manifest::load(&cluster.operator(), second).await.unwrap();
             assert_eq!(!manifest.layout.is_empty(), is_on_log_buckets);
         }
+    });
+}
+
+#[test]
+fn puts_do_not_pile_up_at_a_frozen_bucket_which_counts_again_as_soon_as_it_is_needed() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_on_log_buckets(&clients).await);
+        let frozen = lose(cluster, |request| request.log == Some(0));
+        let sent = Trap::watch(cluster, |it| it.log == Some(1) && puts_commits(it));
+        sell_many(&clients, others[0], 150).await;
+        let slots = |trap: &Trap| std::collections::BTreeSet::from_iter(trap.keys());
+        let (piled, all) = ((&slots(&frozen) & &slots(&sent)).len(), slots(&sent).len());
+        assert!(piled < all / 2, "{piled} of {all}");
+        frozen.release().await;
+        let outage = lose(cluster, |request| request.log == Some(1));
+        let (_, took) = timed(sell(&clients, others[0])).await;
+        assert!(took < ms(250), "{took:?}");
+        outage.release().await;
+    });
+}
+
+#[test]
+fn a_bucket_that_is_long_away_gets_a_warning() {
+    trial(0, Setup::nodes(1), async |clients| {
+        open_on_log_buckets(&clients).await;
+        let outage = lose(&clients.cluster, |request| request.log == Some(0));
+        for (time, warnings) in [(20_000, 0), (25_000, 1)] {
+            sleep(ms(time)).await;
+            assert_eq!(trace::counted("a log bucket is away"), warnings);
+        }
+        outage.release().await;
+    });
+}
+
+#[test]
+fn a_bucket_that_ignores_conditions_no_longer_counts() {
+    trial(0, three_nodes(), async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_on_log_buckets(&clients).await);
+        cluster.logs[0].ignore_conditions();
+        let is_noticed = || trace::counted("a log bucket no longer counts") > 0;
+        sell_until(&clients, others[0], "the probe fails", is_noticed).await;
+        sleep(ms(100)).await;
+        let puts = Trap::watch(cluster, |it| it.log == Some(0) && puts_commits(it));
+        sell_many(&clients, others[0], 10).await;
+        assert_eq!(puts.keys(), [""; 0]);
+    });
+}
+
+#[test]
+fn lanes_follow_a_new_setting_one_at_a_time() {
+    script(three_nodes, async |clients| {
+        let cluster = &clients.cluster;
+        open_on_log_buckets(&clients).await;
+        set_min_lanes(cluster, 3).await;
+        sleep(ms(60_000)).await;
+        let claims =
+            Trap::watch(cluster, |it| it.log == Some(3) && it.key.starts_with("probes/lane"));
+        cluster.set_log_buckets(&[3, 1, 2]).await.unwrap();
+        sleep(ms(15_000)).await;
+        let mut lanes = claims.keys();
+        lanes.dedup();
+        assert!(lanes.len() >= 3 && lanes[..3].is_sorted(), "{lanes:?}");
+    });
+}
+
+#[test]
+fn a_put_that_lands_late_in_a_replaced_bucket_is_seen_by_an_erasure_and_deleted() {
+    trial(0, Setup::nodes(2), async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_on_log_buckets(&clients).await);
+        let late = Trap::hold(cluster, |it| it.log == Some(0) && puts_commits(it));
+        sell(&clients, others[0]).await;
+        let slot = late.sprung().await;
+        cluster.set_log_buckets(&[3, 1, 2]).await.unwrap();
+        sleep(ms(120_000)).await;
+        late.release().await;
+        sleep(ms(100)).await;
+        assert!(list_all_traffic(&cluster.operator()).await.unwrap().contains(&slot));
+        sleep(ms(70_000)).await;
+        assert!(cluster.logs[0].read(&slot).is_none());
+    });
+}
+
+#[test]
+fn a_fork_that_outlives_its_parents_state_never_reads_the_commit_that_takes_its_place() {
+    trial(0, Setup::nodes(1), async |clients| {
+        let (cluster, store) = (&clients.cluster, || clients.cluster.operator());
+        open_on_log_buckets(&clients).await;
+        set_min_lanes(cluster, 2).await;
+        sleep(ms(60_000)).await;
+        let first = manifest(cluster).await;
+        let is_in_first = |it: &VolumeName| first.held().any(|(shard, ..)| shard == it.shard());
+        let names = || (0..).map(|number| format!("v{number}").parse().unwrap());
+        let (parent, child) =
+            (names().find(is_in_first).unwrap(), names().find(|it| !is_in_first(it)).unwrap());
+        let sell = async || {
+            let node = cluster.node(0);
+            node.wait(node.engine.commit(sale(&parent, Lsn::EMPTY))).await.unwrap().unwrap()
+        };
+
+        // Only the fork is compacted.
+        let folder = format!("shards/{}/", parent.shard());
+        let flushes = lose(cluster, move |it| it.kind == Kind::Put && it.key.starts_with(&folder));
+        let (volume, base, id) = (child.clone(), Lsn::EMPTY, "fork".parse().unwrap());
+        let (at, checksum, author, node) = (At::Lsn(sell().await), None, None, cluster.node(0));
+        let fork = ForkRequest { volume, base, id, parent: parent.clone(), at, checksum, author };
+        node.wait(node.engine.fork(fork)).await.unwrap().unwrap();
+        sleep(ms(30_000)).await;
+        cluster.kill(0);
+        flushes.release().await;
+        cluster.logs.iter().for_each(|log| log.wipe());
+
+        let salvage = Salvage::plan(&store(), &[]).await.unwrap();
+        assert_eq!(salvage.orphans, [child.clone()].into());
+        salvage.carry_out(&store()).await.unwrap();
+        cluster.set_log_buckets(&[]).await.unwrap();
+        cluster.restart_cold().await;
+        sell().await;
+        let node = cluster.node(0);
+        let read = node.wait(node.engine.read(&child, At::Head, &[0])).await.unwrap();
+        assert_eq!(read.unwrap_err().code(), "damaged");
     });
 }

@@ -1,0 +1,177 @@
+//! Copies, buckets that have changed hands, and salvage.
+
+use fencepost_core::Fork;
+use fencepost_log::{Provenance, Salvage, collect_from_log_buckets, list_all_traffic};
+
+use super::*;
+
+/// The bucket, at another address.
+fn elsewhere(bucket: Arc<dyn Bucket>) -> Arc<dyn Bucket> {
+    let (is_cut, manifest_delay) = Default::default();
+    Arc::new(Path { bucket, address: "elsewhere", is_cut, manifest_delay })
+}
+
+/// Makes commits that follow each other.
+#[derive(Default)]
+struct Heads(std::collections::BTreeMap<&'static str, Head>);
+
+impl Heads {
+    fn commit(&mut self, volume: &'static str) -> VolumeCommit {
+        let write = Write { page: 0, offset: 0, data: "sold".into() };
+        self.next(volume, Changes::of(vec![write]).unwrap(), Resize::Fit)
+    }
+
+    fn fork(&mut self, parent: &str, child: &'static str) -> VolumeCommit {
+        let fork = Fork::from((parent.parse().unwrap(), self.0[parent]));
+        self.next(child, Changes::Fork(fork.into()), Resize::To(1))
+    }
+
+    fn next(&mut self, name: &'static str, changes: Changes, resize: Resize) -> VolumeCommit {
+        let head = self.0.entry(name).or_default();
+        let (id, base) = (CommitId::from_random(head.lsn.0.into()), head.lsn.into());
+        let (volume, reads, attributes) = (name.parse().unwrap(), None, Default::default());
+        let proposal = Proposal { volume, id, base, reads, changes, resize, attributes };
+        let commit = proposal.into_commit(head, Timestamp(1));
+        *head = commit.head;
+        (name.parse().unwrap(), Arc::new(commit))
+    }
+}
+
+impl Rig {
+    /// Gives each commit a slot of its own, in one bucket.
+    async fn plant_commits(&self, epoch: Epoch, commits: Vec<(usize, VolumeCommit)>) {
+        for (number, (bucket, commit)) in (0..).zip(commits) {
+            let batches = vec![PackedBatch::of(&Batch::new(vec![commit]))];
+            let content = Content::Commits { durable: number, batches };
+            plant(&self.log(bucket), [Slot { position: epoch.slot(number), content }]).await;
+        }
+    }
+
+    /// The commits that a successor finds after a salvage.
+    async fn salvage(&self, lost: &[String]) -> Vec<String> {
+        Salvage::plan(&self.main, lost).await.unwrap().carry_out(&self.main).await.unwrap();
+        switch(&self.main, &[]).await;
+        let commits = take(&self.main, "next").await.unwrap().unwrap().commits.into_iter();
+        commits.map(|(_, (volume, commit))| format!("{volume} {}", commit.lsn())).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_main_bucket_is_told_from_the_original_and_gets_none_of_its_log_buckets() {
+    let rig = Rig::new().await;
+    let setting = LogSetting::load(&rig.main).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let copy = rig.main.through(|_| Arc::new(MemoryBucket::default()));
+    sleep(Duration::from_secs(1)).await;
+    for Listed { key, .. } in rig.main.list("").await.unwrap() {
+        copy.create(&key, rig.main.get(&key).await.unwrap().unwrap().bytes).await.unwrap();
+    }
+    assert_eq!(setting.provenance(&rig.main).await, Ok(Provenance::Original));
+    assert_eq!(setting.provenance(&copy).await, Ok(Provenance::Copy));
+    assert_eq!(LogBucket::establish(&copy, "a").await.unwrap_err().code(), "invalid");
+
+    // This one has the same dates too.
+    let twin = rig.main.through(elsewhere);
+    assert_eq!(setting.provenance(&twin).await, Ok(Provenance::Unknown));
+    LogSetting::disown(&twin).await.unwrap();
+    assert_eq!(LogSetting::load(&twin).await.unwrap().locations().count(), 0);
+    assert_eq!(LogBucket::establish(&twin, "a").await.unwrap_err().code(), "invalid");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_written_or_found_to_delete_in_a_bucket_that_has_gone_to_another_cluster() {
+    let rig = Rig::new().await;
+    rig.wipe(A).await;
+    let other = rig.main.through(|_| Arc::new(MemoryBucket::default()));
+    LogBucket::establish(&other, "a").await.unwrap();
+    plant(&rig.log(A), [slot(Epoch::default().next(7), 0, 0)]).await;
+    let before = rig.log(A).list("").await.unwrap();
+
+    let manifest = take(&rig.main, "second").await.unwrap().unwrap().manifest;
+    let (slots, first) = (manifest.slots(&rig.main, manifest.epoch), slot(manifest.epoch, 0, 0));
+    assert_eq!(slots.create(&first, LANE, Unleased).await, Ok(true));
+    collect_from_log_buckets(&rig.slots, LANE, rig.epoch.slot(0), 7).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(rig.log(A).list("").await.unwrap(), before);
+
+    switch(&rig.main, &[]).await;
+    let setting = LogSetting::load(&rig.main).await.unwrap();
+    assert!(setting.list_traffic(&rig.log(B)).await.is_ok());
+    assert!(setting.list_traffic(&rig.log(A)).await.is_err());
+    assert!(list_all_traffic(&rig.main).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_bucket_at_an_unknown_address_is_not_taken_for_a_wiped_one() {
+    let rig = Rig::new().await;
+    let misled = rig.main.clone().reaching(|_| Ok(elsewhere(Arc::new(MemoryBucket::default()))));
+    let setting = LogSetting::load(&rig.main).await.unwrap();
+    let refusal = LogSetting::rejoin(&misled, &setting.buckets[A]).await.unwrap_err();
+    assert_eq!(refusal.code(), "invalid");
+    assert_eq!(LogSetting::load(&rig.main).await.unwrap(), setting);
+    assert!(Salvage::plan(&misled, &[]).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_is_sent_again_still_follows_the_setting() {
+    let rig = Rig::new().await;
+    switch(&rig.main, &[]).await;
+    let mut manifest = Manifest::load(&rig.main, LANE).await.unwrap();
+    let takeover = Takeover::begin(&rig.main, manifest.clone()).await.unwrap();
+    assert!(matches!(manifest.save(&rig.main).await, Ok(Save::Won)));
+    let manifest = takeover.finish("second").await.unwrap().unwrap().manifest;
+    assert_eq!(manifest.layout.buckets(manifest.epoch), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_is_needed_only_once_two_buckets_are_lost() {
+    let rig = Rig::new().await;
+    rig.plant(&[A, B], 0, 0).await;
+    rig.wipe(A).await;
+    assert_eq!(Salvage::is_needed(&rig.main, &["a".into()]).await, Ok(false));
+    assert_eq!(Salvage::is_needed(&rig.main, &["b".into()]).await, Ok(true));
+    rig.wipe(B).await;
+    // Neither is forgotten when they have joined again.
+    for wiped in rig.slots.buckets().take(2) {
+        LogSetting::rejoin(&rig.main, wiped).await.unwrap();
+    }
+    assert_eq!(LogSetting::damaged_lanes(&rig.main, &[]).await, Ok(vec![LANE]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_ends_only_the_histories_that_have_a_gap_and_no_epoch_past_its_end() {
+    let (rig, mut heads) = (Rig::new().await, Heads::default());
+    rig.plant_commits(rig.epoch, vec![(C, heads.commit("shop"))]).await;
+    rig.cut_only(&[A]);
+    let second = take(&rig.main, "second").await.unwrap().unwrap().manifest.epoch;
+    rig.cut_only(&[]);
+    // The first sequencer's next put lands in a bucket that has lost its fences.
+    rig.wipe(A).await;
+    let batches = vec![PackedBatch::of(&Batch::new(vec![heads.commit("late")]))];
+    let content = Content::Commits { durable: 1, batches };
+    plant(&rig.log(A), [Slot { position: rig.epoch.slot(1), content }]).await;
+    let commits = [(C, "shop"), (B, "shop"), (C, "other"), (C, "shop"), (C, "other")];
+    rig.plant_commits(second, commits.map(|(to, it)| (to, heads.commit(it))).into()).await;
+    rig.wipe(B).await;
+    assert_eq!(rig.take().await.unwrap_err().code(), "damaged");
+    rig.cut_only(&[B]);
+    assert_eq!(Salvage::plan(&rig.main, &[]).await.err().unwrap().code(), "unavailable");
+    let plan = Salvage::plan(&rig.main, &["b".into()]).await.unwrap();
+    assert_eq!(plan.lanes[0].dropped, [("shop".parse().unwrap(), 1)].into());
+    assert_eq!(rig.salvage(&["b".into()]).await, ["shop 1", "shop 2", "other 1", "other 2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_keeps_no_fork_without_its_parents_state() {
+    let (rig, mut heads) = (Rig::new().await, Heads::default());
+    let commits = vec![
+        (C, heads.commit("shop")),
+        (C, heads.fork("shop", "early")),
+        (B, heads.commit("shop")),
+        (C, heads.fork("shop", "child")),
+        (C, heads.commit("child")),
+        (C, heads.fork("child", "grandchild")),
+    ];
+    rig.plant_commits(rig.epoch, commits).await;
+    assert_eq!(rig.salvage(&["a".into(), "b".into()]).await, ["shop 1", "early 1"]);
+}
