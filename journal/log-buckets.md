@@ -7,7 +7,7 @@ Only a faster put helps. But the fast buckets that exist lie in one zone each, a
 
 `crates/log/src/lib.rs` explains the protocol. This entry has what went wrong on the way, and the choices that remain open.
 
-**It is off by default, and hidden from the help and the manual, until it has had an independent check.** Nothing here has run on S3 Express.
+The default stays one bucket. [The manual](../docs/log-buckets.md) says how to use three. Nothing here has run on S3 Express.
 
 ## What the models found
 
@@ -82,7 +82,7 @@ A bucket that loses some objects and keeps its identity is outside the assumptio
 - **A successor first tries to put a lone slot on the log buckets again.** In a hand-over the last slot is often still on its way, and a copy would cost a put to the slow bucket.
 - **A lane without shards moves to the main bucket.** Otherwise two replacements, months apart, would leave it damaged. The simulator found the first form of this: `verify` could not decide on an empty batch of such a lane, which no node would ever take.
 - **Endpoints are not stored.** A manifest names a URL, and each process has a file with the endpoint and keys for it. So no write to a bucket can make a node send its keys elsewhere.
-- **A copy of the main bucket is told by a date,** that of `log-owner`. The cluster's id would not do, since a copy and a recovery both have it.
+- **A copy of the main bucket is told by a date,** that of `log-owner`, or else by its address. The cluster's id would not do, since a copy and a recovery both have it.
 - **A node without `--log-access` never reads the setting,** so the default makes not one request more for a lane. The first draft had every lane read it every two seconds.
 - **A change of buckets is a hand-over** to the lane's standby. A lone node leaves the lane and takes it again, which pauses it for about a second.
 
@@ -114,34 +114,59 @@ The prices are from memory: $5 for a million writes, and $1.13 on S3 Express, wi
 
 **The roofline** on buckets of 3 to 8 ms is a p99 of about 9.5 ms. The second of three answers has a p99 of 7.7 ms, and a commit first waits up to 2 ms for its slot. With one bucket away, it is 0.3 ms more.
 
-## Using it
+## After the check
 
-```sh
-export FENCEPOST_LOG_ACCESS=/etc/fencepost/log-access.json   # on every node, before it starts
-fencepost log-buckets s3://log-a/prod s3://log-b/prod s3://log-c/prod
-fencepost log-buckets          # shows each one's health
-fencepost log-buckets --main   # goes back
-```
+[An independent check](check-of-log-buckets.md) broke no rule of the protocol, but found losses in what an operator does around it. Each has a file in [bugs/](bugs/README.md). Most had one cause: a location was taken for a bucket.
 
-The file is a JSON object with an entry for each URL, which has that bucket's `AWS_` variables. Nodes read it again for a bucket that they have not opened yet.
+**An exact copy of the main bucket** is like the original in every byte and date. If its node starts first, it cannot be told from an original that has moved.
 
-- **To replace a bucket,** name the other two again. If the old one is gone for good, add `--lost URL`. Until then `erase` fails, and names it.
-- **If two are lost,** their lanes are `damaged`. Stop all nodes, and run `fencepost log-buckets --salvage`. It keeps what follows on in the buckets that are left, so saved commits may be missing.
-- **A copy of the main bucket** is refused by nodes and commands until it has had `--salvage`. A recovery from a backup needs nothing.
-- **With only the main bucket down,** commits go on until too much waits for compaction, but no lane can be taken.
+| option | why not, or what it costs |
+|---|---|
+| A token that nodes write to both the main bucket and the log buckets | Whichever starts first wins, and that may be the copy. |
+| The file of keys names its main bucket | It is copied with the rest, and edited to match. |
+| One stored endpoint | Nodes reach a bucket through different gateways and proxies. |
+| **A stored set of addresses. A new one needs a running node's answer through it, or the operator's word** | Up to 5 s, once for each address. A copy at the same address remains an assumption. |
+
+The same set tells a wiped log bucket from a wrong endpoint. Addresses are only compared, so still no write to a bucket can send a node's keys elsewhere.
+
+**A former bucket** used to be emptied and forgotten by the command. That code is gone. No listing can show that no put is still on its way, so the nodes' usual sweep goes on there until the operator says that the bucket is destroyed.
+
+**With only the main bucket down,** this entry said that commits go on until too much waits for compaction. That was wrong. A node without tokens serves for 8 s after it last saw that none has been issued.
+A first guess was that a cluster with tokens would go on. It stops too, as it cannot hear of revocations. To go on, both facts would have to be kept on the log buckets as well, and `fencepost token` would need their keys and a majority.
+That is a change to access control which nobody has modelled. The refusal costs only time, so it stays, and promise 5 says so.
+
+**A frozen bucket** got every put, each for 2 s, with a new connection for each one that was given up. Leaving it out altogether would stall commits if another failed just after its return.
+So a bucket that owes 32 answers gets a put only if the other two have not stored it in their usual time.
+
+**The check's change to its own harness** has had a second reader. Noting the main bucket's outage excuses only a sink's start, as the usual faults do, and the new session changes no check.
+The wait for the lanes covered the command's early return, which is fixed. With that wait taken out again, the same seed with SQL passed all 78 checks. The record on MinIO with only wipes, which had been left unjudged, passed all 31.
+
+## The targets
+
+Three runs of a release build on 32 cores of an AMD EPYC, which the eight nodes share with the stores and the clients. The main bucket takes 20 to 80 ms, and fast log buckets 3 to 8. The timed parts are 15 to 40 s.
+**The host was not quiet in the last two runs:** the cores waited 560 and 410 s for it, against 38 s in the first. No sale failed in any row that ended, and no answer was wrong.
+
+| case | target | p99, ms | roofline | writes a second | $ a month |
+|---|---|---|---|---|---|
+| Half of the peak | 15 | **18.8**, 14.1, 14.0 | 9.5 | 8,400-11,000 | 25,000-32,000 |
+| The peak | 20 | **40, 35, 635** | 9.5 | 10,300-10,900 | 30,000-32,000 |
+| The peak on one bucket | | 88, 165, 290 | 81 | 1,120-1,170 | 15,000 |
+| `lose-log` at the peak | 25 in each phase | First run: 23.6, **29.1, 104, 25.3, 83** | 9.8 | | |
+| Three buckets of 20 to 80 ms, with spells on one, at half of the peak | 82 | **85.4**, in the one run that reached it | about 80 | 1,990 | 26,000 |
+
+The bill is for writes alone, at $1.13 a million on fast buckets and $5 on others. The nodes' CPU at the peak was 1.31, 1.27 and 1.16 times that on one bucket, for a target of 1.4.
+
+- **The peak is short of cores.** A put's p99 stays at 10 ms, but the machine is 70 to 75% busy, against 45 to 50% at half of the peak. The median rises from 10 to 15 ms, and the clients start 2 to 3 ms late at p99.
+  Sales without a rival have a p99 of 28 to 31 ms. The rest is hot volumes, whose turns fall behind when the host takes cores away. They do so on one bucket too. It has not been run on separate machines, or with a lower `--lane-puts`.
+- **A wiped bucket's return** costs each lane one hand-over, whose claim is a put to the main bucket. So each lane pauses for 20 to 80 ms and more, and with eight lanes in 8 s that is over 1% of the commits. Only a claim that is stored before the old epoch ends would avoid it.
+- **The slow phase** had one second at 149 ms, and the others at 24 to 27. It begins just as the frozen bucket is woken, so two are likely slow for that moment.
+- `lose-log` in the third run had hot volumes seconds behind from its start, for a p99 of 3.5 to 5.4 s. **In the second run it ended with an error, whose message was not kept.**
+- **With spells,** a commit waits for its slot, and then for the slower of the two other buckets. That answer alone has a p99 of 79.7 ms. Counting a batch that two buckets hold in different slots is what would gain, and the model allows it.
 
 ## Open
 
-- The targets, at half and all of the peak and for a hot shop, on a release build. Nothing has run on MinIO.
-- The status and the metrics do not show log buckets, and count only the main bucket's requests.
-- A running lane probes only the main bucket for conditions that are ignored, and so does a standby before it takes a lane. Log buckets have their trial when they are set.
-- Each put still goes to a bucket that is frozen or down. That costs connections, and has not been measured at the peak.
-- Nothing warns that a log bucket has been away for long. A wiped one is logged.
-- All lanes change hands at the same moment after a change of the setting.
-- No test on real processes replaces one bucket, erases, or starts on a copy. The simulator does the first two, and a test of the crate tells a copy.
-- The manual needs the assumption about clocks, and the new words for promise 5.
-
-## On a release build
-
-`fencepost bench --scale 0.5 --warmup 15 --seconds 10 --log-buckets 3 --log-latency 3-8`, on 32 quiet cores of an AMD EPYC, made 30,000 commits a second in three runs.
-Their p50 was 10.7, 10.5 and 10.4 ms, and their p99 24.2, 14.8 and 14.6 ms. No sale failed, and no answer was wrong. The first run's p99 has not been traced.
+- The misses above, and the error of `lose-log`.
+- No model has overlap and wipes together, and a hand-over on log buckets is only argued.
+- `backup` copies a fork whose parent's state a salvage has lost, without a word.
+- A misspelt variable in the file of keys is ignored, as it is in the environment. A log bucket may be another prefix of the main bucket.
+- A node that is started on a log bucket calls its `identity` damaged, and `dev --dir` on a folder that had log buckets needs `--log-buckets` again.

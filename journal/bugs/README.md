@@ -266,6 +266,10 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A late put of an abandoned recovery damaged the next one's cluster](late-put-of-an-abandoned-recovery.md)
 - [A recovery that was killed near its end needed a new prefix](nearly-finished-recovery-needs-a-new-prefix.md)
 - [A recovery that woke marked the live cluster as a copy](woken-recovery-marks-a-live-cluster.md)
+- [A salvage deleted another cluster's slots](salvage-empties-anothers-log-bucket.md)
+- [After a salvage, forks read another history's pages](salvage-keeps-a-fork-without-its-parent.md)
+- [A late put in a replaced log bucket outlived `erase`](late-put-outlives-erase.md)
+- [A snapshot of the main bucket wrote to the original's log buckets](exact-copy-writes-to-log-buckets.md)
 
 ## One bad part that stopped the rest
 
@@ -311,6 +315,7 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A home that could not write the bucket failed every large write of its shops](home-that-cannot-write-keeps-its-shops.md)
 - [An open offer kept a stopping node from handing over to its standby](open-offer-shuts-out-the-standby.md)
 - [Two fixes of the extension could hang a program](extension-hangs-under-stress.md)
+- [A salvage dropped 200 commits after one missing slot](salvage-stops-at-the-first-gap.md)
 
 ## Something changed while it was being read
 
@@ -348,6 +353,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [A sequencer that handed its lane over took its own fence for a successor's](hand-over-meets-its-own-fence.md)
 - [A sequencer that woke from a pause logged damage in a whole bucket](woken-sequencer-logs-damage.md)
 - [A sequencer that woke from a pause refused a commit as `damaged`](woken-sequencer-refuses-a-commit-as-damaged.md)
+- [A claim that was sent again forgot the new log buckets](second-claim-forgets-the-setting.md)
 
 ## Memory or work without a bound
 
@@ -669,6 +675,10 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A proxy that could not pass a call on was taken for an outage](proxy-passes-for-an-outage.md)
 - [Workers that appended to one file joined their lines](workers-join-their-lines.md)
 - [With an observer, a change of rowids called the database malformed](observer-reads-an-inner-page.md)
+- [`log-buckets --gone` passed over a running node](gone-skips-a-running-node.md)
+- [`log-buckets` advised destroying the only copies of a log](advice-to-destroy-the-only-log.md)
+- [One bucket passed for two log buckets](one-log-bucket-under-two-endpoints.md)
+- [A node took the wrong server for a wiped log bucket](wrong-endpoint-taken-for-a-wipe.md)
 
 ## A check that let things pass
 
@@ -683,6 +693,7 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [A store that ignored checksums, or later conditions, went unnoticed](store-breaks-its-rules-unnoticed.md)
 - [`FENCEPOST_TOKEN_ALL=false` issued a token for every volume](token-all-false.md)
 - [`verify` missed an upload that was cut short](verify-misses-a-short-upload.md)
+- [`log-buckets` called three buckets whole while every lane was damaged](log-buckets-whole-while-damaged.md)
 
 ## A test that was wrong
 

@@ -29,6 +29,7 @@ from .clients import RECOVERY_S
 from .companions import Companions
 from .faults import Faults
 from .handlers import Handler
+from .log_buckets import LogFaults, LogRig
 from .migrations import migrating
 from .model import Model
 from .part_checks import large_commits, large_commits_come_in_parts
@@ -86,7 +87,10 @@ def judge(entries: list[record.Entry]) -> int:
 
 def run_locally(args: argparse.Namespace) -> int:
     args.folder.mkdir(parents=True)
-    with Rig(args.binary.resolve(), args.folder, max(args.nodes, NODES_MIN), args.guard) as rig:
+    rig_kind, faults_kind = (LogRig, LogFaults) if args.log_buckets else (Rig, Faults)
+    with rig_kind(
+        args.binary.resolve(), args.folder, max(args.nodes, NODES_MIN), args.guard
+    ) as rig:
         rig.start(args.latency, args.retention)
         urls = [node.url for node in rig.nodes]
         access = (rig.token, rig.ca_file)
@@ -105,7 +109,7 @@ def run_locally(args: argparse.Namespace) -> int:
             bench = rig.spawn("bench", "bench", "--json", *load, "--patience=45", "--node", *urls)
         with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
             companions = Companions(rig, target)
-            faults = Faults(rig, journal, args.seed, companions)
+            faults = faults_kind(rig, journal, args.seed, companions)
             backups, handler = Backups(rig, target, args.seed), Handler(rig, target, args.seed)
             with (
                 backups.running(),
@@ -166,6 +170,7 @@ def main() -> int:
     local.add_argument("--binary", type=Path, default=Path(binary))
     local.add_argument("--nodes", type=int, default=4, help="relays form with over 10")
     local.add_argument("--guard", action="store_true", help="nodes demand tokens and TLS")
+    local.add_argument("--log-buckets", action="store_true", help="on MinIO; they fail too")
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
     # The benchmark's audit reads whole histories, which a retention would have cut.
     either = local.add_mutually_exclusive_group()

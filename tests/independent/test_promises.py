@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -24,6 +25,12 @@ def test_every_promise_holds_through_every_fault(binary, extension, tmp_path):
 def test_retention_spares_consumers_through_every_fault(binary, extension, tmp_path):
     clients = ("--retention=2", "--extension", extension)
     step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
+
+
+@pytest.mark.long
+@pytest.mark.skipif("FENCEPOST_MINIO" not in os.environ, reason="it needs MinIO")
+def test_every_promise_holds_while_log_buckets_fail_with_the_nodes(binary, tmp_path):
+    step("local", tmp_path / "run", "--binary", binary, "--seconds=0", "--log-buckets")
 
 
 def test_a_guarded_cluster_is_checked_with_the_standard_library_alone(guarded, tmp_path):

@@ -107,7 +107,6 @@ pub enum Scenario {
     /// It is told to stop.
     Stop,
     /// Each of the --log-buckets fails in turn: it is frozen, slow, killed, and back but empty.
-    #[value(hide = true)]
     LoseLog,
     /// A node that carries no lane restarts with its disk, --trials times.
     Restart,
@@ -146,10 +145,10 @@ pub(crate) struct OwnCluster {
     #[arg(long, env = "FENCEPOST_BENCH_SPELLS", conflicts_with = "node", value_parser = BoolishValueParser::new())]
     pub spells: bool,
     /// Starts three more stores, and puts the log on two of those three. --spells is then for one.
-    #[arg(long, env = "FENCEPOST_BENCH_LOG_BUCKETS", value_name = "3", value_parser = ["3"], conflicts_with = "node", hide = true)]
+    #[arg(long, env = "FENCEPOST_BENCH_LOG_BUCKETS", value_name = "3", value_parser = ["3"], conflicts_with = "node")]
     pub log_buckets: Option<String>,
     /// The milliseconds that a request to one of those takes. [default: --latency]
-    #[arg(long, env = "FENCEPOST_BENCH_LOG_LATENCY", requires = "log_buckets", hide = true)]
+    #[arg(long, env = "FENCEPOST_BENCH_LOG_LATENCY", requires = "log_buckets")]
     pub log_latency: Option<Latency>,
     /// How shops run open transactions, as `fencepost transactions` sets it.
     #[arg(long, env = "FENCEPOST_BENCH_TRANSACTIONS", value_parser = ["serial", "concurrent"], conflicts_with = "node", hide = true)]

@@ -56,6 +56,13 @@
 //! This assumes that no machine is paused with its clock through both a takeover and a wipe. Even then
 //! the third bucket stops it, if the successor's fences have reached that.
 //!
+//! # Buckets that have changed hands
+//!
+//! A location says nothing of whose bucket is there now. So nothing is written to a log bucket before
+//! it has shown its identity, and nothing that a listing has found is deleted unless the bucket is the
+//! cluster's afterwards. An exact copy of the main bucket has the same identity, and is told only by its
+//! address: see [`Provenance`].
+//!
 //! The models `majority` and `layouts` check these rules, and `journal/log-buckets.md` has what goes
 //! wrong without each.
 

@@ -205,7 +205,7 @@ impl SlotStore {
                     && member.known_store().await.is_ok()
                     && let Ok(Err(fault)) = timeout(gap, probe_conditions(store, key)).await
                 {
-                    tracing::error!(location, "a log bucket no longer counts: {fault}");
+                    tracing::error!(location, %fault, "a log bucket no longer counts");
                     health.note_trial(Err(fault));
                 }
                 pause.await;

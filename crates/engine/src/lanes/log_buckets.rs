@@ -76,7 +76,7 @@ impl Running {
                 && time >= WARNING_GAP
                 && is_due()
             {
-                tracing::warn!(%lane, location, seconds = time.as_secs(), "a log bucket is away: the lane has none to spare, so bring it back, or replace it with `fencepost log-buckets` ({why})");
+                tracing::warn!(%lane, location, seconds = time.as_secs(), why, "a log bucket is away, so none is to spare; bring it back, or replace it");
             }
         };
         let (key, progress) = (trial_key(*lane), || self.core.lock().sequencer.slots_durable());

@@ -24,10 +24,10 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LATENCY", default_value = "0")]
     latency: Latency,
     /// Starts three more stores, and puts the log on two of those three.
-    #[arg(long, env = "FENCEPOST_DEV_LOG_BUCKETS", value_name = "3", value_parser = ["3"], hide = true)]
+    #[arg(long, env = "FENCEPOST_DEV_LOG_BUCKETS", value_name = "3", value_parser = ["3"])]
     log_buckets: Option<String>,
     /// The milliseconds that a request to one of those takes. [default: none]
-    #[arg(long, env = "FENCEPOST_DEV_LOG_LATENCY", requires = "log_buckets", hide = true)]
+    #[arg(long, env = "FENCEPOST_DEV_LOG_LATENCY", requires = "log_buckets")]
     log_latency: Option<Latency>,
 }
 

@@ -69,9 +69,6 @@ pub enum Command {
     #[command(hide = true)]
     Transactions(transactions::Args),
     /// Shows or sets the three buckets that hold the log, two of which acknowledge a commit.
-    // On fast buckets this cuts a commit's time to a fifth, and no single one of them can slow it. It
-    // stays hidden until it has had an independent check. See journal/log-buckets.md.
-    #[command(hide = true)]
     LogBuckets(log_buckets::Args),
     /// Shows the cluster's lanes, load and lag.
     Status(status::Args),

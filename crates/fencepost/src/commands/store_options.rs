@@ -20,7 +20,7 @@ pub struct StoreOptions {
     role_credentials: bool,
 
     /// A file with the endpoints and keys of log buckets.
-    #[arg(long, env = "FENCEPOST_LOG_ACCESS", value_name = "FILE", hide = true)]
+    #[arg(long, env = "FENCEPOST_LOG_ACCESS", value_name = "FILE")]
     log_access: Option<PathBuf>,
 }
 

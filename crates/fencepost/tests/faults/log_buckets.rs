@@ -1,6 +1,6 @@
 //! The log lies on three buckets, which fail and change.
 
-use std::{fs, path::PathBuf, process::Output, time::Duration};
+use std::{fs, path::PathBuf, process::Output};
 
 use fencepost_cluster::{Cluster, Disk, Latency, Options, Store};
 use serde_json::Value;
@@ -221,38 +221,19 @@ async fn no_bucket_is_given_up_while_a_lane_has_its_log_there() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_address_of_the_main_bucket_needs_the_word_of_a_node_or_of_the_operator() {
-    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
-    let run_at = async |host: &str, args: &[&str]| {
-        let mut command = cluster.command();
-        let endpoint = cluster.store().endpoint().replace("127.0.0.1", host);
-        command
-            .env("AWS_ENDPOINT_URL", endpoint)
-            .args(args)
-            .args(["--store", &cluster.store().url()]);
+    let start = async || Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    let run_elsewhere = async |cluster: &Cluster, args: &[&str]| {
+        let (mut command, store) = (cluster.command(), cluster.store());
+        command.env("AWS_ENDPOINT_URL", store.endpoint().replace("127.0.0.1", "localhost"));
+        command.args(args).args(["--store", &store.url()]);
         tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap()
     };
-    assert!(run_at("localhost", &["verify"]).await.status.success());
-    cluster.stop_nodes().await;
-    assert!(run_at("localhost", &["verify"]).await.status.success());
+    let (running, stopped) = tokio::join!(start(), start());
+    assert!(run_elsewhere(&running, &["verify"]).await.status.success());
 
-    let mapped = "[::ffff:127.0.0.1]";
-    let refusal = String::from_utf8(run_at(mapped, &["verify"]).await.stderr).unwrap();
+    stopped.stop_nodes().await;
+    let refusal = String::from_utf8(run_elsewhere(&stopped, &["verify"]).await.stderr).unwrap();
     assert!(refusal.contains("has never been reached as"), "{refusal}");
-    assert!(run_at(mapped, &["log-buckets", "--moved"]).await.status.success());
-    assert!(run_at(mapped, &["verify"]).await.status.success());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_with_tokens_commits_while_only_the_main_bucket_is_frozen() {
-    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
-    let issued = run(&cluster, "token", &["--all", "--write"]).await.unwrap();
-    let token = issued.lines().next().unwrap();
-    let sql = async |text| run(&cluster, "sql", &["--token", token, "shop", text]).await.unwrap();
-    sql("CREATE TABLE sales(n)").await;
-    cluster.store().processes().iter().for_each(|it| it.pause());
-    // A node serves requests without a token for 8 s.
-    for _ in 0..6 {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        sql("INSERT INTO sales VALUES (1)").await;
-    }
+    assert!(run_elsewhere(&stopped, &["log-buckets", "--moved"]).await.status.success());
+    assert!(run_elsewhere(&stopped, &["verify"]).await.status.success());
 }

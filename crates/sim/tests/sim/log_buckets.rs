@@ -172,7 +172,8 @@ fn a_bucket_that_is_long_away_gets_a_warning() {
         let outage = lose(&clients.cluster, |request| request.log == Some(0));
         for (time, warnings) in [(20_000, 0), (25_000, 1)] {
             sleep(ms(time)).await;
-            assert_eq!(trace::counted("a log bucket is away"), warnings);
+            let warning = "a log bucket is away, so none is to spare; bring it back, or replace it";
+            assert_eq!(trace::counted(warning), warnings);
         }
         outage.release().await;
     });
