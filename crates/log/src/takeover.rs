@@ -5,8 +5,8 @@ use std::{ops::RangeInclusive, pin::pin, time::Duration};
 use fencepost_bucket::{RequestKind, Store};
 use fencepost_core::{Lane, Result, Shard, VolumeCommit};
 use fencepost_history::History;
-use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
-use tokio::sync::oneshot;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::overlap::{REACH, holders};
@@ -53,7 +53,7 @@ pub struct Takeover {
     /// Whether the audit has just read the log, and found no commit in it.
     is_quiet: bool,
     /// Where new epochs go. It is read beside all else.
-    setting: Shared<oneshot::Receiver<LogSetting>>,
+    setting: watch::Receiver<Option<LogSetting>>,
 }
 
 impl Takeover {
@@ -80,14 +80,15 @@ impl Takeover {
     fn new(store: &Store, manifest: Manifest) -> Self {
         // Nonce 0 belongs to epoch 0.
         let (deposing, nonce) = (manifest.epoch, store.host().random().max(1));
-        let ((read, setting), own) = (oneshot::channel(), store.clone());
+        let ((read, setting), own) = (watch::channel(None), store.clone());
         if store.reaches_elsewhere() {
-            let load = async move { drop(LogSetting::load(&own).await.map(|it| read.send(it))) };
+            let load =
+                async move { drop(LogSetting::load(&own).await.map(|it| read.send(Some(it)))) };
             store.host().detach(load);
         }
         Self {
             store: store.clone(),
-            setting: setting.shared(),
+            setting,
             counter: manifest.counter,
             walk: Walk::new(store, manifest, Some(nonce)),
             deposing,
@@ -207,9 +208,11 @@ impl Takeover {
 
     /// Those of the setting. If that is late or was not read, the lane stays where it was for now.
     async fn next_buckets(&mut self) -> Vec<LogBucket> {
-        match timeout(self.store.usual_time(RequestKind::Get), self.setting.clone()).await {
-            Ok(Ok(setting)) => setting.buckets,
-            _ => self.walk.manifest.layout.buckets(self.walk.manifest.epoch).to_vec(),
+        let patience = self.store.usual_time(RequestKind::Get);
+        drop(timeout(patience, self.setting.wait_for(Option::is_some)).await);
+        match &*self.setting.borrow() {
+            Some(setting) => setting.buckets.clone(),
+            None => self.walk.manifest.layout.buckets(self.walk.manifest.epoch).to_vec(),
         }
     }
 
