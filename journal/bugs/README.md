@@ -109,6 +109,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [`serialize` gave pages of zeros](serialize-gives-zeros.md)
 - [A statement after a concurrent reader's COMMIT saw the old snapshot](stale-read-after-a-concurrent-reader.md)
 - [A replayed transaction was saved on a volume that had been deleted and made again](replay-crosses-a-deletion.md)
+- [A till was told "unpaid" while the extension held the shop](admitted-without-a-reservation.md)
 - [Old pages past a database's end hid updates from the feed](stale-pages-hide-updates.md)
 - [A write rested on a stale read of an attached volume](stale-read-of-an-attached-volume.md)
 - [`total_changes()` counted other clients' rows](total-changes-counts-other-clients.md)
