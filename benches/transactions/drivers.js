@@ -15,6 +15,7 @@ import { lightFetch } from "./light-fetch.js";
  * @typedef {object} Transaction
  * @property {Run} run
  * @property {(sql: string, ...args: Value[]) => Promise<Row>} lock Reads a row that it will write.
+ * @property {(sql: string) => Promise<Row>} take The same for the first row of a queue that nobody else has.
  *
  * @typedef {object} Connection
  * @property {Run} run One statement, outside any transaction.
@@ -58,7 +59,8 @@ function toFencepost(url, travel, settings) {
       const open = await client.transaction(settings.deferred ? "deferred" : "write");
       const run = runner(open);
       try {
-        const result = await work({ run, lock: async (...it) => (await run(...it)).rows[0] });
+        const lock = async (/** @type {Parameters<Run>} */ ...it) => (await run(...it)).rows[0];
+        const result = await work({ run, lock, take: lock });
         await travel();
         await open.commit();
         return result;
@@ -96,7 +98,8 @@ async function toPostgres(url, travel) {
       try {
         const lock = async (/** @type {string} */ sql, /** @type {Value[]} */ ...args) =>
           (await run(`${sql} FOR UPDATE`, ...args)).rows[0];
-        const result = await work({ run, lock });
+        const take = async (/** @type {string} */ sql) => (await run(`${sql} FOR UPDATE SKIP LOCKED`)).rows[0];
+        const result = await work({ run, lock, take });
         await run("COMMIT");
         return result;
       } catch (error) {

@@ -5,11 +5,10 @@ import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { connect } from "./drivers.js";
-import { IDIOMS } from "./idioms.js";
 import { parseOptions } from "./options.js";
-import { SALES } from "./sales.js";
 import { startFencepost, startPostgres } from "./servers.js";
 import { value } from "./workload.js";
+import { WORKLOADS } from "./workloads.js";
 
 /**
  * @typedef {import("./drivers.js").Connection} Connection
@@ -18,16 +17,18 @@ import { value } from "./workload.js";
 
 const WARM_UP_MS = 2000;
 const POLL_GAP_MS = 20;
-/** @type {Record<string, import("./workload.js").Workload>} */
-const WORKLOADS = { ...SALES, ...IDIOMS };
 const options = parseOptions(process.argv.slice(2));
 
 /** Starts the tills, and gives a way to let them go. @param {string} name @param {string[]} urls */
 async function startTills(name, urls) {
-  const tills = Array.from({ length: options.tills }, (_, till) => urls[options.spread ? till % urls.length : 0]);
+  const tills = Array.from({ length: options.tills }, (_, till) => ({
+    url: urls[options.spread ? till % urls.length : 0],
+    rtt: till < options.near ? 0 : options.rtt,
+    stalls: till >= options.tills - options.stalling,
+  }));
   const children = Array.from({ length: options.processes }, (_, place) => {
     const child = fork(new URL("tills.js", import.meta.url));
-    child.send({ options, name, urls: tills.filter((_, till) => till % options.processes === place) });
+    child.send({ options, name, tills: tills.filter((_, till) => till % options.processes === place) });
     return child.on("exit", (code) => code && child.emit("error", new Error("a process of tills failed")));
   });
   const answers = () => Promise.all(children.map(async (child) => (await once(child, "message"))[0]));

@@ -19,8 +19,11 @@ Its each_ms has one transaction's mean time, the nodes' CPU for it, its runs of 
   --postgres DIR   Times the PostgreSQL whose programs are there, with commits of 50 ms
   --tills N        Each begins its next transaction when the last has ended [40]
   --rtt MS         The round trip from a till to the server [0]
+  --near N         So many of the tills have no such round trip [0]
+  --stalling N     So many others are silent for 2 s before one COMMIT in ten [0]
   --deferred       Plain BEGIN, and not BEGIN IMMEDIATE
   --unsorted       Baskets are in any order, so locks on their rows can deadlock
+  --uneven         One basket in 200 has up to 200 items, and not 10
   --stall S        One more session writes a row, and then is silent for so long
   --unpolled       No program polls for new ids, so the nodes' CPU is that of the tills alone
   --seconds S      How long to measure, after 2 s of warming up [10]
@@ -44,6 +47,9 @@ export function parseOptions(args) {
       postgres: { type: "string" },
       tills: { type: "string", default: "40" },
       rtt: { type: "string", default: "0" },
+      near: { type: "string", default: "0" },
+      stalling: { type: "string", default: "0" },
+      uneven: { type: "boolean", default: false },
       deferred: { type: "boolean", default: false },
       unsorted: { type: "boolean", default: false },
       unpolled: { type: "boolean", default: false },
@@ -53,7 +59,7 @@ export function parseOptions(args) {
       help: { type: "boolean", default: false },
     },
   });
-  /** @param {"tills" | "rtt" | "stall" | "seconds" | "processes"} name @param {number} least */
+  /** @param {"tills" | "rtt" | "near" | "stalling" | "stall" | "seconds" | "processes"} name @param {number} least */
   const count = (name, least) => {
     const number = Number(values[name]);
     if (Number.isInteger(number) && number >= least) return number;
@@ -65,6 +71,8 @@ export function parseOptions(args) {
     workloads: positionals,
     tills: count("tills", 1),
     rtt: count("rtt", 0),
+    near: count("near", 0),
+    stalling: count("stalling", 0),
     stall: count("stall", 0),
     seconds: count("seconds", 1),
     processes: count("processes", 1),

@@ -9,7 +9,7 @@ MAIN = Path(__file__).with_name("main.js")
 
 
 def test_each_kind_of_workload_saves_what_its_tills_were_told(binary):
-    workloads = ["A", "B", "batch", "transfers"]
+    workloads = ["A", "B", "batch", "transfers", "wholesale"]
     brief = ["--latency", "2-8", "--tills", "4", "--processes", "1", "--seconds", "1"]
     done = subprocess.run(
         ["node", MAIN, "--binary", binary, *brief, *workloads], capture_output=True, text=True

@@ -4,11 +4,12 @@ import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { connect, isConflict } from "./drivers.js";
-import { IDIOMS } from "./idioms.js";
-import { SALES } from "./sales.js";
+import { pick } from "./workload.js";
+import { WORKLOADS } from "./workloads.js";
 
 /**
- * @typedef {{options: import("./options.js").Options, name: string, urls: string[]}} Order One URL for each till.
+ * @typedef {{url: string, rtt: number, stalls: boolean}} Till
+ * @typedef {{options: import("./options.js").Options, name: string, tills: Till[]}} Order
  *
  * @typedef {object} Results
  * @property {number[]} timesMs Of the transactions that ended while it measured, with their failed tries.
@@ -17,11 +18,25 @@ import { SALES } from "./sales.js";
  */
 
 const PAUSE_AFTER_ERROR_MS = 50;
+const STALL_MS = 2000;
+
+/** @param {Till} till @returns {Promise<import("./drivers.js").Connection>} */
+async function open({ url, rtt, stalls }) {
+  const db = await connect(url, { ...options, rtt });
+  /** @type {typeof db.transact} */
+  const transact = (work) =>
+    db.transact(async (tx) => {
+      const told = await work(tx);
+      if (pick(10) === 0) await sleep(STALL_MS);
+      return told;
+    });
+  return stalls ? { ...db, transact } : db;
+}
 
 const [order] = await once(process, "message");
-const { options, name, urls } = /** @type {Order} */ (order);
-const workload = /** @type {Record<string, import("./workload.js").Workload>} */ ({ ...SALES, ...IDIOMS })[name];
-const connections = await Promise.all(urls.map((url) => connect(url, options)));
+const { options, name, tills } = /** @type {Order} */ (order);
+const workload = WORKLOADS[name];
+const connections = await Promise.all(tills.map(open));
 process.send?.("ready");
 const [startsAt] = await once(process, "message");
 const endsAt = startsAt + options.seconds * 1000;
