@@ -47,14 +47,15 @@ async function pay(tx, district) {
 
 export const APPLICATIONS = {
   bank: application("Reads two balances in the order of their ids, writes them back, and adds to a ledger",
-    (id) => `CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INTEGER); ${fill("accounts", ACCOUNTS, "i, 1000")}
+    (id) => `CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INTEGER, updated TIMESTAMP);
+      ${fill("accounts(id, balance)", ACCOUNTS, "i, 1000")}
       CREATE TABLE ledger(id ${id}, payer INTEGER, payee INTEGER, at TIMESTAMP DEFAULT CURRENT_TIMESTAMP);`,
     () => {
       const [payer, payee] = [pick(ACCOUNTS), account()];
       return async (tx) => {
         for (const [id, change] of [[payer, -1], [payee, 1]].toSorted((a, b) => a[0] - b[0])) {
           const { balance } = await tx.lock("SELECT balance FROM accounts WHERE id = ?", id);
-          await tx.run("UPDATE accounts SET balance = ? WHERE id = ?", balance + change, id);
+          await tx.run("UPDATE accounts SET balance = ?, updated = CURRENT_TIMESTAMP WHERE id = ?", balance + change, id);
         }
         await tx.run("INSERT INTO ledger(payer, payee) VALUES (?, ?)", payer, payee);
       };

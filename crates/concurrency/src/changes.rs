@@ -14,6 +14,7 @@ pub struct Changes {
     older: Generation,
     /// A snapshot before this may lack a change that is forgotten.
     forgotten: Lsn,
+    latest: Lsn,
 }
 
 /// For each item, the columns that have changed, and the last commit that changed any.
@@ -21,6 +22,7 @@ type Generation = FxHashMap<Item, (u64, Lsn)>;
 
 impl Changes {
     pub fn note(&mut self, claims: &Claims, saved: Lsn) {
+        self.latest = self.latest.max(saved);
         for (item, claim) in
             claims.iter().filter(|(item, claim)| claim.write != 0 && item.is_stored())
         {
@@ -43,6 +45,11 @@ impl Changes {
                     || changes.any(|(columns, lsn)| columns & claim.read != 0 && *lsn > snapshot)
             },
         )
+    }
+
+    /// Whether one of the last `commits` may have changed anything that `claims` read.
+    pub fn are_among_last(&self, claims: &Claims, commits: u64) -> bool {
+        self.outdate(claims, Lsn(self.latest.0.saturating_sub(commits)))
     }
 
     pub fn entries(&self) -> usize {

@@ -20,7 +20,7 @@ pub enum Exposure {
     Untried,
     /// It took one out of the order, but did not have to wait.
     Locked,
-    /// It waited for a lock out of the order.
+    /// It waited for a lock out of the order, or would have but for the gate.
     Waited,
 }
 

@@ -91,6 +91,12 @@ impl Habits {
         self.0.entry(first).begins_writers = true;
     }
 
+    /// A statement of those that begin with `first` has come to share its locks. So their risks may be gone.
+    pub fn note_relaxed(&mut self, first: Shape) {
+        let habit = self.0.entry(first);
+        (habit.was_exposed, habit.risk) = (false, habit.risk.min(RISK_AT_FIRST));
+    }
+
     /// Notes the end of a transaction that began with `first`.
     pub fn note_end(&mut self, first: Shape, exposure: Exposure) {
         let habit = self.0.entry(first);

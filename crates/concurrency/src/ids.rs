@@ -127,7 +127,7 @@ impl Ids {
             blocks.push((earlier, closed));
         }
         blocks.push((place, Block::at(next)));
-        if cost > table.credit { None } else { Some((blocks, cost)) }
+        if cost > table.credit.max(0) { None } else { Some((blocks, cost)) }
     }
 
     /// The start of the block of `place`. `least` is SQLite's own choice, on `snapshot`.
@@ -209,9 +209,8 @@ impl Ids {
                 continue;
             };
             if block.sent.replace(commit).is_none() {
-                // What the last block has not used goes to the next, and is no gap.
-                let refund = if is_last { block.paid - block.rows() } else { 0 };
-                table.credit += IDS_PER_ROW_MAX * block.rows() + refund;
+                // What the last block has not used goes to the next, and is no gap. Its rows may yet be lost.
+                table.credit += if is_last { block.paid - block.rows() } else { 0 };
                 all.extend(block.drawn.map(|drawn| (*tree, drawn)));
             }
         }
@@ -220,11 +219,12 @@ impl Ids {
         }
     }
 
-    pub fn leave(&mut self, place: Place) {
+    pub fn leave(&mut self, place: Place, is_saved: bool) {
         self.programs.remove(&place);
         for table in self.tables.values_mut() {
             table.wanted.remove(&place);
             let Some(block) = table.blocks.remove(&place) else { continue };
+            table.credit += if is_saved { IDS_PER_ROW_MAX * block.rows() } else { 0 };
             if let Some(commit) = block.sent.filter(|_| block.next > block.start) {
                 let (floor, saved) = table.floor.unwrap_or((block.next, commit));
                 table.floor = Some((floor.max(block.next), saved.max(commit)));

@@ -24,6 +24,12 @@ pub struct Tip {
     pub state: Head,
 }
 
+impl Tip {
+    fn may_lack(self, made: Self) -> bool {
+        made.tenure != self.tenure || made.state.lsn > self.state.lsn
+    }
+}
+
 /// A lower one commits first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place(u64);
@@ -39,6 +45,8 @@ pub struct Order {
     clock: i64,
     /// The last tip that another writer has made, and the states that commits from here have made since.
     made: VecDeque<Head>,
+    /// That of the last turn.
+    tip: Option<Tip>,
 }
 
 struct Entry {
@@ -46,6 +54,7 @@ struct Entry {
     /// The first time that it was told.
     time: Option<Time>,
     is_overtaken: bool,
+    was_sent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +67,10 @@ struct Time {
 impl Order {
     pub fn join(&mut self, transaction: TransactionNo) -> Place {
         self.last.0 += 1;
-        self.open.insert(self.last, Entry { transaction, time: None, is_overtaken: false });
+        self.open.insert(
+            self.last,
+            Entry { transaction, time: None, is_overtaken: false, was_sent: false },
+        );
         self.last
     }
 
@@ -77,7 +89,11 @@ impl Order {
     }
 
     pub fn note_sent(&mut self, place: Place, made: Tip) {
-        self.sent.extend(self.open.remove(&place).map(|entry| (place, (entry, made))));
+        self.sent.extend(
+            self.open
+                .remove(&place)
+                .map(|entry| (place, (Entry { was_sent: true, ..entry }, made))),
+        );
     }
 
     pub fn note_lost(&mut self, place: Place) {
@@ -86,13 +102,13 @@ impl Order {
 
     /// Those ahead whose commits `tip` may lack count as lost, until they end or are sent again.
     pub fn doubt_ahead(&mut self, place: Place, tip: Tip) {
-        let is_doubtful = |made: &Tip| made.tenure != tip.tenure || made.state.lsn > tip.state.lsn;
-        let doubtful = self.sent.extract_if(..place, |_, (_, made)| is_doubtful(made));
+        let doubtful = self.sent.extract_if(..place, |_, (_, made)| tip.may_lack(*made));
         self.open.extend(doubtful.map(|(place, (entry, _))| (place, entry)));
     }
 
     /// Must come at the start of each turn.
-    pub fn note_tip(&mut self, tip: Head) {
+    pub fn note_tip(&mut self, tip: Tip) {
+        let tip = self.tip.insert(tip).state;
         if self.made.iter().rev().any(|made| made.is_same(&tip)) {
             return;
         }
@@ -100,6 +116,24 @@ impl Order {
         for entry in self.open.values_mut().chain(self.sent.values_mut().map(|it| &mut it.0)) {
             entry.is_overtaken |= entry.time.is_some_and(|time| time.snapshot < tip.lsn);
         }
+    }
+
+    /// Those with a time whose commits the last tip may or may not have. No time is right for a commit
+    /// that passes them.
+    fn in_doubt(&mut self) -> impl Iterator<Item = &mut Entry> {
+        let tip = self.tip;
+        let sent =
+            self.sent.values_mut().filter(move |it| tip.is_some_and(|tip| tip.may_lack(it.1)));
+        let lost = self.open.values_mut().filter(|entry| entry.was_sent);
+        sent.map(|it| &mut it.0).chain(lost).filter(|it| it.time.is_some() && !it.is_overtaken)
+    }
+
+    pub fn has_doubts(&mut self) -> bool {
+        self.in_doubt().next().is_some()
+    }
+
+    pub fn overtake_doubtful(&mut self) {
+        self.in_doubt().for_each(|entry| entry.is_overtaken = true);
     }
 
     pub fn note_made(&mut self, state: Head) {
@@ -118,7 +152,11 @@ impl Order {
     pub fn time(&mut self, place: Option<Place>, clock: i64, snapshot: Lsn) -> i64 {
         self.clock = self.clock.max(clock);
         let behind = self.open.range(Place(place.unwrap_or_default().0 + 1)..).map(|it| it.1);
-        let told = behind.filter(|entry| !entry.is_overtaken).find_map(|entry| entry.time);
+        // Those that were sent after a commit which is made again are lost with it.
+        let lost = place.into_iter().flat_map(|it| self.sent.range(it..)).map(|(_, it)| &it.0);
+        let told_to = |entry: &Entry| entry.time.filter(|_| !entry.is_overtaken);
+        let told = behind.filter_map(told_to).take(1).chain(lost.filter_map(told_to));
+        let told = told.min_by_key(|time| time.value);
         let time = told.unwrap_or(Time { value: self.clock, snapshot });
         if let Some(entry) = place.and_then(|place| self.open.get_mut(&place)) {
             let first = entry.time.get_or_insert(time);

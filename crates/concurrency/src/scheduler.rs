@@ -193,7 +193,7 @@ impl Scheduler {
 
     /// Notes whether it asks for locks out of their order, and gives what a wait for them would be.
     fn expose(&mut self, asker: TransactionNo) -> Exposure {
-        let has_company = self.transactions.len() > 1;
+        let company = self.transactions.len() as u64 - 1;
         let own = self.transactions.get_mut(&asker).expect("it has not ended");
         let Some(Need::Locks(wanted)) = &own.need else { return Exposure::None };
         let Some((first, last)) = self.lock_order.span(wanted) else { return Exposure::None };
@@ -203,7 +203,12 @@ impl Scheduler {
             return Exposure::None;
         }
         if wanted.iter().any(|(item, it)| it.exclusive != 0 && !matches!(item, Item::Key(..))) {
-            let exposure = if has_company { Exposure::Locked } else { Exposure::Untried };
+            // At the gate it meets nobody. Without that, as many would be open as have just committed.
+            let exposure = match company {
+                0 => Exposure::Untried,
+                _ if self.changes.are_among_last(wanted, company) => Exposure::Waited,
+                _ => Exposure::Locked,
+            };
             own.exposure = own.exposure.max(exposure);
         }
         Exposure::Waited
@@ -330,9 +335,19 @@ impl Scheduler {
         self.transactions[&transaction].place.is_some()
     }
 
-    /// The time for a row that is committed at once, by a writer without a place.
+    /// The time for a row that is committed at once, by a writer that can neither wait nor start again.
     pub fn time_at_front(&mut self, clock: i64) -> i64 {
+        self.order.overtake_doubtful();
         self.order.time(None, clock, Lsn::EMPTY)
+    }
+
+    /// The same for one that can. It takes a place only while a tip may have been lost, so its
+    /// [standing](Self::standing_on) must be asked both before and after.
+    pub fn stamp(&mut self, of: TransactionNo, program: Shape, clock: i64, snapshot: Lsn) -> i64 {
+        if self.has_place(of) || self.order.has_doubts() {
+            return self.draw_time(of, program, clock, snapshot);
+        }
+        self.time_at_front(clock)
     }
 
     /// Whether it was evicted after it had drawn an id or a time. It must then not commit.
@@ -347,7 +362,7 @@ impl Scheduler {
 
     /// Whether it may commit on `tip`. This must be asked of each tip before it does.
     pub fn standing_on(&mut self, transaction: TransactionNo, tip: Tip) -> Standing {
-        self.order.note_tip(tip.state);
+        self.order.note_tip(tip);
         let Some(place) = self.get(transaction).place else { return Standing::Next };
         self.order.doubt_ahead(place, tip);
         match self.order.ahead(place).next() {
@@ -403,6 +418,7 @@ impl Scheduler {
 
     /// It is over, and gets no more verdicts. `saved` is its commit, if it is known to have one.
     pub fn end(&mut self, transaction: TransactionNo, saved: Option<Lsn>) {
+        self.get(transaction).place.inspect(|place| self.ids.leave(*place, saved.is_some()));
         let held = self.release(transaction);
         saved.inspect(|saved| self.changes.note(&held, *saved));
         self.margins.end(transaction, saved);
@@ -469,7 +485,7 @@ impl Scheduler {
     fn leave_place(&mut self, transaction: TransactionNo) -> bool {
         let Some(place) = self.get(transaction).place.take() else { return false };
         self.order.leave(place);
-        self.ids.leave(place);
+        self.ids.leave(place, false);
         true
     }
 

@@ -21,6 +21,7 @@ mod observing;
 mod pins;
 mod rowids;
 mod shared;
+mod stamps;
 mod touches;
 
 use std::sync::Arc;

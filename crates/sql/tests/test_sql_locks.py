@@ -212,6 +212,32 @@ def test_a_time_that_a_query_has_told_keeps_its_place(shop):
     assert first.lsn < second.lsn
 
 
+STAMP = f"UPDATE orders SET at = {NOW} WHERE id = {{}}"
+
+
+def test_a_time_that_was_not_told_keeps_nobody_waiting_and_is_that_of_its_commit(shop):
+    till = shop()
+    first, second = till(), till()
+    make_known(first, [STAMP])
+    begin(first, [STAMP], 98)
+    begin(second, [STAMP], 99)
+    second.run("COMMIT")
+    first.run("COMMIT")
+    [(later,), (earlier,)] = first.run("SELECT at FROM orders WHERE id >= 98")[0]
+    assert earlier < later
+
+
+@pytest.mark.parametrize(
+    "copy", [[], ["INSERT INTO payments(of) SELECT at FROM orders WHERE id = {}"]]
+)
+def test_a_time_that_is_read_back_is_the_one_that_is_saved(shop, copy):
+    till = shop()()
+    query = "SELECT of FROM payments" if copy else "SELECT at FROM orders WHERE id = 1"
+    told = begin(till, [STAMP, *copy, query], 1)
+    till.run(f"{COUNT_TO.format(50_000)} SELECT max(i) FROM n")
+    assert till.run("COMMIT", query)[1] == told
+
+
 def test_a_new_id_is_the_same_in_the_replay(shop):
     till = shop()
     first = till()

@@ -27,6 +27,7 @@ fn anything(dice: &mut SmallRng) -> Vec<Step> {
         850..860 => Step::Elsewhere,
         860..900 => Step::Sell { amount: dice.random_range(1..60) },
         900..905 => Step::Deliver,
+        905..935 => Step::Stamp,
         _ => Step::Time,
     };
     (0..dice.random_range(1..8)).map(|_| step(dice)).collect()
@@ -60,6 +61,15 @@ fn sales_run_side_by_side_and_none_fails_though_tips_are_lost() {
         );
         assert!(tally.sent_again > 20 && tally.commits > 1100, "{tally:?}");
         assert!(tally.open_with_ids_max >= 10 && tally.gaps == 0, "{tally:?}");
+    }
+}
+
+#[test]
+fn stamps_keep_their_order_and_fail_no_sale_though_tips_are_lost() {
+    let script = |dice: &mut SmallRng| if dice.random() { vec![Step::Stamp] } else { sale(dice) };
+    for seed in 0..10 {
+        let tally = World::run(seed, script, true, 6000);
+        assert!(tally.overtaken == 0 && tally.sent_again > 20, "{tally:?}");
     }
 }
 
@@ -179,6 +189,12 @@ fn only_locks_that_are_taken_out_of_order_count_as_a_risk() {
     assert_eq!(sum(sorted, |it| it.deadlocks + it.waits_out_of_order), 0);
     let unsorted = |dice: &mut SmallRng| basket((0..3).map(|_| dice.random_range(0..9)));
     assert!(World::run(0, unsorted, false, 5000).waits_out_of_order > 100);
+    // The one before each is saved by the time that it locks.
+    let gated = |dice: &mut SmallRng| {
+        let first = vec![Step::Gate { first: 0, is_alone: true }, Step::Travel];
+        [first, basket((0..3).map(|_| dice.random_range(0..9)))].concat()
+    };
+    assert!(World::run(0, gated, false, 5000).waits_out_of_order > 50);
 }
 
 #[test]

@@ -44,7 +44,11 @@ pub enum Step {
     },
     Deliver,
     Time,
+    /// It writes a time that it is not told, and which its commit takes.
+    Stamp,
     Stall,
+    /// It is far away, but not silent.
+    Travel,
     RollBack,
     /// Another node commits a row with the present time.
     Elsewhere,
@@ -58,6 +62,7 @@ struct Work {
     writes: BTreeSet<u64>,
     ids: Vec<(u32, i64)>,
     times: Vec<i64>,
+    is_stamped: bool,
     sold: i64,
     delivered: i64,
 }
@@ -254,6 +259,7 @@ impl World {
                 }
                 open.work.sold = sold;
             }
+            Step::Stamp => open.work.is_stamped = true,
             Step::Deliver => open.work.delivered += DELIVERY,
             Step::Read { row, is_exclusive } if !self.read(&mut open, row, is_exclusive) => {
                 return Some(open);
@@ -284,6 +290,7 @@ impl World {
                 ));
             }
             Step::Stall => (pause, open.may_be_evicted) = (STALL_MS, true),
+            Step::Travel => pause = 2 * PUT_MS,
             Step::RollBack => return self.fail(&open),
             Step::Elsewhere => {
                 self.time_elsewhere = 10 * self.now as i64;
@@ -360,7 +367,17 @@ impl World {
             assert!(open.may_be_evicted, "what it was told has changed");
             return self.fail(&open);
         }
-        let made = Tip { tenure, state: self.append(&open.work) };
+        let mut work = open.work.clone();
+        if work.is_stamped && work.times.is_empty() {
+            let (clock, saved) = (10 * self.now as i64, self.saved());
+            work.times.push(self.scheduler.stamp(open.number, open.program, clock, saved));
+            if self.scheduler.standing_on(open.number, Tip { tenure, state: tip.head })
+                != Standing::Next
+            {
+                return Some(open);
+            }
+        }
+        let made = Tip { tenure, state: self.append(&work) };
         (open.sent, open.ready_at) = (Some(made), self.now + PUT_MS);
         self.scheduler.note_sent(open.number, made);
         Some(open)

@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use fencepost_concurrency::{Claims, Habits, Item, MEMBERS, Question, Shape, Take};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::stamps::Stamps;
 use super::touches::{DEFINITIONS, Touches, take_of};
 use crate::sqlite::Statement;
 use crate::sqlite::observer::{Access, What};
@@ -32,6 +33,7 @@ pub struct Footprint {
     question: Option<(Shape, Question)>,
     lessons: FxHashMap<Shape, Lesson>,
     writes: Claims,
+    pub stamps: Stamps,
     /// Each with whether the scheduler has yet to hear of it.
     takes: FxHashMap<Item, (Take, bool)>,
 }
@@ -50,6 +52,8 @@ struct Running {
     shape: Option<Shape>,
     writes: bool,
     is_replayed: bool,
+    /// Whether it writes, and can neither give rows nor `RAISE`.
+    is_silent: bool,
     /// Whether its transaction holds SQLite's lock for writing.
     is_in_writer: bool,
     /// `None` if it tells its client nothing that needs a lock.
@@ -87,6 +91,11 @@ impl Footprint {
         self.running.is_in_writer
     }
 
+    /// Whether the running statement's time is [loose](super::stamps), given that it `may` be.
+    pub fn has_loose_time(&mut self, may: bool) -> bool {
+        self.stamps.is_loose(may && self.running.is_silent)
+    }
+
     pub fn is_replaying(&self) -> bool {
         self.running.is_replayed
     }
@@ -105,6 +114,7 @@ impl Footprint {
         self.first.take_if(|_| !self.is_first_answered);
         if is_from_start {
             (self.takes, self.writes) = Default::default();
+            self.stamps.rewind();
         }
     }
 
@@ -124,7 +134,8 @@ impl Footprint {
         if writes && shape.is_some() && !tells && !is_replayed && !changes_rows(&statement.sql()) {
             self.writes.write(Item::Schema, DEFINITIONS);
         }
-        self.running = Running { shape, writes, is_replayed, is_in_writer, touches };
+        let is_silent = writes && statement.column_count() == 0 && !statement.can_raise();
+        self.running = Running { shape, writes, is_replayed, is_silent, is_in_writer, touches };
         shape.filter(|_| tells && self.first.is_none()).inspect(|shape| self.first = Some(*shape))
     }
 
@@ -147,6 +158,7 @@ impl Footprint {
             *sum = Take { amount: sum.amount + amount, left: sum.left.min(left) };
             *is_new |= !self.running.is_replayed;
         }
+        self.stamps.note(access);
         self.running.touches.iter_mut().for_each(|touches| touches.note(access));
     }
 
@@ -156,9 +168,10 @@ impl Footprint {
         outcome: Outcome,
         habit: impl FnOnce(Shape, bool) -> (bool, Option<Question>),
     ) {
-        let Some(mut touches) = self.running.touches.take() else { return };
-        touches.decide(outcome == Outcome::Failed);
-        let Touches { mut told, found, blind, derived, .. } = touches;
+        let mut touches = self.running.touches.take();
+        touches.iter_mut().for_each(|it| it.decide(outcome == Outcome::Failed));
+        self.stamps.end_statement(touches.as_ref());
+        let Some(Touches { mut told, found, blind, derived, .. }) = touches else { return };
         // What an earlier statement has written blindly tells of that one's reads.
         for lesson in self.lessons.values().filter(|it| !it.blind.is_empty()) {
             if told.clash(&lesson.derived) {
@@ -231,6 +244,7 @@ impl Footprint {
             habits.note_commit(shape, Question::of(&lesson.told, &self.writes));
             has_relaxed |= was_exclusive && !habits.is_exclusive(shape, true);
         }
+        self.first.filter(|_| has_relaxed).inspect(|first| habits.note_relaxed(*first));
         has_relaxed
     }
 }

@@ -43,6 +43,10 @@ impl Concurrent {
         footprint.end_statement(outcome, |shape, is_writing| {
             shared.with(|it| (it.habits.is_exclusive(shape, is_writing), it.habits.question(shape)))
         });
+        if footprint.stamps.must_start_again() && !stage.is_unordered() {
+            state.pins.forget_untold();
+            return Err(Failure::blocked());
+        }
         // A replay is judged by its results, and a serial transaction can neither wait nor start again.
         let may_refuse = !footprint.is_replaying() && !stage.is_unordered();
         if may_refuse {
@@ -69,7 +73,11 @@ impl Concurrent {
         match refusal.filter(|_| may_refuse) {
             None => Ok(()),
             Some(Refusal::NoBlock(table)) => {
-                self.ask(state, Need::Block(table)).and(Err(Failure::blocked()))
+                // This wait changes nothing that it reads, so its connection's pages stay good.
+                let snapshot = state.snapshot;
+                _ = self.ask(state, Need::Block(table));
+                state.snapshot = snapshot;
+                Err(Failure::blocked())
             }
             Some(Refusal::NoRoom) if self.start_afresh(state) => Err(Failure::blocked()),
             Some(Refusal::NoRoom) => {
@@ -143,6 +151,11 @@ impl Observer for Concurrent {
         let shared = &self.volume.concurrency;
         match stage {
             Stage::Alone | Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
+            _ if footprint.has_loose_time(!self.is_batch()) => match stage {
+                Stage::OnSnapshot => clock,
+                _ => shared
+                    .with(|it| it.scheduler.stamp(*number, footprint.program(), clock, *durable)),
+            },
             _ if footprint.is_in_writer() => pins.time(|| {
                 shared.with(|it| {
                     it.scheduler.draw_time(*number, footprint.program(), clock, *durable)

@@ -7,11 +7,14 @@
 //! This happens on the threads that serve requests, so all that one request has judged shares a tiny
 //! allowance. Past it a statement is not known to write, which costs only time.
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
+use std::hash::BuildHasher;
 use std::ptr::{null, null_mut};
 use std::time::Duration;
 
 use libsqlite3_sys as sys;
+use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
 use super::memory::{self, Allowance};
@@ -28,10 +31,15 @@ const TIME_MAX: Duration = Duration::from_millis(50);
 /// It changes no other answer, but makes a syntax error of a client's own `EXPLAIN`.
 const PREFIX: &str = "EXPLAIN ";
 
+/// Each thread remembers this many verdicts, as programs send the same few texts again and again.
+const KNOWN_MAX: usize = 256;
+
 struct Empty(*mut sys::sqlite3);
 
 thread_local! {
     static EMPTY: Empty = Empty::open();
+    /// The hash of a text, and whether it writes. A collision costs only time.
+    static KNOWN: [Cell<(u64, bool)>; KNOWN_MAX] = const { [const { Cell::new((0, false)) }; KNOWN_MAX] };
 }
 
 /// What is left of one request's allowance.
@@ -58,14 +66,22 @@ impl Judge<'_> {
     pub fn writes(&mut self, sql: &str) -> bool {
         let mut rest = &sql.as_bytes()[..sql.len().min(TEXT_BYTES_MAX).min(self.bytes)];
         self.bytes = self.bytes.saturating_sub(rest.len().max(TEXT_BYTES_LEAST));
-        while !rest.trim_ascii().is_empty() {
+        let hash = FxBuildHasher.hash_one(rest);
+        let place = hash as usize % KNOWN_MAX;
+        if let Some((_, writes)) = Some(KNOWN.with(|it| it[place].get())).filter(|it| it.0 == hash)
+        {
+            return writes;
+        }
+        let mut writes = false;
+        while !writes && !rest.trim_ascii().is_empty() {
             match self.empty.judge(rest) {
                 Verdict::Reads { bytes } => rest = &rest[bytes..],
-                Verdict::Writes => return true,
-                Verdict::Unknown => break,
+                Verdict::Writes => writes = true,
+                Verdict::Unknown => return false,
             }
         }
-        false
+        KNOWN.with(|it| it[place].set((hash, writes)));
+        writes
     }
 }
 
