@@ -19,7 +19,7 @@ const QUIETNESS_MIN: f64 = 0.93;
 const QUIET_GAP_MAX: Duration = Duration::from_millis(13);
 /// Writers of a volume with this many commits a second are few, and each waits for its commit. So
 /// the time to durable bounds their rate, and a lane that is mostly theirs starts this many slots.
-const HOT_COMMITS_PER_S: f64 = 400.0;
+const HOT_COMMITS_PER_S: f64 = 40.0;
 const HOT_SLOTS: u32 = 16;
 /// A put counts as taking this long until some have been timed.
 const PUT_TIME_FIRST: Duration = Duration::from_millis(50);
@@ -103,7 +103,7 @@ mod tests {
     fn a_quieter_lane_starts_fewer_slots_unless_it_is_a_hot_volumes() {
         let gaps = |put_ms| [8000, 4600, 1000].map(|volumes| gap_ms(lane(&[put_ms], volumes, 1.0)));
         assert_eq!([gaps(50), gaps(5)], [[7, 10, 13], [2, 2, 2]]);
-        assert_eq!(gap_ms(lane(&[50], 1, 500.0)), 3);
+        assert_eq!(gap_ms(lane(&[50], 1, 60.0)), 3);
     }
 
     #[test]
