@@ -163,4 +163,11 @@ export const SALES = {
   "A-and-B": style("Each sale is one of those, at random",
     (db, basket) => db.transact((tx) => pick(2) ? sellWithoutReadingCounts(tx, basket, false) : sellByWritingCountsBack(tx, basket))),
   batch: style("A in one request", sellInOneRequest, { isSqliteOnly: true }),
+  "batch-and-trips": style("That, after A's other requests with nothing to do: the least CPU that A can take",
+    async (db, basket) => {
+      await db.transact(async (tx) => {
+        for (let trips = basket.length + 2; trips > 0; trips--) await tx.run("SELECT 1");
+      });
+      return sellInOneRequest(db, basket);
+    }, { isSqliteOnly: true }),
 };

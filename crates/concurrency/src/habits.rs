@@ -92,9 +92,11 @@ impl Habits {
     }
 
     /// A statement of those that begin with `first` has come to share its locks. So their risks may be gone.
-    pub fn note_relaxed(&mut self, first: Shape) {
+    /// But if another `is_exclusive`, that may now need what they all share, and they must prove themselves again.
+    pub fn note_relaxed(&mut self, first: Shape, is_exclusive: bool) {
         let habit = self.0.entry(first);
-        (habit.was_exposed, habit.risk) = (false, habit.risk.min(RISK_AT_FIRST));
+        (habit.was_exposed, habit.is_gated) = (false, habit.is_gated || is_exclusive);
+        habit.risk = if is_exclusive { RISK_AT_FIRST } else { habit.risk.min(RISK_AT_FIRST) };
     }
 
     /// Notes the end of a transaction that began with `first`.

@@ -167,6 +167,28 @@ def test_a_value_that_a_trigger_has_copied_is_locked_once_it_is_told(shop):
     assert race(first, second, lambda: begin(second, sale, 0), []) == [(KNOWN + 2,)]
 
 
+def sell_at_once(till, statements, tills=8, sales=12):
+    def sell(it):
+        for key in range(sales):
+            begin(it, statements, key + 1)
+            it.run("COMMIT")
+
+    with ThreadPoolExecutor(tills) as pool:
+        list(pool.map(sell, [till() for _ in range(tills)]))
+
+
+def test_tills_do_not_deadlock_when_the_first_of_their_locks_becomes_shared(shop):
+    till = shop("CREATE TABLE last AS SELECT 0 AS n")
+    sell_at_once(till, ["UPDATE last SET n = n + 1", "INSERT INTO tags SELECT n, n FROM last"])
+    assert till().one("SELECT max(id) FROM tags") == 96
+
+
+def test_the_count_of_all_changes_locks_what_triggers_have_gone_by(shop):
+    till = shop("""CREATE TRIGGER now_and_then AFTER UPDATE ON orders WHEN new.paid % 3 = 0
+                   BEGIN UPDATE orders SET at = 1 WHERE id = 99; END""")
+    sell_at_once(till, ["UPDATE orders SET paid = paid + 1 WHERE id = 1", "SELECT total_changes()"])
+
+
 def test_only_rows_use_up_ids_and_those_of_a_statement_are_consecutive(shop):
     till = shop()()
     tag = "INSERT OR IGNORE INTO tags(name) VALUES ('a'), ('a'), ('b')"

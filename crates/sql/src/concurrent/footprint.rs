@@ -171,10 +171,12 @@ impl Footprint {
         let mut touches = self.running.touches.take();
         touches.iter_mut().for_each(|it| it.decide(outcome == Outcome::Failed));
         self.stamps.end_statement(touches.as_ref());
-        let Some(Touches { mut told, found, blind, derived, .. }) = touches else { return };
+        let Some(Touches { mut told, found, blind, derived, counts_changes, .. }) = touches else {
+            return;
+        };
         // What an earlier statement has written blindly tells of that one's reads.
         for lesson in self.lessons.values().filter(|it| !it.blind.is_empty()) {
-            if told.clash(&lesson.derived) {
+            if counts_changes || told.clash(&lesson.derived) {
                 told.extend(&lesson.blind);
             }
         }
@@ -238,13 +240,16 @@ impl Footprint {
     /// Its commit is sent. Says whether the locks of some statement have just become shared.
     pub fn teach(&mut self, habits: &mut Habits) -> bool {
         self.first.filter(|_| !self.writes.is_empty()).inspect(|first| habits.note_writer(*first));
-        let mut has_relaxed = false;
+        let (mut has_relaxed, mut locks_rows) = (false, false);
         for (shape, lesson) in self.lessons.drain().filter(|(_, it)| !it.told.is_empty()) {
             let was_exclusive = habits.is_exclusive(shape, true);
             habits.note_commit(shape, Question::of(&lesson.told, &self.writes));
-            has_relaxed |= was_exclusive && !habits.is_exclusive(shape, true);
+            let is_exclusive = habits.is_exclusive(shape, true);
+            has_relaxed |= was_exclusive && !is_exclusive;
+            locks_rows |=
+                is_exclusive && lesson.told.iter().any(|it| !matches!(it.0, Item::Key(..)));
         }
-        self.first.filter(|_| has_relaxed).inspect(|first| habits.note_relaxed(*first));
+        self.first.filter(|_| has_relaxed).inspect(|first| habits.note_relaxed(*first, locks_rows));
         has_relaxed
     }
 }

@@ -22,6 +22,8 @@ pub struct Touches {
     writes: bool,
     has_columns: bool,
     can_raise: bool,
+    /// Whether it tells how many rows the triggers of earlier statements have changed.
+    pub counts_changes: bool,
     pub told: Claims,
     /// The keys that it has found in order to write, as for a foreign key. Every sale of the best
     /// seller finds that one's, so they are shared whatever the statement's habit.
@@ -39,6 +41,7 @@ impl Touches {
         let mut this =
             Self { writes, has_columns, can_raise: statement.can_raise(), ..Self::default() };
         let traits = &statement.traits;
+        this.counts_changes = traits.counts_changes;
         for (reads, column) in
             [(traits.reads_schema, DEFINITIONS), (traits.reads_sequence, SEQUENCES)]
         {

@@ -71,6 +71,8 @@ pub struct Traits {
     pub reads_schema: bool,
     /// The same for `sqlite_sequence`.
     pub reads_sequence: bool,
+    /// Whether it calls `total_changes()`.
+    pub counts_changes: bool,
     /// Whether it drops a table or an index.
     pub(super) drops: bool,
     /// The table on which it makes an index.
@@ -128,6 +130,9 @@ impl Guard {
             traits.reads_schema |=
                 is_among(&OF_SCHEMA, first.map(|it| it.trim_start_matches("pragma_")));
             traits.reads_sequence |= is_among(&["sqlite_sequence"], first);
+        }
+        if action == sys::SQLITE_FUNCTION && is_among(&["total_changes"], second) {
+            self.traits.borrow_mut().counts_changes = true;
         }
         let refusal = match action {
             // VACUUM attaches a nameless database in memory while it runs.
