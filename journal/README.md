@@ -116,6 +116,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
 - [One machine for an SQL stream, and forwarding in the simulator](stream-machine.md)
 - [Interactive transactions side by side](concurrent-transactions.md)
+- [The locks, ids and waits of concurrent transactions](locks-and-ids.md)
 - [Concurrent transactions beside other writers, and by default](concurrent-by-default.md)
 - [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
 - [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md). **Replaced in part** by the next entry, which brings likely pages back.

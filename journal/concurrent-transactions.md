@@ -5,6 +5,8 @@ commits under it. So one shop made 16 sales a second with a bucket of 20-80 ms, 
 
 ## The design
 
+This is the first version. Its rules for blocks, told reads, untold times and the gate [have changed since](locks-and-ids.md).
+
 **An open transaction runs on a saved snapshot, with no turn. Its COMMIT replays it on the tip, as a batch.** SQLite keeps changed pages in its own cache until
 COMMIT, so the private copy is free. The replay commits only if every result is the same. Serializability rests on that alone, and no answer rests on an unsaved commit.
 
@@ -73,7 +75,7 @@ One that has not been sent could overtake them before they learn of the loss. So
 
 ## The model
 
-`crates/concurrency/tests/scheduler.rs` runs seeded clients against the scheduler and a plain volume, with stalls, rollbacks, a clock that steps back, writers from elsewhere and lost tips.
+`crates/concurrency/tests/scheduler/` runs seeded clients against the scheduler and a plain volume, with stalls, rollbacks, a clock that steps back, writers from elsewhere and lost tips.
 Twelve planted faults are each caught by it.
 
 ## On real nodes
@@ -118,7 +120,9 @@ So the combination gets the better of the two everywhere but on sorted baskets. 
 - A transaction's 5 s included its waits, so those at the end of that queue were evicted.
 - Eight transactions without a wait were taken as proof that the gate is needless. Transfers left it by luck, and 19 of them deadlocked.
 
-## What is left
+## What was left
+
+[A reservation](concurrent-by-default.md) and [later rules](locks-and-ids.md) have mended most of these.
 
 - A transaction that outgrows its block of ids fails once, unless that is its first statement. So a large one can fail before it moves to the turn.
 - Reads inside a trigger count as told if the statement has `RETURNING`, and so do those of FTS5's own statements. Those idioms run at the serial rate, 18 a second.
@@ -145,4 +149,4 @@ So the combination gets the better of the two everywhere but on sorted baskets. 
 | Rows that rarely collide | 720; 714; 690 | 91; 92; 90 | 0.9 to 1.0 |
 | One of 20 counters | 216; 237; 234 | 578; 630; 590 | 1.3 to 1.4 |
 
-Only deferred transactions failed, two to eight in a run, with `SQLITE_BUSY`. The CPU of A and of batches includes that of the two pollers. The waits of seconds with distant tills have not been traced.
+Only deferred transactions failed, two to eight in a run, with `SQLITE_BUSY`. The CPU of A and of batches includes that of the two pollers. The waits of seconds with distant tills [were those of a new shop](locks-and-ids.md#where-the-time-went).

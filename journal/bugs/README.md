@@ -108,6 +108,11 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [A second outage of an empty volume was called "no such table"](second-outage-is-called-a-missing-table.md)
 - [`serialize` gave pages of zeros](serialize-gives-zeros.md)
 - [A statement after a concurrent reader's COMMIT saw the old snapshot](stale-read-after-a-concurrent-reader.md)
+- [Two tills under BEGIN IMMEDIATE were both told to go ahead](two-tills-are-told-to-go-ahead.md)
+- [Concurrent transactions used ids up that no row got](ids-that-no-row-got.md)
+- [A time that a query had told took no place in the order](told-time-has-no-place.md)
+- [Two programs in one shop deadlocked steadily](two-programs-deadlock-steadily.md)
+- [A transaction that only read got SQLITE_BUSY](concurrent-reader-fails.md)
 - [A replayed transaction was saved on a volume that had been deleted and made again](replay-crosses-a-deletion.md)
 - [A till was told "unpaid" while the extension held the shop](admitted-without-a-reservation.md)
 - [Old pages past a database's end hid updates from the feed](stale-pages-hide-updates.md)

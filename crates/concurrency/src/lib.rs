@@ -15,7 +15,7 @@
 //! | [`Scheduler`] | All waits are in one wait-for graph. It breaks deadlocks, and evicts silent clients. |
 //! | [`Habits`] | What a statement has led to decides whether its locks are shared, and who takes the gate. |
 //!
-//! `journal/concurrent-transactions.md` has the reasons, and `tests/scheduler.rs` checks the rules.
+//! `journal/locks-and-ids.md` has the reasons, and `tests/scheduler/` checks the rules.
 
 mod admission;
 mod changes;

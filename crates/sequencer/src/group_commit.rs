@@ -17,8 +17,9 @@ const BUSY_COMMITS_PER_S: f64 = 6500.0;
 const QUIETNESS_MIN: f64 = 0.93;
 /// Quietness alone lengthens the gap to no more than this.
 const QUIET_GAP_MAX: Duration = Duration::from_millis(13);
-/// Writers of a volume with this many commits a second are few, and each waits for its commit. So
-/// the time to durable bounds their rate, and a lane that is mostly theirs starts this many slots.
+/// Writers of a volume with this many commits a second are few, and each waits for its commit, or
+/// for another's locks. So the time to durable bounds their rate, and a lane that is mostly theirs
+/// starts this many slots.
 const HOT_COMMITS_PER_S: f64 = 40.0;
 const HOT_SLOTS: u32 = 16;
 /// A put counts as taking this long until some have been timed.
