@@ -1,6 +1,8 @@
 //! Single cases, step by step.
 
-use fencepost_concurrency::{Claims, Exposure, Item, Kind, Need, Question, Scheduler, Verdict};
+use fencepost_concurrency::{
+    Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, Verdict,
+};
 use fencepost_core::Lsn;
 
 use crate::world::STOCK;
@@ -83,4 +85,12 @@ fn two_ways_to_ask_one_thing_exclude_each_other_but_neither_excludes_itself() {
     let (paid, payments) = (0b01, 0b10);
     assert!(asks(paid, paid | payments) && asks(paid, paid | payments) && asks(payments, payments));
     assert!(!asks(payments, paid | payments));
+}
+
+#[test]
+fn nobody_draws_ids_behind_one_that_is_too_large_to_replay() {
+    let mut scheduler = Scheduler::default();
+    let [large, sale] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    scheduler.outgrow(large);
+    assert_eq!(scheduler.draw_ids(sale, 0, STOCK, (1, Lsn(0))), Err(Refusal::NoBlock(STOCK)));
 }
