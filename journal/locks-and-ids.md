@@ -39,7 +39,8 @@ With 14 tills even batches made only 213 a second, and with 66 ms the limit of t
 | B, deferred, at 10 ms | 30, 36 | 48 |
 | A, 64 tills at 10 ms | 289, 290 | 304, 306 |
 
-It costs requests. A lane that mostly serves such volumes made at most 77 puts a second, and now makes up to one for each commit, and at most 320. Lanes of many quiet shops are as they were.
+It costs requests. A lane that mostly serves such volumes made at most 77 puts a second, and now makes up to one for each commit, and at most 320. At $5 a million, a small chain whose one busy shop makes 300 sales a second pays up to $4 more for each such hour. One whose shops stay under 40 pays nothing more.
+At the benchmark's peak a quarter of the commits are on hot volumes, so nothing changes: with `--scale 0.125 --nodes 4`, 7,500 commits a second took 155-198 writes before, and 151-172 after.
 
 ## Ids
 
