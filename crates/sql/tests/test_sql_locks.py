@@ -128,6 +128,7 @@ COUNTING = """CREATE TRIGGER counting AFTER INSERT ON payments
               BEGIN UPDATE orders SET paid = paid + 1 WHERE id = 1; END"""
 PASSING = {
     "ample_stock": ("UPDATE orders SET n = 999", ["UPDATE orders SET n = n - 1 WHERE id = 1"]),
+    "copied_price": ("", ["INSERT INTO tags(name) SELECT n + {} FROM orders WHERE id = 1"]),
     "counting_trigger": (COUNTING, [f"{RECORD} RETURNING id"]),
     "full_text": ("CREATE VIRTUAL TABLE f USING fts5(a)", ["INSERT INTO f VALUES ('w{}')"]),
     "own_lines": ("", [RECORD, "SELECT * FROM payments WHERE of = {}"]),

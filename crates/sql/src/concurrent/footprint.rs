@@ -196,7 +196,12 @@ impl Footprint {
         }
         if self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape) {
             let lesson = self.lessons.entry(shape).or_default();
-            lesson.told.extend(&told);
+            // To look for a key before it adds that is no reason to keep others from all else that it reads.
+            let is_own_key = |item| {
+                matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item)
+            };
+            let asked = told.iter().filter(|(item, _)| !is_own_key(*item));
+            asked.for_each(|(item, claim)| lesson.told.read(item, claim.read, false));
             if !blind.is_empty() {
                 lesson.blind.extend(&blind);
                 lesson.derived.extend(&derived);
