@@ -197,7 +197,8 @@ impl Scheduler {
         let own = self.transactions.get_mut(&asker).expect("it has not ended");
         let Some(Need::Locks(wanted)) = &own.need else { return Exposure::None };
         let Some((first, last)) = self.lock_order.span(wanted) else { return Exposure::None };
-        let held = own.place.map(|_| exposure::LAST).or(own.last_lock);
+        let held =
+            own.place.filter(|_| own.is_place_told).map(|_| exposure::LAST).or(own.last_lock);
         own.last_lock = own.last_lock.max(Some(last));
         if held < Some(first) {
             return Exposure::None;
@@ -214,8 +215,10 @@ impl Scheduler {
         Exposure::Waited
     }
 
-    /// A statement's locks have become shared. So those who wait for their first locks ask again.
+    /// A statement's locks have become shared. So those who wait for their first locks ask again, and what the
+    /// others have risked so far shows nothing.
     pub fn reconsider(&mut self) {
+        self.transactions.values_mut().for_each(|it| it.exposure = Exposure::None);
         let is_first = |it: &mut TransactionNo| {
             let mut held = self.locks.of(*it).into_iter().flat_map(Claims::iter);
             self.transactions[it].first.is_some() && !held.any(|(item, _)| item.is_stored())
