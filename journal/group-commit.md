@@ -59,4 +59,4 @@ These follow from the constants of 0.5, with the default `--lane-puts`.
 | 6,500 or more | 70 | 140 | 500 |
 | most of its commits on volumes that have 400 a second or more | 160 | 320 | 500 |
 
-The last row [now begins at 40 a second](locks-and-ids.md#the-gap-between-puts). Large commits add to that, as 2 MiB are sent at once. While its network has room, a sequencer sends a small commit to the bucket [up to eight times](../docs/architecture.md#slots-overlap), and one of several KiB once or twice.
+The last row [now also has volumes that are reserved](locks-and-ids.md#the-gap-between-puts). Large commits add to that, as 2 MiB are sent at once. While its network has room, a sequencer sends a small commit to the bucket [up to eight times](../docs/architecture.md#slots-overlap), and one of several KiB once or twice.

@@ -30,7 +30,7 @@ Three things stood out.
 ### The gap between puts
 
 A lane [starts puts four times as often](overlap.md#one-hot-volume) for volumes with 400 commits a second, since their writers wait for each commit. Writers that wait for each other's locks are as bound by it, and never reach 400.
-With 14 tills even batches made only 213 a second, and with 66 ms the limit of the counters is 205. So the threshold is now 40.
+With 14 tills even batches made only 213 a second, and with 66 ms the limit of the counters is 205. So we first lowered the threshold to 40.
 
 | a second | at 400 | at 40 |
 |---|---|---|
@@ -39,8 +39,11 @@ With 14 tills even batches made only 213 a second, and with 66 ms the limit of t
 | B, deferred, at 10 ms | 30, 36 | 48 |
 | A, 64 tills at 10 ms | 289, 290 | 304, 306 |
 
-It costs requests. A lane that mostly serves such volumes made at most 77 puts a second, and now makes up to one for each commit, and at most 320. At $5 a million, a small chain whose one busy shop makes 300 sales a second pays up to $4 more for each such hour. One whose shops stay under 40 pays nothing more.
-At the benchmark's peak a quarter of the commits are on hot volumes, so nothing changes: with `--scale 0.125 --nodes 4`, 7,500 commits a second took 155-198 writes before, and 151-172 after.
+That failed two of the simulator's tests of load, whose hot shops make 50 a second. With the short gap, the shops of a node on a thin link had a p90 of over 3 s, and 3 s after an outage of the bucket the p99 was twice the usual one.
+We did not trace either. They may hold for any lane with the short gap. And shops whose writers never wait for each other would have paid for nothing.
+
+**So the threshold stays, and a volume that is [reserved](concurrent-by-default.md) counts as hot at any rate.** Only concurrent transactions reserve one, so the benchmark's peak is as it was.
+A lane that mostly serves such volumes made at most 77 puts a second, and now makes up to one for each commit, and at most 320. At $5 a million, a small chain whose one busy shop makes 300 sales a second pays up to $4 more for each such hour.
 
 ## Ids
 

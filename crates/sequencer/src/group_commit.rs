@@ -17,10 +17,10 @@ const BUSY_COMMITS_PER_S: f64 = 6500.0;
 const QUIETNESS_MIN: f64 = 0.93;
 /// Quietness alone lengthens the gap to no more than this.
 const QUIET_GAP_MAX: Duration = Duration::from_millis(13);
-/// Writers of a volume with this many commits a second are few, and each waits for its commit, or
-/// for another's locks. So the time to durable bounds their rate, and a lane that is mostly theirs
-/// starts this many slots.
-const HOT_COMMITS_PER_S: f64 = 40.0;
+/// Writers of a volume with this many commits a second are few, and each waits for its commit. So
+/// the time to durable bounds their rate, and a lane that is mostly theirs starts this many slots.
+/// The same holds at any rate for a volume that is reserved, as its writers wait for each other's locks.
+const HOT_COMMITS_PER_S: f64 = 400.0;
 const HOT_SLOTS: u32 = 16;
 /// A put counts as taking this long until some have been timed.
 const PUT_TIME_FIRST: Duration = Duration::from_millis(50);
@@ -57,10 +57,11 @@ impl GroupCommit {
         self.put_time = self.put_time.mul_f64(step).clamp(PUT_TIME_MIN, PUT_TIME_MAX);
     }
 
-    /// Takes each volume's commits a second.
-    pub fn set_rates(&mut self, rates: impl Iterator<Item = f64> + Clone) {
-        let all: f64 = rates.clone().sum();
-        self.is_hot = rates.filter(|rate| *rate >= HOT_COMMITS_PER_S).sum::<f64>() > all / 2.0;
+    /// Takes each volume's commits a second, and whether a node has reserved it.
+    pub fn set_rates(&mut self, volumes: impl Iterator<Item = (f64, bool)> + Clone) {
+        let all: f64 = volumes.clone().map(|(rate, _)| rate).sum();
+        let hot = volumes.filter(|(rate, is_reserved)| *is_reserved || *rate >= HOT_COMMITS_PER_S);
+        self.is_hot = hot.map(|(rate, _)| rate).sum::<f64>() > all / 2.0;
         self.quietness = (BUSY_COMMITS_PER_S / all.max(1.0)).clamp(QUIETNESS_MIN, 2.0);
     }
 
@@ -86,7 +87,7 @@ mod tests {
     fn lane(put_ms: &[u64], volumes: usize, rate: f64) -> GroupCommit {
         let mut lane = GroupCommit::default();
         put_ms.iter().cycle().take(300).for_each(|ms| lane.put_took(Duration::from_millis(*ms)));
-        lane.set_rates(std::iter::repeat_n(rate, volumes));
+        lane.set_rates(std::iter::repeat_n((rate, false), volumes));
         lane
     }
 
@@ -104,7 +105,17 @@ mod tests {
     fn a_quieter_lane_starts_fewer_slots_unless_it_is_a_hot_volumes() {
         let gaps = |put_ms| [8000, 4600, 1000].map(|volumes| gap_ms(lane(&[put_ms], volumes, 1.0)));
         assert_eq!([gaps(50), gaps(5)], [[7, 10, 13], [2, 2, 2]]);
-        assert_eq!(gap_ms(lane(&[50], 1, 60.0)), 3);
+        assert_eq!(gap_ms(lane(&[50], 1, 500.0)), 3);
+    }
+
+    #[test]
+    fn a_lane_that_mostly_serves_reserved_volumes_counts_as_hot_at_any_rate() {
+        let gaps = [30.0, 90.0].map(|others| {
+            let mut lane = GroupCommit::default();
+            lane.set_rates([(60.0, true), (others, false)].into_iter());
+            gap_ms(lane)
+        });
+        assert_eq!(gaps, [3, 13]);
     }
 
     #[test]

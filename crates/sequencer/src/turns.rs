@@ -203,6 +203,10 @@ impl Turns {
         }
     }
 
+    pub fn is_reserved(&self) -> bool {
+        self.reservation.is_some()
+    }
+
     /// Renews a reservation, and says whether another writer waits for it. `None` if it is lost.
     pub fn keep(&mut self, id: u64, now: Duration) -> Option<bool> {
         let held = self.reservation.as_mut().filter(|it| it.id == id)?;

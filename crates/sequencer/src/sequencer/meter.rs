@@ -68,17 +68,21 @@ impl Sequencer {
             counts.push((*shard, mem::take(&mut carried.counts)));
             load.volumes += carried.volumes.sweep(|name, volume| {
                 let accepted = mem::take(&mut volume.accepted);
-                busy.extend((accepted > 0).then(|| (accepted, name.clone())));
+                busy.extend(
+                    (accepted > 0).then(|| (accepted, name.clone(), volume.turns.is_reserved())),
+                );
             });
         }
         load.shards = mem::take(&mut self.counts).demands(&counts, seconds);
-        load.commits_per_s = busy.iter().map(|(count, _)| f64::from(*count)).sum::<f64>() / seconds;
-        busy.sort_unstable_by_key(|(count, _)| Reverse(*count));
-        let rate = |(count, name): &(u32, VolumeName)| (name.clone(), f64::from(*count) / seconds);
+        load.commits_per_s =
+            busy.iter().map(|(count, ..)| f64::from(*count)).sum::<f64>() / seconds;
+        busy.sort_unstable_by_key(|(count, ..)| Reverse(*count));
+        let rate =
+            |(count, name, _): &(u32, VolumeName, _)| (name.clone(), f64::from(*count) / seconds);
         load.hottest = busy.iter().take(HOTTEST).map(rate).collect();
-        self.pipeline
-            .group_commit
-            .set_rates(busy.iter().map(|(count, _)| f64::from(*count) / seconds));
+        self.pipeline.group_commit.set_rates(
+            busy.iter().map(|(count, _, is_reserved)| (f64::from(*count) / seconds, *is_reserved)),
+        );
         load
     }
 }
