@@ -90,6 +90,8 @@ A blind write still locks nothing. `UPDATE mutex SET n = n + 1` cannot be told f
 - **One that must wait for a lock gives up a place** of which its client has not been told.
 - **Two programs that have deadlocked are kept apart** for 16,384 transactions. So the first deadlock of a pair fails a transaction, or a few that were under way, and the rate stays under 1 in 10,000.
 
+An insert's search for its own key at first counted as a read that leads to a write. So `INSERT ... SELECT` locked its prices exclusively for good, and stayed at the gate.
+
 A wrong guess: that a program's risks are gone once its first lock becomes shared. Its second may then need what they all share, and ten tills of twelve deadlocked. Such a program now goes back to the gate.
 
 ## CPU
@@ -107,9 +109,33 @@ A wrong guess: that a program's risks are gone once its first lock becomes share
 The pollers add 0.1 to 0.6 ms. No single function of ours has more than 2%. Each thread now remembers which texts write, which had taken 2.6%.
 With 150 tills on 8 cores, reads behind the head take 12%, half of it in waits for the replica's lock, and the scheduler's lock 10%. SQLite drops its cache with each new snapshot, so every sale reads its pages again.
 
+## Beside PostgreSQL
+
+PostgreSQL 15 ran at read committed, with commits of 50 ms, and with `FOR UPDATE` where a row is read and then written. Its pollers missed hundreds of rows in most runs, and ours none.
+*Mixed* is `--rtt 10 --near 30 --stalling 2`: ten of the 40 tills are distant, and two of those are silent for 2 s before one `COMMIT` in ten. The first stall failed in each of our runs.
+
+| a second | near | PostgreSQL | mixed | PostgreSQL |
+|---|---|---|---|---|
+| A | 555 | 108 | 57 | 51 |
+| D, line by line | 380 | 125 | **7** | 53 |
+| A and B in one shop | **81** | 103 | | |
+| `bank` | **622** | 697 | **159** | 427 |
+| `forum` | 652 | 154 | 228 | 138 |
+| `tickets` | 689 | 117 | 234 | 73 |
+| `wholesale` | 248 | 36 | 78 | 30 |
+| `jobs` | **16** | 720 | | |
+
+We win where writers share a row blindly, as PostgreSQL holds that through its commit. We lose in four ways.
+
+- **Where rows rarely collide,** both are bound by 40 tills and one commit, so twice the rate cannot be had. Our order and our longer commit cost a tenth.
+- **A stall with a place holds up all who are behind it.** PostgreSQL holds up only those who want its rows. While every stall was evicted after 0.5 s, mixed A made 199, and the stalled sales failed. Now the shop [learns to wait for them](concurrent-by-default.md#silent-and-slow-clients), and makes 57.
+- **D spent that whole run at the gate.** It locks prices after it has its place, so its first 40 commits go one at a time, which takes 9 s from 10 ms away.
+- **Workers that each take the oldest job** read what the last one wrote, so they are a commit apart in any serial order. PostgreSQL's `SKIP LOCKED` is not serializable.
+
 ## What is left
 
 - A request that reads, ends its transaction and then writes fails if what it read has changed. One that begins with the `COMMIT` no longer does.
 - `PRAGMA page_count` and `dbstat` fail their transaction if a commit comes between.
 - A long batch that draws an id behind open sales runs twice.
-- Commits go by place, so near tills that insert go at the pace of distant ones.
+- A transaction that names a very high id, draws the next and deletes both, keeps drawing from there.
+- Two programs can deadlock once, when one of them first takes its locks in a new order.
