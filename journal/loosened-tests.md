@@ -115,3 +115,24 @@ By a second reader, a model, that wrote none of these. A verdict that changed no
 | The simulator's `outcomes.rs` | Stricter. Its audit, faults and required marks are the same. It runs the real `Trip` in the place of a copy, with real deadlines, and each "late" is audited as "not saved". |
 | The share of busy volumes in an overload | **Looser,** and not restored. Two busy volumes got over 30% in 0.6, and get exactly the 25% that they are offered [by design](bounded-queue.md). No manual promises more. With the queue's two lines made one they still get 25%, so that floor does not guard the second line. The bound for forty volumes does, as they then get 75%. Its floor is now 49%, up from 30%. |
 | The model in `test_connect_random.py` | The model follows the manual's new blocks, and the comparison after each step is the same. **But two of its eight cases never reached an undone block,** and nothing noticed. Each case now runs until it has met that and a nested block. Its blocks are real `with` statements now, which no second reader has checked yet. |
+
+Another second reader, also a model, judged the changes that followed. Where a verdict names a stricter form, it ran that form, which passed. It changed no test.
+
+| test | verdict |
+|---|---|
+| `test_settling_survives_the_loss_of_its_own_answers` | Stricter. It loses four answers where it lost three, in the driver's new order, and each loss must still be met. |
+| Tests that had `returning=1`: `test_sales_mix_with_the_extension`, `test_random_sql_matches_a_local_file`, and that of a statement that outlasts its turn | As strict on what is still allowed. The lone write that they made is now refused, which other tests demand. A commit that fails at a reset is still tested, through a blob. |
+| `test_no_call_gives_a_receipt_for_a_lost_sale`, for three tests in Node | As strict. It has each way to call, alone and in a transaction, and checks the table from both connections. |
+| `test_a_lost_sale_whose_rows_are_abandoned_crashes_nothing` | Narrower, with cause. It now runs in a transaction, so no commit fails while Node collects garbage. The lone write that led there is refused. |
+| A lone write under `PRAGMA count_changes` | Reversed, with cause: it gave a row before its commit. `test_no_setting_allows_one` demands the refusal. |
+| `test_executemany_with_returning_raises_a_failed_commit` | **Looser.** It accepts any `OperationalError` with an empty table, so a refusal of the statement would now pass, with no commit tried. It should match `locked`. |
+| Four of the five generator tests that now run only where a write waits for `commit` | Narrower, with cause. In the other modes their first write is refused, and new tests demand that. None writes after a `break` from an async generator, which is refused too. |
+| The fifth, `test_the_error_that_says_rolled_back_leaves_no_later_write_pending` | **Narrower without need.** With a generator that writes for itself, it also passes with `isolation_level=None`. |
+| `test_close_says_that_a_waiting_generator_has_kept_its_writes_unsaved` | **Narrower.** The old test also demanded that `close` raise nothing where a write waits for `commit`. That half should come back. |
+| `test_a_lone_write_is_refused_in_a_block_that_may_never_end` | It demands a refusal where an expected failure demanded a save. It is as strict about a silent loss. |
+| `test_connect_random.py`, with real `with` statements | Stricter. It compares after each step as before, runs at least as many, and demands two more outcomes. |
+| `test_stale_indexes.py` with `--without-vacuum` | **Narrower.** Its assertions are the same, and it needs the option to tell the two refusals apart. But no test now sees a stale index named on the manual's path, after `VACUUM` and with no option. The test of stamps has more cases, and keeps its check of the advice. |
+| `test_retention.py` with `--without-vacuum` | As strict. It only needs the history to go. |
+| The floor of 49% for forty busy volumes; `refusals` in the simulator's `erasing.rs` | Stricter. |
+| Two tests in the sequencer's `plan.rs`, with 3 looks for 8 | Stricter for a lane that rations. **But `ALWAYS_SLOW_SHARE` has lost its tests there.** In their model only a full lane is that late, and the new rule now covers it. A hub that is always late while its lane does not ration needs a case. This rests on reading alone. |
+| `a_lane_that_refuses_sales_leaves_for_an_idle_hub`, removed | Subsumed. `a_lane_leaves_a_slow_hub_before_a_sale_fails` has the same cluster, seed and checks, and allows no time of failures where this allowed 20 s. |
