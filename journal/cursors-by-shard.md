@@ -42,6 +42,7 @@ Clients follow the same line. Up to 100,000 volumes they send what they always s
 
 - The model `spills` has two savers, a sweep and a reader, with requests that land at any time. It has 18,622 states, and a counterexample without each of its six rules.
 - `consumers/tests/spills.rs` runs the real code on a bucket with late and unanswered puts. It also does 2,400 random things to a consumer with spills and to one without, and compares every answer.
+- Four planted faults in that code each fail those tests.
 - The simulator's auditor spills in two thirds of the seeds that have a retention.
 - A backup is stopped at each of its first requests while the spills are replaced, and then recovered.
 

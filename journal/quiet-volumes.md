@@ -30,3 +30,5 @@ To turn it on for all large feeds, set the default of `Tuning::quiet_past` to `S
 ## Tests
 
 In two thirds of the simulator's seeds, feeds by prefix let their volumes rest, with room for one or two. Its audit holds each heartbeat against all that was acknowledged before. `sim/tests/sim/quiet.rs` has the scripts.
+
+Of three planted faults, seeds 388 and 687 caught two. The third lets a volume rest that is known to have moved, and 1,500 seeds missed it. It needs a relay that is late between two proofs, so it has a script in `relays.rs`.

@@ -96,6 +96,29 @@ fn a_subscriber_gets_its_commits_through_a_sound_relay_which_is_kept() {
     });
 }
 
+/// A [quiet](crate::quiet) feed hears of a commit only once, and its replica may then not know of it yet.
+#[test]
+fn a_volume_does_not_rest_while_its_relay_owes_a_commit() {
+    let setup = || {
+        three_nodes().configured(|_, config| {
+            relay_quickly(config);
+            config.tuning.quiet_past = Some(0);
+        })
+    };
+    for pause_ms in (0..700).step_by(100) {
+        script(setup, async move |clients| {
+            let Roles { sequencer, relay, follower } = relayed(&clients).await;
+            let mut subscriber = Follower::of_prefix("", true);
+            subscriber.connect(&clients, clients.cluster.node(follower)).await.unwrap();
+            sleep(ms(pause_ms)).await;
+            clients.cluster.cut(&[relay], &[follower]);
+            sell(&clients, sequencer).await;
+            catch_up(&clients, &mut subscriber).await;
+            subscriber.record(&clients, true);
+        });
+    }
+}
+
 #[test]
 fn a_killed_relay_is_left_at_once() {
     script(quick_to_relay, async |clients| {
