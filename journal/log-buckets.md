@@ -163,6 +163,16 @@ The bill is for writes alone, at $1.13 a million on fast buckets and $5 on other
 - `lose-log` in the third run had hot volumes seconds behind from its start, for a p99 of 3.5 to 5.4 s. **In the second run it ended with an error, whose message was not kept.**
 - **With spells,** a commit waits for its slot, and then for the slower of the two other buckets. That answer alone has a p99 of 79.7 ms. Counting a batch that two buckets hold in different slots is what would gain, and the model allows it.
 
+**One hot shop** was measured only on eight cores of a busy machine, three times for 6 to 8 s. The audits found nothing wrong.
+
+| case | target | a second |
+|---|---|---|
+| Style B, deferred, on sorted baskets, from 40 tills | 300 | **256, 280,** 310. About 10 sales of each run fail with `SQLITE_BUSY`. |
+| Plain `sqlite3`, from 8 tills on three nodes | 90 | **58, 57, 60** |
+
+The commands are `node benches/transactions/main.js --log 3-8 --mode concurrent --deferred B` and `benches/hot_shop.py --no-http --no-opt-in --tills 8 --rate 100`, with the stores' files in memory. With those on the busy disk, B made 112 to 203.
+B's sales spend 91 to 109 ms of 129 to 153 waiting for locks. The best seller is in a seventh of the baskets, so with a commit of 10 ms the roofline is 690. Plain `sqlite3` takes 17 ms for each turn, where the commit accounts for about 10. The rest has not been traced.
+
 ## Open
 
 - The misses above, and the error of `lose-log`.
