@@ -70,3 +70,13 @@ The cold feeds needed no more fetches at once, as a block holds many of these sm
 - **The lag of such a consumer is not shown.** `fencepost consumers NAME` is `too_large` on a node of 4 GiB. On a loaded machine the list of all consumers and the metrics of their lag ran out of time, which hides the small consumers too. They should be summed shard by shard.
 - **Each generation of a backup holds all spills,** about 25 MB for a million cursors. By arithmetic that is 70 GB at the default times. They never change, so they could lie beside the segments.
 - **Retention builds one map of all cursors for each look,** and a sink's checkpoint has all cursors in one file. Neither was measured at a million, nor were snapshots or workers.
+
+### By hand, just past the old limit
+
+These ran once on 101,000 shops with a development build, beside 40 sales a second, and with no hidden option.
+
+- A sink with `--snapshot` wrote the shops' 2,020,000 rows of stock and some updates in 52 s. So did one with `--worker`, under a retention of 5 s. Only the counts were compared.
+- Under that retention the benchmark's consumer stayed away for 20 s and missed nothing, and the busiest shop's history was trimmed.
+- Python started such a consumer, as a plain feed and as a worker. `verify` and `consumers` worked, the latter in under 3 s.
+
+At a million shops, a backup and a recovery with all 64 spills ran to their ends. No node was started on the result.
