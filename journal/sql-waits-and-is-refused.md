@@ -26,6 +26,16 @@ One node on one core, 200 shops, and a sale of about 0.4 ms. Each figure is one 
 
 The 3,000 tills met no refusal at all, so that column is the gain of the wait alone.
 
+A release build of the whole design then ran three times for each of two sales, six runs side by side on 32 cores. The capacity again differed by up to two thirds between a run's start and its end, so shares pass 100%.
+
+| a sale takes | 3,000 tills that retry; the target is 90% | three times capacity; the target is 80% |
+|---|---|---|
+| 0.4 ms | 103%; 123%; 105% | 54%; 79%; 49% |
+| 1 ms | 84%; 115%; 80% | 68%; 91%; 112% |
+
+Against the higher of a run's two capacities, the rows are 89-101% and 46-65%, and 73-92% and 64-103%. So the target for tills that retry holds for the cheap sale, and that for an open loop does not.
+With the dearer sale, 3,000 tills are more than 2 s of work, and about 600 a second are refused after their wait.
+
 **A wrong guess:** we expected a refusal at once to be best, as it is the cheapest. It is only while clients do not come back. 8,000 tills drew 22,000 refusals a second from it.
 
 ## What stands in the way
