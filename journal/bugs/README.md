@@ -471,6 +471,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A crowd of sales with old ids held up a cold writer](old-ids-hold-up-a-cold-writer.md)
 - [Seven stalls that were each seen once (not reproduced)](seven-stalls-seen-once.md)
 - [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)
+- [Lost listings stall all background reads of a node (open)](lost-listings-stall-background-reads.md)
 
 ## Slow taken for dead, or dead for slow
 
