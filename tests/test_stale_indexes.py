@@ -215,3 +215,13 @@ def test_a_shop_without_traces_needs_no_vacuum(cluster):
     cluster.run("sql", "shop", f"{CUSTOMERS} INSERT INTO customers VALUES {rows}")
     cluster.run("sql", "shop", "DELETE FROM customers WHERE id > 1")
     assert not asks_for_vacuum(cluster)
+
+
+def test_it_names_a_stale_index_after_a_vacuum_and_without_any_option(cluster):
+    cluster.run("sql", "shop", CUSTOMERS + indexed("search", *INDEXES["own5"]))
+    cluster.run("sql", "shop", "INSERT INTO customers VALUES (1, 'xyzzq', 1, 1)")
+    cluster.run("sql", "shop", "REPLACE INTO customers VALUES (2, 'xyzzq', 2, 1)")
+    cluster.run("sql", "shop", "DELETE FROM customers")
+    cluster.run("sql", "shop", "VACUUM")
+    with pytest.raises(AssertionError, match='the index "search"'):
+        cluster.run("erase", "shop", "--wait", "1s")

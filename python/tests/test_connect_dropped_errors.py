@@ -37,7 +37,7 @@ def overtake(extension, cluster, volume):
 def test_executemany_with_returning_raises_a_failed_commit(connect, overtake, items, cached):
     with connect(isolation_level=None, cached_statements=cached) as db:
         db.create_function("sell", 1, lambda item: (item == "lost" and overtake()) or item)
-        with pytest.raises(sqlite3.OperationalError):
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
             db.executemany("INSERT INTO sales VALUES (sell(?)) RETURNING item", zip(items))
         assert db.execute("SELECT item FROM sales").fetchall() == []
 

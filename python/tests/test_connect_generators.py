@@ -193,6 +193,10 @@ def test_and_one_beside_an_async_generator(db, saved):
         async for item in items():
             with outside():
                 write(db, item)
+        async for _ in items():
+            break
+        with outside():
+            write(db, 2)
 
     asyncio.run(main())
     assert saved() == []
@@ -227,6 +231,15 @@ def test_close_says_that_a_waiting_generator_has_kept_its_writes_unsaved(db):
 
 
 @waits
+def test_close_is_silent_about_a_write_that_was_never_committed(db, saved):
+    write(db, next(items := stock(db)))
+    db.close()
+    with suppress(sqlite3.ProgrammingError):
+        items.close()
+    assert saved() == []
+
+
+@waits
 def test_an_error_that_is_thrown_into_it_undoes_its_block(db, saved):
     """As a framework does with a fixture or a dependency."""
     write(db, next(items := stock(db)))
@@ -236,9 +249,8 @@ def test_an_error_that_is_thrown_into_it_undoes_its_block(db, saved):
 
 
 @pytest.mark.parametrize("then", ["commit", "__enter__"])
-@waits
 def test_the_error_that_says_rolled_back_leaves_no_later_write_pending(db, saved, then):
-    write(db, next(items := stock(db)))
+    next(items := transfer(db))
     with rolled_back():
         items.close()
     if not db.in_transaction:
