@@ -84,3 +84,25 @@ We did not go past the peak. These machines already failed sales at it, so a hig
 
 [Lanes now leave a starved hub in three looks](bugs/lanes-stay-on-starved-hubs.md). The simulator's starved hub is our own guess at one, and no process on one machine loses its CPU to a host.
 So one question is left for the same layout: on the same machines, in turn with the old build, does the peak now fail fewer sales?
+
+It does. These four runs of 60 s were made in this order, on another set of machines, for 155 core-hours. *Before* is the build of the first table, and *after* is 6a10b517, which also has unrelated changes to SQL.
+Both had the later build's generator. No answer was wrong, and every volume was audited. The hosts withheld 1 to 2 points less in each later run of a pair, which favours the change.
+
+| | before | after | before | after |
+|---|---|---|---|---|
+| CPU that the hosts withheld, % | 13.5 | 12.3 | 16.0 | 13.9 |
+| **Sales that failed** | 23,687 | 0 | 19,534 | 191 |
+| The same with the warm-up of 40 s | 85,327 | 280 | 124,993 | 193 |
+| **A sale's p50; p99, ms,** against a limit of 55; 88 | 79; 2,165 | 75; 618 | 80; 1,609 | 77; 652 |
+| The slowest 1%: waiting to start and reading; running again; committing, ms | 1,345; 608; 212 | 624; 282; 180 | 1,102; 517; 202 | 665; 321; 173 |
+| The mean wait for the bucket on half of the sequencers; 90%; the last, ms | 54; 81; 95 | 52; 62; 80 | 54; 89; 162 | 54; 69; 91 |
+| The idlest 90% of edges: nodes computing; in the kernel; idle, % | 7; 5; 49 | 7; 5; 51 | 7; 5; 47 | 7; 5; 49 |
+| Lanes that changed hubs; shards that moved | 6; 9 | 3; 12 | 5; 15 | 6; 0 |
+
+### What stands in the way
+
+The p99 is still seven times the limit. The slowest sales still wait mostly to start, and half to two thirds of them are on hot volumes.
+A transaction that had lost a conflict waited 25 to 31 ms for its next turn on average, and about 200 ms on the worst machine. In both runs the two worst machines had 11 to 16% of the slowest sales, and had lost 30 to 64% of their CPU.
+
+So a tenth of the edges are starved, and each hot volume has writers on 40 nodes. We read that as a starved edge holding a turn that the others wait for.
+The next step is to measure how long each node holds its turns, and to let a slow holder give way. Rationing on a starved hub is [the other thing left](bugs/lanes-stay-on-starved-hubs.md#what-is-left). SQL was not run again.

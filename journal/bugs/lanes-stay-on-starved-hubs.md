@@ -6,7 +6,7 @@
 - **Fix:** While a slow hub's lane rations, three looks are enough. If the list is full, a hub that has been idle and on time for ten looks is pardoned, but each only once in 600 looks. So a lane that makes any hub slow cannot tour them for ever. Idle hubs are ranked by their lateness, and the hand-over comes first.
 - **Tests:** `no_sale_fails_while_slow_spells_go_round_the_hubs`, and `a_lane_leaves_a_slow_hub_before_a_sale_fails`, which was an expected failure. Each rule also has a test in the sequencer's `plan.rs`. Two tests there asked for exactly 8 looks, and now ask for 3.
 
-These are the sales that failed in the first of those tests, of about 32,500, on three seeds. **The gain is shown only in the simulator.**
+These are the sales that failed in the first of those tests, of about 32,500, on three seeds. [On 400 nodes](../where-the-time-goes.md#after-the-change-to-the-planner), two runs failed 0 and 191 sales, against 23,687 and 19,534.
 
 | | failed | p90, ms | p99, s |
 |---|---|---|---|

@@ -458,6 +458,18 @@ fn a_lane_that_refuses_commits_leaves_its_hub_although_the_load_wants_every_hub(
     assert_eq!((cluster.changes(&load), cluster.homes.len()), (0, 27));
 }
 
+#[test]
+fn a_lane_leaves_a_hub_that_is_always_late_as_soon_however_many_are_shunned() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let looks = (0..7).map(|lane| {
+        let late = cluster.homes[&Lane(lane)].clone();
+        cluster.lateness = Box::new(move |hub| if hub == late { 0.95 } else { 0.02 });
+        (1..LOOKS).find(|_| cluster.look(&peak))
+    });
+    assert_eq!(Vec::from_iter(looks), [Some(8); 7]);
+}
+
 /// Makes the hub of a lane too weak for it. Tells whether the lane has left it after some looks.
 fn leaves_weak_hub(cluster: &mut Cluster, lane: Lane, load: &[f32]) -> bool {
     let weak = cluster.homes[&lane].clone();
