@@ -28,6 +28,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [The client's waits: an outage is not an overload](client-waits.md). **Replaced in part** by the next entry: the queue's trend is no longer judged.
 - [The client's queue is bounded, and refuses on arrival](bounded-queue.md)
 - [Late feeds get only spare cores](spare-cores.md). **Taken out again.**
+- [Late feeds go at the pace that sales allow](late-feeds-pace.md)
 - [Chained turns](chained-turns.md)
 - [Thin networks](congestion.md). **Replaced in part:** [credits and cursors](flow-control.md) took the place of its valve.
 - [Relays, excerpts and peeks](relays.md): fan-out and hot pages on 400 nodes

@@ -29,3 +29,5 @@ Each commit also names its predecessor's id. The node does not send one whose ch
 ## Measurements
 
 In the simulator, with round trips of 10 ms, a backlog on one page went from 98 sales a second to 759.
+[In the stampede at the peak](late-feeds-pace.md#measurements), with late feeds paced, the contended volumes' p99 was 0.16 to 0.31 s with them, and 1.2 to 1.9 s without.
+After a restart of all nodes no sale failed, and the longest waited 11.4 s.

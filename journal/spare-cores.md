@@ -1,6 +1,6 @@
 # Late feeds get only spare cores
 
-**This design is not in the product.** Its last form showed no gain in the stampede at the peak, and left late feeds silent for longer than 0.6.
+**This design is not in the product,** which has [a pace](late-feeds-pace.md) instead. Its last form showed no gain in the stampede at the peak, and left late feeds silent for longer than 0.6.
 It also had the node close slow subscribers in frames: `slow_subscribers_in_frames_are_all_served` failed in seven runs of seven, which we did not trace.
 [The patch](patches/spare-cores.patch) applies to e5940b4c, and has the change to heartbeats too. The bounded queue stays, and has not run the stampede by itself.
 

@@ -467,7 +467,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A plain commit broke into a turn after 3 s](turn-passed-after-3s.md)
 - [Turns that a statement did not need held up writers](turns-that-were-not-needed.md)
 - [A worker kept all shops while any large commit was open](worker-keeps-all-shops.md)
-- [Subscribers that catch up make sales fail (open)](catching-up-fails-sales.md)
+- [Subscribers that catch up make sales fail](catching-up-fails-sales.md)
 - [A crowd of sales with old ids held up a cold writer](old-ids-hold-up-a-cold-writer.md)
 - [Seven stalls that were each seen once (not reproduced)](seven-stalls-seen-once.md)
 - [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)

@@ -1,4 +1,4 @@
-# Subscribers that catch up make sales fail (open)
+# Subscribers that catch up make sales fail
 
 **Found by.** The benchmark, run by a model, [after a restart of all nodes](backlog-fails-its-sales.md#what-is-left).
 
@@ -26,4 +26,6 @@ B and C kept five more cores busy for as long as we watched.
 A is the one to go on with. It showed no gain in the simulator: the longest sale took 3.0 s, against 2.4 and 4.2 in two builds without it, and 0.7 with C.
 `a_feed_of_rows_gets_no_first_commit_from_a_window_whose_states_have_expired` also failed in its build, which was not traced. At a node that is always late, subscribers took 40 s with it, 112 with C, and 26 with neither.
 
-**Tests.** `subscribers_that_catch_up_hold_up_no_sale` is expected to fail. It shows the wait, as the simulator's tills do not shed. A cure must also pass `subscribers_catch_up_although_their_node_is_always_late`.
+**Fix.** [A pace](../late-feeds-pace.md) for late feeds, and [a bounded queue](../bounded-queue.md) in the client.
+
+**Tests.** `subscribers_that_catch_up_hold_up_no_sale` failed without the pace. It shows the wait, as the simulator's tills do not shed. A cure must also pass `subscribers_catch_up_although_their_node_is_always_late`.

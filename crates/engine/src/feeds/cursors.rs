@@ -20,10 +20,12 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use self::resting::Resting;
 use super::appetite::Appetite;
+use super::pace;
 use super::portions::{Brake, FETCH_BYTES, Lent};
 use super::shelf::{Counted, Lot};
 use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
 use crate::deadline::{in_time, out_of_time};
+use crate::reads::READ_COMMITS;
 use crate::replicas::{After, Alerts, Replica};
 
 const HEARTBEAT_GAP: Duration = Duration::from_secs(2);
@@ -39,7 +41,11 @@ const ITEM_COMMITS_MAX: usize = 1024;
 const ITEM_BYTES_MAX: usize = 512 << 10;
 /// The volumes asked of the archive at once, unless the feed is one of portions.
 const FETCHES_MAX: usize = 8;
-/// A read of the archive that takes longer, waiting for its share included, ends the feed.
+/// An item from a window is late if it begins this long before its volume's head. It then needs a
+/// [turn](pace), if it has at least so many commits.
+const LATE_AFTER: Duration = Duration::from_secs(1);
+const TURN_COMMITS_MIN: f64 = 64.0;
+/// A read of the archive that takes longer after its turn, waiting for its share included, ends the feed.
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
 const FIRST_COMMIT_PATIENCE: Duration = Duration::from_secs(1);
@@ -56,6 +62,8 @@ struct Followed {
     brake: Weak<Brake>,
     /// Since its last commit, in a feed that lets volumes rest.
     idle_ticks: u32,
+    /// Set if it has had a turn since its last item from the window, with what that has paid for the next.
+    turn: Option<f64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,6 +106,8 @@ struct Cursors {
     share: Option<Share>,
     ticks: Interval,
     heartbeat_at: Instant,
+    /// Whether a heartbeat waits for the commits that had just come when it was due.
+    is_heartbeat_put_off: bool,
     deleted: usize,
     /// For a feed of portions.
     lent: Option<Lent>,
@@ -134,6 +144,7 @@ impl Feeds {
             share: request.share,
             ticks,
             heartbeat_at: now,
+            is_heartbeat_put_off: false,
             deleted: 0,
             doubts_before: match request.in_portions {
                 true => {
@@ -268,6 +279,7 @@ impl Cursors {
             is_deleted,
             brake,
             idle_ticks: 0,
+            turn: None,
         });
     }
 
@@ -346,6 +358,7 @@ impl Cursors {
                     }
                 }
                 number = alerts.next() => self.look(number)?,
+                () = ready(()), if self.is_heartbeat_put_off => Box::pin(self.tick()).await?,
             };
             if item.is_some() {
                 return Ok(item);
@@ -422,11 +435,16 @@ impl Cursors {
                 Ok(None)
             }
             After::Commits(commits, reaches_head) => {
+                if !self.may_send(number, &commits) {
+                    return Ok(None);
+                }
                 self.advance(number, &commits, reaches_head)?;
                 self.item(number, Ok(commits), 0).map(Some)
             }
             After::Gap(_) => {
                 volume.progress = Progress::Behind;
+                // Or the window would move on again while the feed waited for its first item from there.
+                volume.turn = Some(0.0);
                 match ahead {
                     Some(fetch) => self.fetches.push(fetch),
                     None => self.behind.push_back(number),
@@ -434,6 +452,26 @@ impl Cursors {
                 Ok(None)
             }
         }
+    }
+
+    /// Whether these commits from the window may go now. If not, it looks again in its turn.
+    fn may_send(&mut self, number: usize, commits: &[Arc<Commit>]) -> bool {
+        let Followed { replica, cursor, progress, turn, .. } = &mut self.volumes[number];
+        let (paid, late_from) =
+            (turn.take(), commits[0].head.time.0 + LATE_AFTER.as_micros() as u64);
+        if replica.head().is_none_or(|head| head.time.0 < late_from) {
+            return true;
+        }
+        let count = pace::count(commits);
+        if paid.is_some() || count < TURN_COMMITS_MIN {
+            self.feeds.pace.charge(count - paid.unwrap_or(0.0));
+            return true;
+        }
+        (*progress, *turn) = (Progress::Behind, Some(count));
+        let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
+        let turn = async move { feeds.pace.turn(&replica, after, count).await };
+        self.fetches.push(turn.map(move |()| (number, None)).boxed());
+        false
     }
 
     fn deliver_fetched(&mut self, number: usize, lot: Lot) -> Result<Option<FeedItem>> {
@@ -527,25 +565,32 @@ impl Cursors {
             let _charge = charge;
             let host = feeds.env.host.clone();
             let read = async move {
-                let Feeds { reads, shelf, .. } = &*feeds;
-                let read = reads
-                    .missed_commits(&replica, after, most, doubts_before, shelf.room())
-                    .await?;
+                let Feeds { reads, shelf, pace, .. } = &*feeds;
+                let missed = replica.head().map_or(0, |head| head.lsn.since(after));
+                let expected = missed.min(most).min(READ_COMMITS) as f64;
+                pace.turn(&replica, after, expected).await;
+                let (crowd, room) = (pace.is_crowded(), shelf.room());
+                let read = reads.missed_commits(&replica, after, most, doubts_before, crowd, room);
+                let read = timeout(FETCH_PATIENCE, read).await;
+                let read = read.unwrap_or_else(|_| Some(Err(out_of_time())))?;
+                pace.charge(read.as_deref().map_or(0.0, pace::count) - expected);
                 // An empty lot would pass for one that has been dropped.
                 let whole =
                     read.and_then(|it| check_no_gap(&replica.volume, after, &it).map(|_| it));
                 Some(whole.map(|commits| shelf.put(commits)))
             };
             // On a task of its own, or a subscriber's pause would use up its time.
-            let fetched = host.run(timeout(FETCH_PATIENCE, read)).await;
-            (number, fetched.unwrap_or_else(|_| Some(Err(out_of_time()))))
+            (number, host.run(read).await)
         };
         fetch.boxed()
     }
 
     /// Looks for new volumes, and sends a heartbeat if one is due and can be vouched for.
     async fn tick(&mut self) -> Result<Option<FeedItem>> {
-        self.tend_resting();
+        let was_put_off = std::mem::take(&mut self.is_heartbeat_put_off);
+        if !was_put_off {
+            self.tend_resting();
+        }
         if let Some(discovery) = &mut self.discovery {
             let mut made = discovery.new_volumes(&self.feeds).await?;
             made.retain(|volume| !self.names.contains(volume));
@@ -580,14 +625,17 @@ impl Cursors {
             if !by_shard.is_empty() {
                 self.fresh_heads(by_shard.into_values().collect()).await?;
             }
+            let is_current =
+                is_level && self.volumes.iter().all(|(number, _)| self.is_current(number));
+            let is_late =
+                !(self.fetches.is_empty() && self.lots.is_empty() && self.behind.is_empty());
+            // A busy feed nearly always has a new commit, and would count as current only by chance.
+            if is_level && !is_current && !is_late && !was_put_off {
+                self.is_heartbeat_put_off = true;
+                return Ok(None);
+            }
             self.heartbeat_at = Instant::now();
-            Ok(Some(
-                if is_level && self.volumes.iter().all(|(number, _)| self.is_current(number)) {
-                    FeedItem::Heartbeat
-                } else {
-                    FeedItem::CatchingUp
-                },
-            ))
+            Ok(Some(if is_current { FeedItem::Heartbeat } else { FeedItem::CatchingUp }))
         } else if self.heartbeat_at.elapsed() > UNPROVEN_MAX {
             Err(Error::Unavailable(
                 "this node cannot tell whether the feed is current; follow on from another".into(),

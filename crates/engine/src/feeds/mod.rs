@@ -4,11 +4,13 @@
 //! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
 //! for those of its feeds that are current. [`shelf`] bounds the commits that all of them hold.
 //! [`quiet`] has the volumes of a very large feed while they do not move.
+//! [`pace`] has late feeds give way to sales.
 
 mod appetite;
 mod catalog;
 mod cursors;
 mod held;
+mod pace;
 mod partial;
 mod portions;
 mod quiet;
@@ -43,6 +45,7 @@ pub struct Feeds {
     /// What all feeds of portions hold of the archive.
     lent_bytes: Arc<AtomicUsize>,
     shelf: shelf::Shelf,
+    pace: Arc<pace::Pace>,
 }
 
 impl Feeds {
@@ -58,6 +61,18 @@ impl Feeds {
         let shelf_bytes = SHELF_BYTES_MIN.max(env.config.cache_bytes / SHELF_SHARE);
         let shelf_bytes = shelf_bytes.min(env.config.tuning.fetch_bytes_max / 2);
         let shelf = shelf::Shelf::new(shelf_bytes);
-        Arc::new(Self { env, routes, replicas, reads, catalogs, held, starting, lent_bytes, shelf })
+        let pace = pace::Pace::new(env.host.clone());
+        Arc::new(Self {
+            env,
+            routes,
+            replicas,
+            reads,
+            catalogs,
+            held,
+            starting,
+            lent_bytes,
+            shelf,
+            pace,
+        })
     }
 }

@@ -24,7 +24,7 @@ const MISSED_COMMITS_MAX: u64 = 16_384;
 /// least the first number of them, for its requests, and at most the second, which fills an answer.
 const COMMIT_BYTES: usize = 1 << 10;
 const READ_COMMITS_MIN: u64 = 32;
-const READ_COMMITS: u64 = 2048;
+pub const READ_COMMITS: u64 = 2048;
 /// A read that takes longer goes on without its turn. It may wait for a lane that is down, and the
 /// feeds of other lanes must not.
 const TURN_MAX: Duration = Duration::from_secs(2);
@@ -44,6 +44,7 @@ impl Reads {
         after: Lsn,
         commits_max: u64,
         doubts_before: Timestamp,
+        is_in_a_crowd: bool,
         room: impl Future<Output = ()>,
     ) -> Option<Result<Vec<Arc<Commit>>>> {
         let last = Lsn(after.0 + commits_max.min(MISSED_COMMITS_MAX));
@@ -57,7 +58,7 @@ impl Reads {
         let turn = self.env.history.queue().turn(Need::CatchUp, place, bytes).await;
         room.await;
         // The window has moved on meanwhile.
-        let mut read = pin!(self.archived_log(&replica.volume, after, upto()?));
+        let mut read = pin!(self.read_log(&replica.volume, after, upto()?, is_in_a_crowd));
         let in_turn = timeout(TURN_MAX, &mut read).await;
         drop(turn);
         Some(if let Ok(commits) = in_turn { commits } else { read.await })
@@ -70,10 +71,23 @@ impl Reads {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<Arc<Commit>>> {
+        self.read_log(volume, after, upto, false).await
+    }
+
+    async fn read_log(
+        &self,
+        volume: &VolumeName,
+        after: Lsn,
+        upto: Lsn,
+        is_in_a_crowd: bool,
+    ) -> Result<Vec<Arc<Commit>>> {
         debug_assert!(after < upto, "no commit could be given, which would look like damage");
         let read = |Segments { history, listed, volume, compacted }| async move {
             let count = upto.min(compacted).since(after) as usize;
-            history.commits(&listed, &volume, after, count, Priority::CatchUp).await
+            match is_in_a_crowd {
+                true => history.commits_in_a_crowd(&listed, &volume, after, count).await,
+                false => history.commits(&listed, &volume, after, count, Priority::CatchUp).await,
+            }
         };
         let (older, newer) = self.locate(between(volume, after, upto), read).await?;
         Ok(older.unwrap_or(newer.commits))

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::deadline::unexpected;
 use crate::replicas::{After, Replica, Replicas};
 use crate::{env::Env, links::Routes};
-pub use archive::{Segments, between};
+pub use archive::{READ_COMMITS, Segments, between};
 
 /// The commits in one answer.
 const COMMITS_BYTES_MAX: usize = 4 << 20;

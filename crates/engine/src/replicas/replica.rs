@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName, zero_page};
 use parking_lot::Mutex;
@@ -262,6 +263,15 @@ impl Replica {
             return After::Gap(cursor.next());
         }
         self.after(cursor, limit, limit_bytes)
+    }
+
+    /// How busy the volume has been over the time of its window, or over a second if that is shorter.
+    pub fn commits_per_s(&self) -> f64 {
+        let Some(window) = &self.state.lock().window else { return 0.0 };
+        let end = window.end();
+        let first = window.between(window.start(), end.lsn).next().map_or(end, |it| it.head);
+        let span = Duration::from_micros(end.time.0.saturating_sub(first.time.0));
+        end.lsn.since(first.lsn) as f64 / span.as_secs_f64().max(1.0)
     }
 
     /// The commits after `after` and up to `upto`, if the window has them all.

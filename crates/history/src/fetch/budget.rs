@@ -15,6 +15,9 @@ const READS_MAX: usize = 96;
 const FEEDS: Limits = Limits { share_reads_max: 24, read_bytes: 1 << 20 };
 /// An export makes a small read of every segment for each stretch of pages.
 const SCANS: Limits = Limits { share_reads_max: 64, read_bytes: 512 << 10 };
+/// A chunk is copied into new memory, and the first reads of a crowd want hundreds. So it counts this
+/// many times, or they would take all cores before any pace could notice.
+const CHUNK_WEIGHT: u32 = 4;
 /// Volumes are hashed to this many shares.
 const SHARES: usize = 509;
 /// Below the host's number of threads, so that a flush never finds a long queue there.
@@ -39,18 +42,25 @@ pub struct Requester {
     pub priority: Priority,
     /// Whether it is a large scan, whose bytes nobody else is about to want.
     pub is_solitary: bool,
+    /// Whether it is one of many feeds that are behind, whose commits would fill any cache.
+    pub is_in_a_crowd: bool,
     /// The size of the object, if it is known and more of it will be wanted.
     pub object_bytes: Option<u32>,
     share: usize,
 }
 
 impl Requester {
-    pub const LIVE: Self =
-        Self { priority: Priority::Live, is_solitary: false, object_bytes: None, share: 0 };
+    pub const LIVE: Self = Self {
+        priority: Priority::Live,
+        is_solitary: false,
+        is_in_a_crowd: false,
+        object_bytes: None,
+        share: 0,
+    };
 
     pub fn new(priority: Priority, owner: &impl Hash) -> Self {
         let share = (FxBuildHasher.hash_one(owner) % SHARES as u64) as usize;
-        Self { priority, is_solitary: false, object_bytes: None, share }
+        Self { priority, share, ..Self::LIVE }
     }
 
     /// Lets a small young segment come whole with its index.
@@ -93,14 +103,15 @@ impl Gate {
         self.admit(requester, self.cost(extent), self.cost(extent), read).await
     }
 
-    /// Like [`Gate::run`], but one at a time: for reads that the first will make needless.
+    /// Like [`Gate::run`], but one at a time: for reads of a chunk, which the first will make needless.
     pub async fn run_alone<T>(
         &self,
         requester: Requester,
         extent: Extent,
         read: impl Future<Output = T>,
     ) -> T {
-        self.admit(requester, self.limits.share_reads_max, self.cost(extent), read).await
+        self.admit(requester, self.limits.share_reads_max, CHUNK_WEIGHT * self.cost(extent), read)
+            .await
     }
 
     fn cost(&self, extent: Extent) -> u32 {

@@ -17,10 +17,12 @@ use super::source::Source;
 use super::span::{Reach, Span};
 use super::{Priority, Requester, ShardReader, shard_reader};
 use crate::Tuning;
-use crate::format::{Block, Extent, ObjectId, Role, frame};
+use crate::format::{Block, Extent, LogBlock, ObjectId, Role, frame};
 
 /// A live read decodes up to this much on its own task, rather than wait for a background thread.
 const INLINE_BYTES_MAX: usize = 256 << 10;
+/// So does a crowd of feeds with this much, which costs less than waking that thread.
+const TINY_BYTES_MAX: usize = 16 << 10;
 /// Small spans of one read share a flight up to this size, and so one task and one job of decoding.
 const FLIGHT_BYTES: u32 = 256 << 10;
 /// One part in this many of the budget is for rows in passing.
@@ -89,8 +91,8 @@ type Flights = FxHashMap<(Extent, Priority, u8), (WeakShared<Flight>, usize)>;
 pub struct Loader {
     pub source: Source,
     blocks: BlockCache,
-    /// Packed rows that scans read, mostly once. Kept apart, they push nothing else out, and a scan
-    /// of any length holds no more than this.
+    /// Packed rows that scans read, and the commits that a crowd of feeds reads, mostly once. Kept apart,
+    /// they push nothing else out, and a scan of any length holds no more than this.
     passing: BlockCache,
     cache_bytes: u64,
     flights: Mutex<Flights>,
@@ -267,7 +269,9 @@ impl Loader {
     }
 
     fn cached<B: Form>(&self, extent: Extent) -> Option<Found> {
-        self.cache::<B>().get(&(extent, B::FORM)).map(|(block, _)| Found::Cached(block))
+        let key = (extent, B::FORM);
+        let in_passing = || (B::FORM == LogBlock::FORM).then(|| self.passing.get(&key))?;
+        self.cache::<B>().get(&key).or_else(in_passing).map(|(block, _)| Found::Cached(block))
     }
 
     /// The read runs on a task of its own, so it outlives any one caller who gives up.
@@ -328,13 +332,19 @@ impl Loader {
                 |place: usize| read.as_ref().map(|all| all[place].clone()).map_err(Error::clone);
             frames.extend(span.blocks.iter().enumerate().map(|(place, at)| (*at, frame(place))));
         }
-        let small = blocks_of(spans).map(|at| at.len as usize).sum::<usize>() <= INLINE_BYTES_MAX;
+        let bytes = blocks_of(spans).map(|at| at.len as usize).sum::<usize>();
+        let inline_bytes_max = match requester {
+            _ if B::IS_PACKED => INLINE_BYTES_MAX,
+            Requester { priority: Priority::Live, .. } => INLINE_BYTES_MAX,
+            Requester { is_in_a_crowd: true, .. } => TINY_BYTES_MAX,
+            _ => 0,
+        };
         // Only a scan comes back for a packed block. There a slice would keep the whole answer alive.
         let is_kept = !B::IS_PACKED || requester.priority == Priority::CatchUp;
         let own = move |it: Bytes| if is_kept && B::IS_PACKED { it.to_vec().into() } else { it };
         let decode =
             move || Vec::from_iter(frames.into_iter().map(|(at, bytes)| B::of(at, &own(bytes?))));
-        let blocks = match small && (B::IS_PACKED || requester.priority == Priority::Live) {
+        let blocks = match bytes <= inline_bytes_max {
             true => decode(),
             false => self.source.budget.compute_for(requester, decode).await,
         };
@@ -342,8 +352,12 @@ impl Loader {
         let keep = |(extent, decoded): (&Extent, Result<(B, usize)>)| {
             let (block, weight_bytes) = decoded?;
             let block: AnyBlock = Arc::new(block);
+            // A young block can be had again without the bucket.
+            let is_passing = requester.is_in_a_crowd
+                && (B::FORM, extent.object.role) == (LogBlock::FORM, Role::Young);
             if is_kept {
-                self.cache::<B>().insert((*extent, B::FORM), (block.clone(), weight_bytes));
+                let cache = if is_passing { &self.passing } else { self.cache::<B>() };
+                cache.insert((*extent, B::FORM), (block.clone(), weight_bytes));
             }
             Ok(block)
         };

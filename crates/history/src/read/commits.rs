@@ -32,12 +32,23 @@ impl History {
         limit: usize,
         priority: Priority,
     ) -> Result<Vec<Arc<Commit>>> {
-        let reader = self.reader(volume, priority);
-        let last = Lsn(after.0.saturating_add(limit.clamp(1, ANSWER_COMMITS_MAX) as u64));
-        let read = reader.commits(shard, after.next()..=last);
-        let commits = reader.unless_expired(shard, after, read).await?;
+        let commits = self.reader(volume, priority).commits_after(shard, after, limit).await?;
         self.read_log_ahead(shard, volume, &commits);
         Ok(commits)
+    }
+
+    /// The same for a feed that waits long between its reads, as many take turns. Nothing is read
+    /// ahead, and young blocks are kept only briefly: they would be gone again before its next turn.
+    pub async fn commits_in_a_crowd(
+        &self,
+        shard: &ShardHistory,
+        volume: &VolumeName,
+        after: Lsn,
+        limit: usize,
+    ) -> Result<Vec<Arc<Commit>>> {
+        let mut reader = self.reader(volume, Priority::CatchUp);
+        reader.requester.is_in_a_crowd = true;
+        reader.commits_after(shard, after, limit).await
     }
 
     /// The same commits' heads and attributes, or their receipts'. It reads no pages that lie outside the log.
@@ -153,6 +164,16 @@ impl Reader<'_> {
             records.push((segment, logged.clone()));
         }
         Ok(records)
+    }
+
+    async fn commits_after(
+        self,
+        shard: &ShardHistory,
+        after: Lsn,
+        limit: usize,
+    ) -> Result<Vec<Arc<Commit>>> {
+        let last = Lsn(after.0.saturating_add(limit.clamp(1, ANSWER_COMMITS_MAX) as u64));
+        self.unless_expired(shard, after, self.commits(shard, after.next()..=last)).await
     }
 
     async fn commits(

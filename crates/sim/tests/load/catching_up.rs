@@ -57,7 +57,6 @@ fn longest_sale(shape: Shape) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn subscribers_that_catch_up_hold_up_no_sale() {
     let longest = longest_sale(BUSY);
     assert!(longest < ms(1500), "the known miss: a sale took {longest:?}");
