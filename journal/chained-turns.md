@@ -9,7 +9,7 @@ On a busy machine that was 55 to 200 sales a second where 300 came, and [such a 
 
 ## The design
 
-If one session has several of a volume's waiters, and at least half of them, the node seats them all at once on the same state (`edge/src/turns.rs`).
+If one session has several of a volume's waiters that want the same pages, and at least half of all, the node seats them all at once on the same state (`edge/src/turns.rs`).
 The client runs them one after another, each on top of the commits that it has just sent (`client/src/chain.rs`). A longer backlog gives longer chains, up to 48, so the page catches up by itself.
 
 An attempt waits 50 ms for those ahead of it, and then runs beside them and probably loses. After three turns a transaction takes an ordinary one, so a slow neighbour cannot starve it.
@@ -31,3 +31,6 @@ Each commit also names its predecessor's id. The node does not send one whose ch
 In the simulator, with round trips of 10 ms, a backlog on one page went from 98 sales a second to 759.
 [In the stampede at the peak](late-feeds-pace.md#measurements), with late feeds paced, the contended volumes' p99 was 0.16 to 0.31 s with them, and 1.2 to 1.9 s without.
 After a restart of all nodes no sale failed, and the longest waited 11.4 s.
+
+An independent test, by a model, found that the first form also chained waiters that share no page. 48 tasks on 12 pages, which each waited 5 ms inside their transactions, made 327 sales a second against 668.
+Such a turn is now ordinary, which we have not measured. With one page and transactions of 5 to 100 ms, the rate was the same, but a sale ran 3 to 4.5 times against 1 to 2. That is still so.

@@ -31,7 +31,7 @@ pub struct LeaseRequest {
 }
 
 impl LeaseRequest {
-    fn clashes(&self, other: &Self) -> bool {
+    pub fn clashes(&self, other: &Self) -> bool {
         self.writes.overlaps(&other.pages) || other.writes.overlaps(&self.pages)
     }
 }

@@ -474,12 +474,14 @@ fn offer(to: Holder, offer: Result<View>, kept: &mut BTreeMap<NonZeroU64, Kept>,
     }
 }
 
-/// The client that gets a turn to itself: the first waiter's, if it has several and at least half of all.
+/// The client that gets a turn to itself: the first waiter's, if that and its rivals in the same client
+/// are several, and at least half of all. Waiters that share no page are quicker side by side.
 fn main_chainer<'a>(waiters: impl Iterator<Item = &'a Waiter>) -> Option<Chainer> {
-    let chainers = Vec::from_iter(waiters.take(RUNNERS_MAX).map(|waiter| waiter.request.chainer));
-    let first = (*chainers.first()?)?;
-    let own = chainers.iter().filter(|chainer| **chainer == Some(first)).count();
-    (own > 1 && 2 * own >= chainers.len()).then_some(first)
+    let requests = Vec::from_iter(waiters.take(RUNNERS_MAX).map(|waiter| &waiter.request));
+    let (first, others) = requests.split_first()?;
+    let rivals = others.iter().filter(|it| it.chainer == first.chainer && it.clashes(first));
+    let own = 1 + rivals.count();
+    first.chainer.filter(|_| own > 1 && 2 * own >= requests.len())
 }
 
 fn includes(pages: &PageSet, some: &PageSet) -> bool {

@@ -67,3 +67,16 @@ fn a_chain_ends_with_its_turn() {
     assert!(rig.pass(ms(2000)).ends_with("release"));
     assert_eq!(rig.sell_on(1, &[0], true), "ask for a turn");
 }
+
+#[test]
+fn a_turn_is_ordinary_if_most_of_its_waiters_share_no_page() {
+    let mut rig = Rig::new();
+    rig.chainers = [Some(Chainer::default()); 4];
+    for attempt in 0..4 {
+        rig.begin(attempt, Start::Durable);
+        rig.sell(attempt, attempt as u32, ms(1));
+    }
+    (0..4).for_each(|_| drop(rig.answer(Some(Ok(Answer::Stale)))));
+    let running = rig.answer(granted());
+    assert!(running.starts_with("0 runs on the tip"), "{running}");
+}
