@@ -106,7 +106,7 @@ A wrong guess: that a program's risks are gone once its first lock becomes share
 | Decoding JSON, and asking SQLite whether a text writes | 6% |
 | HTTP, routing, batons and the runtime | 25% |
 
-The pollers add 0.1 to 0.6 ms. No single function of ours has more than 2%. Each thread now remembers which texts write, which had taken 2.6%.
+The pollers add up to 0.5 ms. No single function of ours has more than 2%. Each thread now remembers which texts write, which had taken 2.6%.
 With 150 tills on 8 cores, reads behind the head take 12%, half of it in waits for the replica's lock, and the scheduler's lock 10%. SQLite drops its cache with each new snapshot, so every sale reads its pages again.
 
 ## Beside PostgreSQL
@@ -131,6 +131,32 @@ We win where writers share a row blindly, as PostgreSQL holds that through its c
 - **A stall with a place holds up all who are behind it.** PostgreSQL holds up only those who want its rows. While every stall was evicted after 0.5 s, mixed A made 199, and the stalled sales failed. Now the shop [learns to wait for them](concurrent-by-default.md#silent-and-slow-clients), and makes 57.
 - **D spent that whole run at the gate.** It locks prices after it has its place, so its first 40 commits go one at a time, which takes 9 s from 10 ms away.
 - **Workers that each take the oldest job** read what the last one wrote, so they are a commit apart in any serial order. PostgreSQL's `SKIP LOCKED` is not serializable.
+
+## On a release build
+
+`--mode concurrent --seconds 5` on 9c9ed823, with 32 quiet cores of an AMD EPYC, three runs each. No audit was wrong, no poller missed a row, and none of the runs' 80,000 transactions under `BEGIN IMMEDIATE` failed.
+
+| workload | target | a second | p99, ms | the nodes' CPU for each, ms |
+|---|---|---|---|---|
+| A | 550 | 604; 574; 578 | 103; 109; 106 | 2.9 to 3.2 |
+| A, with no pollers | | 599; 590; 590 | 100; 106; 110 | **2.5 to 2.9** |
+| C | 550 | 589; **520**; 567 | 111; 118; 118 | 3.2 to 3.5 |
+| A, 150 tills | 1,200 | 1,402; 1,413; 1,374 | 189; 176; 183 | 3.4 to 3.6 |
+| A, 64 tills at 10 ms | 300 | 305; **295**; 307 | 2,099; 822; 2,135 | 3.2 to 3.4 |
+| B | 60 | 114; 96; 105 | 2,707; 3,451; 2,797 | 5.0 to 6.0 |
+| B, unsorted | 60 | 60; 65; 68 | 883; 934; 830 | 5.5 to 7.1 |
+| B, deferred | 90 | **85; 79; 59** | 5,456; 5,390; 6,761 | 5.3 to 5.7 |
+| B, deferred, at 10 ms | 35 | **18; 16; 19** | 6,868; 6,554; 6,580 | 8.5 to 12 |
+| Rows that rarely collide | 450 | 701; 690; 721 | 98; 93; 94 | 0.9 |
+| One of 20 counters | 250 | 285; 278; 283 | 453; 518; 506 | 1.4 to 1.5 |
+
+**The CPU has risen,** from 2.3-2.7 ms with the pollers, against a target of 1.5. With 150 tills the rate fell from about 1,650. The reruns for ids, the richer footprint and the reservation all came in between, and were not timed apart.
+`batch-and-trips` is there to show the least that A's requests can cost. We have no figure for it yet.
+
+**Deferred B is slower than under the old URL,** where it made 118 and 48 with the short gap. From 10 ms, 14 to 21 tries in a run got `OVERLOADED`. On a busy machine, a sale there waited 0.6 s for the turn, and only 20 ms for locks.
+That began with the reservation. The likely cause, not confirmed: tills that begin by reading show no writer under way, so all 40 begin as serial ones, and the concurrent ones then queue behind those.
+
+SQLite's own tests were run again with the new observer. They fail none but the 56 that [were known](sqlites-own-tests.md).
 
 ## What is left
 
