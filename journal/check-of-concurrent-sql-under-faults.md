@@ -85,3 +85,5 @@ Its scripts ran again, on shops that were forced to be busy. Of the 19 finds in 
 - Retention, erasing, restores, backups, log buckets and `fencepost migrate` during faults.
 - Tokens and TLS, `unsaved/` under load, and the stock drivers of JavaScript.
 - The upgrade with a build whose default is concurrent. The upgrade, the lossy balancer and the stalls ran on the first build only.
+
+[Its scripts](patches/checks-of-concurrent-sql.patch) are kept as a patch, with those of the first check that it ran again.
