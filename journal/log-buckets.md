@@ -160,8 +160,17 @@ The bill is for writes alone, at $1.13 a million on fast buckets and $5 on other
   Sales without a rival have a p99 of 28 to 31 ms. The rest is hot volumes, whose turns fall behind when the host takes cores away. They do so on one bucket too. It has not been run on separate machines, or with a lower `--lane-puts`.
 - **A wiped bucket's return** costs each lane one hand-over, whose claim is a put to the main bucket. So each lane pauses for 20 to 80 ms and more, and with eight lanes in 8 s that is over 1% of the commits. Only a claim that is stored before the old epoch ends would avoid it.
 - **The slow phase** had one second at 149 ms, and the others at 24 to 27. It begins just as the frozen bucket is woken, so two are likely slow for that moment.
-- `lose-log` in the third run had hot volumes seconds behind from its start, for a p99 of 3.5 to 5.4 s. **In the second run it ended with an error, whose message was not kept.** It may have been a sale without an answer on the starved host, but a failed audit ends in the same way. Two runs at a fiftieth of the peak were clean, and it must be run again at the peak.
+- `lose-log` in the third run had hot volumes seconds behind from its start, for a p99 of 3.5 to 5.4 s. **In the second run it ended with an error, whose message was not kept.** It may have been a sale without an answer on the starved host, but a failed audit ends in the same way. It did not come back in the four runs below, whose hosts were far less starved, so it is still unexplained.
 - **With spells,** a commit waits for its slot, and then for the slower of the two other buckets. That answer alone has a p99 of 79.7 ms. Counting a batch that two buckets hold in different slots is what would gain, and the model allows it.
+
+`lose-log` then ran four more times at the peak, on 84cb5973. No sale failed, and every audit was clean. The target is a p99 of 25 ms in each phase.
+
+| CPU that the host withheld, % | usual | frozen | slow | killed | wiped |
+|---|---|---|---|---|---|
+| 4.5 | 38 | 30 | 122 | 37 | 101 |
+| 0.8 | 25 | 26 | 105 | 27 | 53 |
+| 1.2 | 26 | 27 | 93 | 26 | 79 |
+| 0.1 | 20 | 22 | 121 | 22 | 65 |
 
 **One hot shop** was measured only on eight cores of a busy machine, three times for 6 to 8 s. The audits found nothing wrong.
 
