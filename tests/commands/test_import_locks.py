@@ -24,7 +24,10 @@ def test_an_open_transaction_still_keeps_other_programs_out(cluster, volume, tmp
             other = subprocess.run([sys.executable, "-c", WRITE, path], capture_output=True)
             assert b"locked" in other.stderr
         client.import_file(f"{volume}-again", path)
-    assert path not in {entry.resolve() for entry in Path("/dev/fd").iterdir()}
+    for entry in Path("/dev/fd").iterdir():
+        # Another thread may close its own file meanwhile.
+        with suppress(FileNotFoundError):
+            assert entry.resolve() != path
 
 
 def test_so_does_one_that_begins_just_as_the_import_closes_a_file(cluster, volume, tmp_path):

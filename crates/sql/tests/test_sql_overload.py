@@ -13,6 +13,9 @@ SHOPS, TILLS, REFUSALS = 20, 3000, 3000
 # About a millisecond of work.
 SALE = f"{SELL} AND ({COUNT_TO.format(3000)} SELECT count(*) FROM n)"
 BODY = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": SALE}}, {"type": "close"}]})
+# A request is refused once it would wait 2 s. That is about what all tills' sales above take
+# together, so an overload needs sales that cost several times as much.
+HEAVY_BODY = BODY.replace(COUNT_TO.format(3000), COUNT_TO.format(15000))
 
 
 async def sell(port, shop, answers):
@@ -22,7 +25,7 @@ async def sell(port, shop, answers):
     for _ in range(20):
         if answers["OVERLOADED"] >= REFUSALS:
             break
-        writer.write(f"{head}\r\nContent-Length: {len(BODY)}\r\n\r\n{BODY}".encode())
+        writer.write(f"{head}\r\nContent-Length: {len(HEAVY_BODY)}\r\n\r\n{HEAVY_BODY}".encode())
         length = (await reader.readuntil(b"\r\n\r\n")).split(b"Content-Length: ")[1].split()[0]
         answer = json.loads(await reader.readexactly(int(length)))
         answers[answer.get("code", "saved")] += 1
