@@ -137,7 +137,9 @@ Another second reader, also a model, judged the changes that followed. Where a v
 | Two tests in the sequencer's `plan.rs`, with 3 looks for 8 | Stricter for a lane that rations. **But `ALWAYS_SLOW_SHARE` has lost its tests there.** In their model only a full lane is that late, and the new rule now covers it. A hub that is always late while its lane does not ration needs a case. This rests on reading alone. |
 | `a_lane_that_refuses_sales_leaves_for_an_idle_hub`, removed | Subsumed. `a_lane_leaves_a_slow_hub_before_a_sale_fails` has the same cluster, seed and checks, and allows no time of failures where this allowed 20 s. |
 
-## Two tests that failed by chance
+## A stale load, and a race in a test
 
-- `test_an_overload_is_refused_before_any_of_its_sql_runs` once saw 1,530 refusals where it needs 3,000. [A request now waits 2 s](sql-waits-and-is-refused.md) before it is refused, and 3,000 sales of under a millisecond are worked off in about that time. So its load was hardly an overload any more. Its sales now do five times the work, and its checks are the same.
+- `test_an_overload_is_refused_before_any_of_its_sql_runs` once saw 1,530 refusals where it needs 3,000. [A request now waits 2 s](sql-waits-and-is-refused.md) before it is refused, and 3,000 sales of under a millisecond are worked off in about that time. So its load was hardly an overload any more. Its sales now count five times as far, and its checks are the same.
 - `test_an_open_transaction_still_keeps_other_programs_out` lists the open files, and one was closed between two calls. It now passes over a file that has just been closed.
+
+A second reader, a model, accepted both by reading. The first no longer covers cheap sales that are refused for their wait, and it does not bound that wait.
