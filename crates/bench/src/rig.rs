@@ -107,7 +107,10 @@ impl Rig {
         .await?;
         let sequencers = needs.sequencers.unwrap_or(own.nodes.into());
         for node in 0..sequencers + needs.edges {
-            cluster.spawn_node(if node < sequencers { &[] } else { &["--no-lanes"] })?;
+            let zone = options.is_worst_day().then(|| format!("--zone=zone-{}", node % ZONES));
+            let args =
+                zone.as_deref().into_iter().chain((node >= sequencers).then_some("--no-lanes"));
+            cluster.spawn_node(&Vec::from_iter(args))?;
         }
         cluster.wait_for_all().await?;
         cluster.use_log_buckets().await?;

@@ -203,7 +203,7 @@ pub(crate) fn isolated(program: impl AsRef<std::ffi::OsStr>) -> Command {
         let text = name.to_string_lossy().to_ascii_uppercase();
         if text.starts_with("AWS_")
             || text.starts_with("FENCEPOST_STORE")
-            || matches!(&*text, "FENCEPOST_NO_LANES" | "FENCEPOST_ADVERTISE")
+            || matches!(&*text, "FENCEPOST_NO_LANES" | "FENCEPOST_ADVERTISE" | "FENCEPOST_ZONE")
             || text.ends_with("_PROXY")
         {
             command.env_remove(name);

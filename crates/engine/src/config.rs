@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fencepost_core::limits::INLINE_BYTES_MAX;
 use fencepost_sequencer::{FanOut, LANE_PUTS_DEFAULT};
+use fencepost_wire::Zone;
 
 use crate::disk::Disk;
 
@@ -14,6 +15,8 @@ use crate::disk::Disk;
 pub struct Config {
     /// Where other nodes reach this one.
     pub address: String,
+    /// The nodes that may fail together with it name the same.
+    pub zone: Zone,
     /// Tells its machine from others. A clock of the same machine does not confirm a sequencer's lease.
     /// With `None`, every other node's does.
     pub machine: Option<u32>,
@@ -47,6 +50,7 @@ impl Config {
     pub fn new(address: String) -> Self {
         Self {
             address,
+            zone: Zone::default(),
             machine: None,
             cache_bytes: 1 << 30,
             window_bytes: 256 << 20,

@@ -38,3 +38,4 @@ pub use config::{Config, Tuning};
 pub use disk::{Disk, Files};
 pub use engine::Engine;
 pub use fencepost_sequencer::FanOut;
+pub use fencepost_wire::Zone;

@@ -22,7 +22,7 @@ use fencepost_core::{
 use futures::stream::BoxStream;
 
 pub use fencepost_outcome::Permit;
-pub use fencepost_wire::{Activity, Versions, requests::Reserved};
+pub use fencepost_wire::{Activity, Versions, Zone, requests::Reserved};
 pub use homes::{Home, Homes};
 pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
 pub use pauses::Pauses;

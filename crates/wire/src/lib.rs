@@ -24,9 +24,11 @@ pub mod requests;
 pub mod segments;
 mod terms;
 mod versions;
+mod zone;
 
 pub use batch::Batch;
 pub use epoch::{Epoch, Position};
 pub use load::{Activity, CommitWaits, Demand, Load};
 pub use terms::{Gate, Terms};
 pub use versions::Versions;
+pub use zone::Zone;

@@ -156,6 +156,7 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
         cache_bytes: memory.usable_cache_bytes() as usize,
         window_bytes: memory.window_bytes as usize,
         sequences: !args.no_lanes,
+        zone: args.zone.clone().unwrap_or_default(),
         chains_turns: args.chain_turns,
         lanes_min: args.min_lanes.into(),
         lane_puts: args.lane_puts.and_then(std::num::NonZeroU32::new).unwrap_or(defaults.lane_puts),

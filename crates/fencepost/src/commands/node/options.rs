@@ -35,6 +35,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ADVERTISE", value_name = "HOST:PORT", value_parser = authority)]
     advertise: Option<Authority>,
 
+    /// This node's availability zone, such as eu-west-1a. Nodes then keep their standbys in other
+    /// zones, and their traffic in their own [default: none].
+    #[arg(long, env = "FENCEPOST_ZONE", value_name = "NAME")]
+    pub zone: Option<fencepost_engine::Zone>,
+
     #[command(flatten)]
     pub memory: super::memory::Options,
 
