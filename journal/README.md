@@ -164,6 +164,8 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Where the time goes at full size](where-the-time-goes.md)
 - [An independent check of concurrent SQL](check-of-concurrent-sql.md)
 - [An independent check of concurrent SQL under faults](check-of-concurrent-sql-under-faults.md)
+- [A second check of concurrent SQL](second-check-of-concurrent-sql.md)
+- [An independent check of the Python driver](check-of-the-python-driver.md)
 - [An independent check of log buckets](check-of-log-buckets.md)
 - [An independent check of chained turns](check-of-chained-turns.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)
