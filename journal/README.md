@@ -167,6 +167,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A second check of concurrent SQL](second-check-of-concurrent-sql.md)
 - [An independent check of the Python driver](check-of-the-python-driver.md)
 - [An independent check of log buckets](check-of-log-buckets.md)
+- [An independent check of cursors and feeds](check-of-cursors-and-feeds.md)
 - [An independent check of chained turns](check-of-chained-turns.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)
 - [An hour of shops](an-hour-of-shops.md)
