@@ -125,6 +125,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [SQL waits, and is then refused cheaply](sql-waits-and-is-refused.md)
 - [The worst day, and why the chain in SQL failed on 400 nodes](worst-day.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
+- [Undoing a change in every shop](revert.md)
 
 ## Feeds
 

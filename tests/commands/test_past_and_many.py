@@ -147,3 +147,33 @@ def test_a_dry_run_that_is_disturbed_still_tries_the_real_rows(start_cluster, co
             commands.run("delete", fork)
         assert "UNIQUE constraint failed" in dry.communicate()[0]
         assert not list(client.volumes(fork))
+
+
+def test_a_second_query_gives_the_chains_totals_or_nothing(cluster, commands, volume):
+    def ask(then, first="SELECT * FROM t"):
+        return commands.run("sql", "--prefix", volume, first, "--then", then, "--csv")
+
+    for number in range(4):
+        cluster.run("sql", f"{volume}-{number}", f"CREATE TABLE t AS SELECT 'tea' item, {number} n")
+    total = "SELECT item, sum(n) n, count(DISTINCT volume) shops FROM results GROUP BY 1"
+    assert ask(total) == (0, "item,n,shops\ntea,6,4\n")
+    assert ask("SELECT count(*) n FROM results", "SELECT * FROM t WHERE 0") == (0, "n\n0\n")
+    code, printed = ask("SELECT sum(m) FROM results")
+    assert code == 1 and "results(volume, item, n)" in printed and "no such column: m" in printed
+    assert ask("DELETE FROM results")[0] == ask("SELECT 1; SELECT 2")[0] == 1
+
+    cluster.run("sql", f"{volume}-new", "CREATE TABLE other(n)")
+    code, printed = ask(total)
+    assert code == 1 and "1 of 5 volumes" in printed and "tea" not in printed
+    cluster.run("sql", f"{volume}-new", "CREATE TABLE t(n, item)")
+    code, printed = ask(total)
+    assert code == 1 and "other columns" in printed and "tea" not in printed
+
+
+def test_csv_keeps_any_text_and_tells_null_from_empty(cluster, commands, volume):
+    row = """'a,"b"' || char(10) || 'c' [x,y], '' e, NULL n, 1.5 r, x'ff' b"""
+    cluster.run("sql", volume, f"CREATE TABLE t AS SELECT {row}")
+    heading, line = '"x,y",e,n,r,b\n', '"a,""b""\nc","",,1.5,x\'ff\'\n'
+    assert commands.run("sql", volume, "--csv", "SELECT * FROM t") == (0, heading + line)
+    many = commands.run("sql", "--prefix", volume, "--csv", "SELECT * FROM t")
+    assert many == (0, f"volume,{heading}{volume},{line}")

@@ -6,7 +6,7 @@ use clap::{ArgAction, Command};
 
 /// A script whose own variable is unset leaves these empty. Without them a command would change more
 /// than was meant, or take another state, or drop a protection. So their parsers get to refuse that.
-const SAFEGUARDS: [&str; 22] = [
+const SAFEGUARDS: [&str; 25] = [
     "AFTER",
     "BASE",
     "CA_FILE",
@@ -23,6 +23,9 @@ const SAFEGUARDS: [&str; 22] = [
     "RECOVER_DRY_RUN",
     "RECOVER_TIME",
     "RETENTION_PREFIX",
+    "REVERT_NOTE",
+    "REVERT_SINCE",
+    "REVERT_TABLE",
     "STORE_DIR",
     "TARGET_CA_FILE",
     "TIME",

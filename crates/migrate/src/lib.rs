@@ -1,10 +1,13 @@
-//! Runs SQL scripts on many volumes, once on each. `fencepost migrate` is a thin shell around it.
+//! Changes many volumes, once each. `fencepost migrate` and `revert` are thin shells around it.
 //!
 //! [`Migration::plan`] reads the scripts and lists the volumes, and [`Migration::run`] applies them.
 //! Each volume records its own steps, so a run may end at any point, and be repeated.
+//! A [`Revert`] undoes a migration, or any other commits that have a note.
 
 mod folder;
 mod rehearsal;
+mod revert;
+mod rows;
 mod script;
 mod sharing;
 mod shop;
@@ -22,6 +25,8 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::Semaphore;
 
 pub use self::rehearsal::name_for as dry_runs_fork;
+pub use self::revert::{Cause, Left, Revert, RevertSettings, Reverted};
+pub use self::rows::Counts;
 use self::{script::Script, shop::Shop, step::Step};
 
 /// What to run, and where.
@@ -64,9 +69,31 @@ pub struct Migration<'a> {
     settings: Settings,
     notify: Notify,
     scripts: Vec<Script>,
-    volumes: Vec<VolumeName>,
+    listing: Listing,
+}
+
+/// The volumes that some [`Volumes`] stood for.
+pub struct Listing {
+    /// In the order of their names.
+    pub volumes: Vec<VolumeName>,
     /// The damage that may hide other volumes.
     damage: Option<fencepost_client::Error>,
+}
+
+/// What became of one volume.
+pub struct Migrated {
+    /// Whether it lacked a step.
+    pub was_behind: bool,
+    /// In a dry run, the rows that changed, unless they could not be read.
+    pub counts: Option<Counts>,
+}
+
+impl Listing {
+    /// Fails if damage may have hidden some of the prefix's volumes. The others can still be changed.
+    pub fn check(&self) -> Result<()> {
+        let why = "the volumes of a damaged shard could not be listed, and are left out";
+        self.damage.clone().map_or(Ok(()), |damage| Err(anyhow::Error::from(damage).context(why)))
+    }
 }
 
 impl<'a> Migration<'a> {
@@ -78,32 +105,28 @@ impl<'a> Migration<'a> {
         notify: Notify,
     ) -> Result<Self> {
         let scripts = script::load(&settings.scripts, |text| notify(Notice::Warning(text)))?;
-        let (volumes, damage) = settings.volumes.list(client).await?;
-        if let Err(error) = rehearsal::tidy(client, settings.volumes.prefix(), &volumes).await {
+        let listing = settings.volumes.list(client).await?;
+        if let Err(error) =
+            rehearsal::tidy(client, settings.volumes.prefix(), &listing.volumes).await
+        {
             notify(Notice::Warning(format!("an earlier dry run may have left forks: {error:#}")));
         }
-        Ok(Self { client, nodes, settings, notify, scripts, volumes, damage })
+        Ok(Self { client, nodes, settings, notify, scripts, listing })
     }
 
     /// The volumes that it works on.
-    pub fn volumes(&self) -> &[VolumeName] {
-        &self.volumes
+    pub fn listing(&self) -> &Listing {
+        &self.listing
     }
 
-    /// Fails if damage may have hidden some of the prefix's volumes. The others can still be migrated.
-    pub fn check_listing(&self) -> Result<()> {
-        let why = "the volumes of a damaged shard could not be listed, and are not migrated";
-        self.damage.clone().map_or(Ok(()), |damage| Err(anyhow::Error::from(damage).context(why)))
-    }
-
-    /// Tells `on_end` of each volume whether it lacked a step, or why it failed. One that fails does
+    /// Tells `on_end` what became of each volume, or why it failed. One that fails does
     /// not stop the others. If [`error_code`] gives `outcome_unknown`, its step may be saved.
     ///
     /// After `stop` it starts no more volumes, deletes a dry run's forks, and fails.
     pub async fn run(
         &self,
         stop: impl Future<Output = ()>,
-        mut on_end: impl FnMut(&VolumeName, &Result<bool>),
+        mut on_end: impl FnMut(&VolumeName, Result<Migrated>),
     ) -> Result<()> {
         let (steps, builds) =
             (Step::all(&self.scripts), Semaphore::new(self.settings.builds.get()));
@@ -125,17 +148,25 @@ impl<'a> Migration<'a> {
             }
             outcome
         };
+        let rehearse = async |fork: VolumeName, start| {
+            let was_behind = migrate(fork.clone()).await?;
+            let counts = Counts::since(self.client, fork.as_str(), start).await.ok();
+            Ok(Migrated { was_behind, counts })
+        };
         let migrate = async |volume: VolumeName| {
             let outcome = match self.settings.dry_run {
-                true => rehearsal::on_fork(self.client, &volume, stop.clone(), &migrate).await,
-                false => migrate(volume.clone()).await,
+                true => rehearsal::on_fork(self.client, &volume, stop.clone(), &rehearse).await,
+                false => {
+                    let was_behind = migrate(volume.clone()).await;
+                    was_behind.map(|was_behind| Migrated { was_behind, counts: None })
+                }
             };
             (volume, outcome)
         };
-        let volumes = stream::iter(self.volumes.iter().cloned()).take_until(stop.clone());
+        let volumes = stream::iter(self.listing.volumes.iter().cloned()).take_until(stop.clone());
         let mut outcomes = volumes.map(migrate).buffer_unordered(self.settings.at_once.get());
         while let Some((volume, outcome)) = outcomes.next().await {
-            on_end(&volume, &outcome);
+            on_end(&volume, outcome);
         }
         let why = if self.settings.dry_run { rehearsal::INTERRUPTED } else { "it was interrupted" };
         ensure!(stop.peek().is_none(), why);
@@ -151,20 +182,17 @@ impl Volumes {
         }
     }
 
-    /// With the damage that may hide others.
-    async fn list(
-        &self,
-        client: &Client,
-    ) -> Result<(Vec<VolumeName>, Option<fencepost_client::Error>)> {
+    async fn list(&self, client: &Client) -> Result<Listing> {
         let prefix = match self {
             Self::Prefix(prefix) => prefix,
             Self::Named(named) => {
-                return Ok((BTreeSet::from_iter(named).into_iter().cloned().collect(), None));
+                let volumes = BTreeSet::from_iter(named).into_iter().cloned().collect();
+                return Ok(Listing { volumes, damage: None });
             }
         };
         let (mut listed, damage) = client.list_partly(prefix).await?;
         listed.retain(|(name, _)| !name.as_str().starts_with(rehearsal::PREFIX));
         ensure!(!listed.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");
-        Ok((listed.into_iter().map(|(name, _)| name).collect(), damage))
+        Ok(Listing { volumes: listed.into_iter().map(|(name, _)| name).collect(), damage })
     }
 }

@@ -17,12 +17,13 @@ const TRIES_MAX: usize = 3;
 const LOG_COMMITS: u32 = 1000;
 const LISTING_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// Runs `migrate` on a fork of the volume, and deletes that, also once the command is to `stop`.
+/// Runs `work` on a fork of the volume, and deletes that, also once the command is to `stop`.
+/// It gets the fork's name and its first LSN.
 pub async fn on_fork<T>(
     client: &Client,
     volume: &VolumeName,
     stop: impl Future<Output = ()>,
-    migrate: impl AsyncFn(VolumeName) -> Result<T>,
+    work: impl AsyncFn(VolumeName, Lsn) -> Result<T>,
 ) -> Result<T> {
     let (name, mut stop) = (name_for(volume), std::pin::pin!(stop));
     let rehearse = async {
@@ -33,7 +34,7 @@ pub async fn on_fork<T>(
                 _ => client.latest(&name).await?.lsn,
             };
             let outcome = tokio::select! {
-                outcome = migrate(name.parse()?) => outcome,
+                outcome = work(name.parse()?, start) => outcome,
                 () = &mut stop => bail!(INTERRUPTED),
             };
             // The scripts may have run on an empty volume, which says nothing of the real one.

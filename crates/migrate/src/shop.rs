@@ -240,6 +240,7 @@ impl Shop<'_> {
         let step = &self.steps[due.at];
         let foreign_keys = format!("PRAGMA foreign_keys = {}", u8::from(step.script.foreign_keys));
         let mut all = vec![foreign_keys, "BEGIN IMMEDIATE".into()];
+        all.push(format!("SELECT fencepost_note({})", literal(&step.note())));
         all.extend(step.record(due, self.was_listed));
         let (opened, (body, written)) =
             (all.len(), step.body().into_iter().unzip::<_, _, Vec<_>, Vec<_>>());
@@ -278,7 +279,7 @@ impl Shop<'_> {
 }
 
 /// The result's first value.
-fn integer(result: Option<&StmtResult>) -> Option<i64> {
+pub fn integer(result: Option<&StmtResult>) -> Option<i64> {
     match result?.rows.first()?.values.first()? {
         Value::Integer { value } => Some(*value),
         _ => None,

@@ -53,6 +53,14 @@ impl<'a> Step<'a> {
         })
     }
 
+    /// The note of its commit, by which `fencepost revert` finds it.
+    pub fn note(&self) -> String {
+        match self.number {
+            1 => self.script.name.clone(),
+            number => format!("{}, step {number}", self.script.name),
+        }
+    }
+
     /// Its statement, if all that it does is to add an index.
     pub fn index(&self) -> Option<&'a String> {
         self.statements.first().filter(|sql| self.statements.len() == 1 && is_index(sql))

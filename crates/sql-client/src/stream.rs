@@ -161,6 +161,21 @@ impl Stream {
         }
     }
 
+    /// Like [`Stream::once`] for statements that only read, which it sends again while nodes fail.
+    pub async fn query(&mut self, queries: &[Stmt]) -> anyhow::Result<Vec<StmtResult>> {
+        let mut tries = self.tries();
+        loop {
+            let error = match self.once(queries.iter().cloned()).await.map_err(of_a_read) {
+                Ok((results, None)) => return Ok(results),
+                Ok((_, Some(error))) => bail!(error.message),
+                Err(error) => error,
+            };
+            if !(may_pass(error_code(&error)) && tries.pause(error_code(&error)).await) {
+                return Err(error);
+            }
+        }
+    }
+
     /// Like [`Stream::once`], for more statements than a batch holds. Gives only the error.
     ///
     /// They go in short texts, since a node takes long to cut up a long one. Texts have no
@@ -193,11 +208,20 @@ impl Stream {
     /// Runs statements up to the first that fails. Gives their results, and its error.
     pub async fn batch(
         &mut self,
-        statements: impl Iterator<Item = &str> + Clone,
+        statements: impl Iterator<Item = &str>,
+    ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        self.send_batch(statements.map(|sql| Stmt::new(sql, true))).await
+    }
+
+    /// The same for statements with arguments.
+    pub async fn send_batch(
+        &mut self,
+        statements: impl Iterator<Item = Stmt>,
     ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
         self.recover().await.map_err(of_a_read)?;
-        let only_reads = self.place.contains("/at/") || statements.clone().all(is_query);
-        let batch = statements.map(|sql| Stmt::new(sql, true)).collect();
+        let batch = Batch::from_iter(statements);
+        let mut texts = batch.steps.iter().map(|step| step.stmt.sql.as_deref().unwrap_or_default());
+        let only_reads = self.place.contains("/at/") || texts.all(is_query);
         let batch = StreamRequest::Batch(hrana::BatchStreamReq { batch });
         let autocommit = StreamRequest::GetAutocommit(hrana::GetAutocommitStreamReq {});
         let sent = self.send(vec![batch, autocommit]).await;
@@ -238,6 +262,13 @@ impl Stream {
             self.send(vec![StreamRequest::Close(hrana::CloseStreamReq {})]).await?;
         }
         Ok(())
+    }
+
+    /// Closes the stream, so that the next request begins a new one, whatever its node answers.
+    pub async fn abandon(&mut self) -> anyhow::Result<()> {
+        let closed = self.close().await;
+        (self.baton, self.must_roll_back) = (None, false);
+        closed
     }
 
     /// A failure ends the open transaction.

@@ -14,8 +14,10 @@ mod log_buckets;
 mod migrate;
 mod node;
 mod output;
+mod progress;
 mod recover;
 mod retention;
+mod revert;
 mod schemas;
 mod signals;
 mod sql;
@@ -87,7 +89,7 @@ pub enum Command {
     /// In a folder, names that start with a number come first, and those that start with R__ last.
     /// A script is known by its name, without the extension and in any letter case. A volume fails
     /// if it has had a folder's script under a name that is gone from that folder.
-    /// Scripts in a subfolder are refused.
+    /// Scripts in a subfolder are refused. A volume that is named is created if need be.
     ///
     /// A script is refused if it leaves a transaction open, or changes rows with foreign keys both
     /// on and off. Deferred keys are checked at its end. A file with only comments is left out.
@@ -96,6 +98,13 @@ pub enum Command {
     /// counts from a script's first failure on a volume. If a shard is damaged, the command
     /// migrates the other volumes and then fails.
     Migrate(migrate::Args),
+    /// Undoes the commits that have a note, in many volumes, and keeps later changes.
+    ///
+    /// It goes by column: one that no longer has the commit's value is left, and listed. Each commit
+    /// is undone once, however often the command runs. One that changed the schema is refused.
+    ///
+    /// With --json, each line has `volume` and either `state` or `left`, and the last has the totals.
+    Revert(revert::Args),
     /// Prints a script that completes these commands in a shell.
     Completions(completions::Args),
     #[command(flatten)]
@@ -116,6 +125,7 @@ impl Command {
             Self::LogBuckets(args) => log_buckets::run(args),
             Self::Sql(args) => sql::run(args),
             Self::Migrate(args) => migrate::run(args),
+            Self::Revert(args) => revert::run(args),
             Self::Status(args) => status::run(args),
             Self::Demo(args) => demo::run(args),
             Self::Dev(args) => dev::run(args),

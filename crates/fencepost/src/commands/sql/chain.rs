@@ -1,19 +1,20 @@
 //! `fencepost sql --prefix`: puts one query to many volumes.
 
-use std::{collections::BTreeSet, io, iter::once, sync::Arc};
+use std::{collections::BTreeSet, iter::once, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use fencepost::{At, Client, Follow, Head, VolumeName};
 use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
-use fencepost_sql_client::{Splitter, Stream, may_pass, of_a_read};
+use fencepost_sql_client::{Splitter, Stream};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use serde_json::json;
 
-use super::print::{as_json, as_text, distinct};
+use super::print::{Printer, as_csv, as_json, as_text, csv_line, csv_text, heading, print};
+use super::totals::Totals;
 use crate::commands::connect::{Connect, Refusal, error_code};
-use crate::commands::output::{Output, json_text, printable, remark};
+use crate::commands::output::{json_text, printable, remark};
 
 /// A volume that a node has not cached takes a few round trips to the bucket.
 const AT_ONCE_PER_NODE: usize = 128;
@@ -24,11 +25,11 @@ pub async fn ask(
     connect: &Connect,
     client: &Client,
     (prefix, at): (&str, At),
-    sql: &str,
+    (sql, then): (&str, Option<&str>),
+    printer: Printer,
 ) -> Result<()> {
-    let mut splitter = Splitter::default();
-    let statements = [splitter.push(sql), Vec::from_iter(splitter.finish()?)].concat();
-    let [sql] = &statements[..] else { bail!("with --prefix, give exactly one query") };
+    let sql = only_statement(sql, "--prefix")?;
+    let mut totals = then.map(|sql| Totals::new(only_statement(sql, "--then")?)).transpose()?;
     let (mut volumes, damage) = client.list_partly(prefix).await?;
     if at != At::Head && damage.is_none() {
         volumes.extend(deleted(client, prefix, &volumes).await?);
@@ -57,11 +58,14 @@ pub async fn ask(
     let at_once = AT_ONCE_MAX.min(AT_ONCE_PER_NODE * nodes.len());
     let mut answers =
         stream::iter(volumes).map(ask).buffer_unordered(at_once).ready_chunks(at_once);
-    let (mut rows, mut failed) = (Rows { out: Output::new(connect.json), heading: Vec::new() }, 0);
+    let (mut rows, mut failed) = (Rows { printer, heading: Vec::new() }, 0);
     while let Some(answers) = answers.next().await {
         for (volume, answer) in answers {
             match answer? {
-                Ok(Some(result)) => rows.print(&volume, &result)?,
+                Ok(Some(result)) => match &mut totals {
+                    Some(totals) => totals.add(&volume, &result)?,
+                    None => rows.print(&volume, &result)?,
+                },
                 Ok(None) => count -= 1,
                 Err(error) if error.to_string().contains(PAST_ONLY_READS) => {
                     bail!("--prefix only reads; to change many volumes, use `fencepost migrate`")
@@ -72,14 +76,29 @@ pub async fn ask(
                 }
             }
         }
-        rows.out.flush()?;
+        rows.printer.out.flush()?;
     }
     if let Some(damage) = damage {
         return Err(anyhow::Error::from(damage).context("a damaged shard's volumes were not asked"));
     }
     ensure!(count > 0, "no volume whose name starts with {prefix:?} existed then");
-    let message = format!("{failed} of {count} volumes gave no answer");
-    if failed > 0 { Err(Refusal { code: "incomplete".into(), message }.into()) } else { Ok(()) }
+    if failed > 0 {
+        let effect = if totals.is_some() { ", so --then was not run" } else { "" };
+        let message = format!("{failed} of {count} volumes gave no answer{effect}");
+        return Err(Refusal { code: "incomplete".into(), message }.into());
+    }
+    let Printer { mut out, is_csv } = rows.printer;
+    totals.map_or(Ok(()), |totals| anyhow::Ok(print(&mut out, is_csv, &totals.finish()?)?))?;
+    Ok(out.flush()?)
+}
+
+fn only_statement(sql: &str, option: &str) -> Result<String> {
+    let mut splitter = Splitter::default();
+    let statements = [splitter.push(sql), Vec::from_iter(splitter.finish()?)].concat();
+    let Ok([sql]) = <[_; 1]>::try_from(statements) else {
+        bail!("with {option}, give exactly one query")
+    };
+    Ok(sql)
 }
 
 /// The volumes that are not `listed`, as they are deleted now. Only a feed names them.
@@ -95,19 +114,9 @@ async fn deleted(
 }
 
 async fn query(mut stream: Stream, sql: String) -> Result<StmtResult> {
-    let mut tries = stream.tries();
-    loop {
-        match stream.once([Stmt::new(&sql, true)]).await.map_err(of_a_read) {
-            Ok((_, Some(error))) => bail!(error.message),
-            Ok((mut results, None)) => {
-                stream.note_done();
-                return Ok(results.pop().unwrap_or_default());
-            }
-            Err(error) if may_pass(error_code(&error)) && tries.pause(error_code(&error)).await => {
-            }
-            Err(error) => return Err(error),
-        }
-    }
+    let mut results = stream.query(&[Stmt::new(sql, true)]).await?;
+    stream.note_done();
+    Ok(results.pop().unwrap_or_default())
 }
 
 fn report(volume: &VolumeName, error: &anyhow::Error, is_json: bool) {
@@ -120,28 +129,33 @@ fn report(volume: &VolumeName, error: &anyhow::Error, is_json: bool) {
 
 /// Prints rows as they come, so tabs stand between the columns.
 struct Rows {
-    out: Output,
+    printer: Printer,
     heading: Vec<String>,
 }
 
 impl Rows {
-    fn print(
-        &mut self,
-        volume: &VolumeName,
-        StmtResult { cols, rows, .. }: &StmtResult,
-    ) -> io::Result<()> {
-        let names = cols.iter().map(|column| column.name.as_deref().unwrap_or_default());
-        let names = distinct(&Vec::from_iter(once("volume").chain(names)));
-        if !self.out.json && !rows.is_empty() && names != self.heading {
-            let heading = Vec::from_iter(names.iter().map(|name| printable(name)));
-            self.out.result(|| json!(null), heading.join("\t"))?;
+    fn print(&mut self, volume: &VolumeName, result: &StmtResult) -> Result<()> {
+        let (Printer { out, is_csv }, names) = (&mut self.printer, heading(Some("volume"), result));
+        if *is_csv && self.heading.is_empty() {
+            out.result(|| json!(null), csv_line(names.iter().map(|name| csv_text(name))))?;
             self.heading.clone_from(&names);
         }
-        rows.iter().try_for_each(|row| {
+        if !out.json && !result.rows.is_empty() && names != self.heading {
+            ensure!(
+                !*is_csv,
+                "{volume} gives other columns than the heading; name them in the query"
+            );
+            let heading = Vec::from_iter(names.iter().map(|name| printable(name)));
+            out.result(|| json!(null), heading.join("\t"))?;
+            self.heading.clone_from(&names);
+        }
+        for row in &result.rows {
             let values = once(json!(volume)).chain(row.values.iter().map(as_json));
-            let cells =
-                Vec::from_iter(once(volume.to_string()).chain(row.values.iter().map(as_text)));
-            self.out.result(|| names.iter().zip(values).collect(), cells.join("\t"))
-        })
+            let cell = if *is_csv { as_csv } else { as_text };
+            let cells = once(volume.to_string()).chain(row.values.iter().map(cell));
+            let line = if *is_csv { csv_line(cells) } else { Vec::from_iter(cells).join("\t") };
+            out.result(|| names.iter().zip(values).collect(), line)?;
+        }
+        Ok(())
     }
 }

@@ -12,10 +12,9 @@ use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::{Nesting, alters};
 use fencepost_sql_client::{Stream, may_pass};
 
-use super::print::print;
+use super::print::Printer;
 use super::rebuilds::may_start_rebuild;
 use crate::commands::connect::{Refusal, error_code};
-use crate::commands::output::Output;
 
 pub const ABORTED: &str = "the transaction has failed, so nothing runs until you type ROLLBACK;";
 /// After a refusal, a request gets one in this many of the transactions.
@@ -36,7 +35,7 @@ type Stop = (anyhow::Error, RangeInclusive<usize>);
 
 pub struct Script {
     pub stream: Stream,
-    pub out: Output,
+    pub printer: Printer,
     /// The transaction that the statements so far mean to be open.
     nesting: Nesting,
     /// How many transactions may share a request.
@@ -49,9 +48,9 @@ pub struct Script {
 }
 
 impl Script {
-    pub fn new(stream: Stream, out: Output) -> Self {
+    pub fn new(stream: Stream, printer: Printer) -> Self {
         let (nesting, ran, ended, open_line) = Default::default();
-        Self { stream, out, nesting, together_max: usize::MAX, ran, ended, open_line }
+        Self { stream, printer, nesting, together_max: usize::MAX, ran, ended, open_line }
     }
 
     /// Runs statements up to the first error.
@@ -72,7 +71,7 @@ impl Script {
             let (batch, began) = (&statements[start..cuts[count - 1]], Instant::now());
             match self.stream.batch(batch.iter().map(|it| it.sql.as_str())).await {
                 Ok((results, error)) => {
-                    self.out.or_go_on(|out| results.iter().try_for_each(|it| print(out, it)));
+                    self.printer.print_or_go_on(&results);
                     batch.iter().take(results.len()).for_each(|it| self.note(it));
                     if let Some(error) = error {
                         let line = batch[results.len().min(batch.len() - 1)].line;

@@ -6,10 +6,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql_client::{Splitter, Stream, is_needless_in_a_dump};
 
+use super::print::Printer;
 use super::rebuilds::Rebuilds;
 use super::script::{ABORTED, Script, Statement, is_note};
 use crate::commands::connect::{OUTPUT_LOST, Refusal};
-use crate::commands::output::{Output, printable, remark};
+use crate::commands::output::{printable, remark};
 
 /// A script is read, and sent, in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
@@ -33,9 +34,16 @@ pub struct Shell {
 }
 
 impl Shell {
-    pub fn new(stream: Stream, out: Output, is_interactive: bool) -> Self {
+    pub fn new(stream: Stream, printer: Printer, is_interactive: bool) -> Self {
         let (line, partial, whole, rebuilds) = Default::default();
-        Self { script: Script::new(stream, out), is_interactive, line, partial, whole, rebuilds }
+        Self {
+            script: Script::new(stream, printer),
+            is_interactive,
+            line,
+            partial,
+            whole,
+            rebuilds,
+        }
     }
 
     pub async fn run(mut self, input: impl Read) -> Result<()> {
@@ -47,7 +55,7 @@ impl Shell {
             });
         let closed = self.script.stream.close().await;
         ran.and(closed)?;
-        self.script.out.failure().map_or(Ok(()), |error| {
+        self.script.printer.out.failure().map_or(Ok(()), |error| {
             let message = format!("all statements have run, but their results are lost: {error}");
             Err(Refusal { code: OUTPUT_LOST.into(), message }.into())
         })

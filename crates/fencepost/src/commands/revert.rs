@@ -1,0 +1,82 @@
+//! `fencepost revert`: undoes the commits that have a note, in many volumes.
+
+use anyhow::{Result, bail};
+use fencepost::{Timestamp, VolumeName};
+use fencepost_migrate::{Cause, Left, Revert, RevertSettings, Reverted};
+use serde_json::json;
+
+use super::connect::Connect;
+use super::output::{json_text, printable, remark};
+use super::progress::{Chain, Progress};
+use super::values;
+
+const STATES: [(&str, &str); 3] =
+    [("reverted", "reverted"), ("done", "reverted before"), ("none", "without that note")];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The note of the commits to undo. A migration's is its script's name, without .sql.
+    #[arg(long, env = "FENCEPOST_REVERT_NOTE")]
+    note: String,
+    /// Looks only at commits after this time, such as 2027-01-05T09:30:00Z [default: all history]
+    #[arg(long, env = "FENCEPOST_REVERT_SINCE", value_name = "TIME")]
+    since: Option<Timestamp>,
+    /// Puts back only these tables' rows. The commits count as undone all the same.
+    #[arg(long, env = "FENCEPOST_REVERT_TABLE", value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = values::item::<String>)]
+    table: Vec<String>,
+    #[command(flatten)]
+    chain: Chain,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(Args { note, since, table, chain, connect }: Args) -> Result<()> {
+    connect.block_on(async |client| {
+        let mut progress = Progress::new(&chain, connect.json, &STATES)?;
+        let (volumes, at_once, dry_run) = (chain.volumes(), chain.at_once()?, chain.dry_run);
+        let settings =
+            RevertSettings { note: note.clone(), since, tables: table, volumes, at_once, dry_run };
+        let revert = Revert::plan(client, connect.nodes()?, settings).await?;
+        let (stop, count, mut left) = (chain.stop()?, revert.listing().volumes.len(), 0);
+        progress.begin(count);
+        let on_end = |volume: &VolumeName, reverted: Reverted, outcome: Result<()>| {
+            let has_changed = !reverted.commits.is_empty();
+            let state = match reverted.earlier {
+                _ if has_changed => "reverted",
+                0 => "none",
+                _ => "done",
+            };
+            progress.add(volume, outcome.map(|()| state), has_changed.then_some(reverted.counts));
+            reverted.left.iter().for_each(|it| print(&mut progress, volume, it));
+            left += reverted.left.len();
+        };
+        revert.run(stop, on_end).await?;
+        let is_nowhere = progress.count("none") == count;
+        let finished = progress.finish("reverted");
+        if left > 0 && !connect.json {
+            remark(format_args!("Not everything was put back: see the {left} lines with `left`."));
+        }
+        revert.listing().check().and(finished)?;
+        if is_nowhere {
+            let hint = revert.similar_note().map(|it| format!("; did you mean {it:?}?"));
+            bail!("no commit that was searched has the note {note:?}{}", hint.unwrap_or_default());
+        }
+        Ok(())
+    })
+}
+
+fn print(progress: &mut Progress, volume: &VolumeName, Left { table, key, columns, cause }: &Left) {
+    let (name, words) = match cause {
+        Cause::Changed => ("changed", "changed since"),
+        Cause::Deleted => ("deleted", "deleted since"),
+        Cause::Referred => ("referred", "another row refers to it"),
+        Cause::Trigger => ("trigger", "set by a trigger"),
+    };
+    let line =
+        json!({"volume": volume, "left": name, "table": table, "key": key, "columns": columns});
+    let key = key.iter().map(|(name, value)| format!(" {name}={}", json_text(&json!(value))));
+    let columns = if columns.is_empty() { "the row".into() } else { columns.join(", ") };
+    let text = format!("{volume}  left {table}{}  {columns}: {words}", String::from_iter(key));
+    progress.print(line, printable(&text));
+}

@@ -1,0 +1,145 @@
+//! Finds the commits to undo in a volume's log, and reads their rows.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use fencepost_client::{At, ErrorKind, Event, Follow, Head, Lsn, Origin, Row, VolumeName};
+use fencepost_sql::hrana::{Stmt, Value};
+use fencepost_sql_client::Stream;
+
+use super::Revert;
+use crate::rows::{self, RECORD};
+
+const LOG_COMMITS: u32 = 1000;
+/// An undo is one request, which holds each row's values and must end in 5 s.
+const VALUES_MAX: usize = 200_000;
+const BYTES_MAX: usize = 64 << 20;
+
+/// The commits that have the note.
+#[derive(Default)]
+pub struct Found {
+    /// Those that are not undone, the oldest first.
+    pub due: Vec<Head>,
+    pub earlier: usize,
+}
+
+/// One that is to be undone.
+pub struct Commit {
+    pub head: Head,
+    pub rows: Vec<Row>,
+    /// `PRAGMA schema_version` at that time.
+    pub schema_version: Option<i64>,
+}
+
+/// The id of the transaction that undoes a commit. Nodes look for it after `base`.
+pub fn id_of_undo(base: Lsn, commit: &Head) -> String {
+    format!("{base}-revert{}", commit.checksum)
+}
+
+impl Revert<'_> {
+    pub(super) async fn search(&self, volume: &VolumeName) -> Result<Found> {
+        let (client, name) = (self.client, volume.as_str());
+        let head = client.head(name).await?.lsn;
+        let mut after = match self.settings.since {
+            None => Lsn::EMPTY,
+            Some(time) => match client.snapshot(name, At::Time(time)).await {
+                Ok(state) => state.lsn(),
+                Err(error) if matches!(error.kind(), ErrorKind::Expired { .. }) => Lsn::EMPTY,
+                Err(error) => return Err(error.into()),
+            },
+        };
+        let (mut due, mut earlier) = (BTreeMap::new(), 0);
+        while after < head {
+            let commits = match client.log(name, after, LOG_COMMITS).await {
+                Ok(commits) => commits,
+                Err(error) => match *error.kind() {
+                    ErrorKind::Expired { oldest } if oldest > after => {
+                        after = oldest;
+                        continue;
+                    }
+                    _ => return Err(error.into()),
+                },
+            };
+            after = commits.last().map_or(head, |last| last.head.lsn);
+            for Event { head, id, note, .. } in commits {
+                earlier += usize::from(due.remove(&id).is_some());
+                if head.deleted {
+                    (due, earlier) = Default::default();
+                } else if note == self.settings.note {
+                    due.insert(id_of_undo(head.lsn, &head), head);
+                } else if !note.is_empty() && is_similar(&note, &self.settings.note) {
+                    self.similar.replace(Some(note));
+                }
+            }
+        }
+        let mut due = Vec::from_iter(due.into_values());
+        due.sort_by_key(|head| head.lsn);
+        Ok(Found { due, earlier })
+    }
+
+    /// Fails if it is not a commit that can be undone.
+    pub(super) async fn read(&self, volume: &VolumeName, head: Head) -> Result<Commit> {
+        let before = Lsn(head.lsn.0 - 1);
+        let ((old, _), (new, schema_version)) =
+            futures::try_join!(self.schema(volume, before), self.schema(volume, head.lsn))?;
+        ensure!(old == new, "it changed the schema, so write a migration that undoes it");
+        for table in &self.settings.tables {
+            let is_known = new.iter().any(|(name, _)| name.eq_ignore_ascii_case(table));
+            ensure!(is_known, "there was no table {table}");
+        }
+        let follow = Follow::new().volume(volume.as_str(), Some(before));
+        let follow = self.settings.tables.iter().fold(follow, |it, table| it.table(table));
+        let (mut rows, mut values, mut bytes) = (Vec::new(), 0, 0);
+        let take = |part: Event| {
+            ensure!(
+                !matches!(part.rows.origin, Some(Origin::Import | Origin::Restore)),
+                "it replaced the whole database, which `fencepost restore` undoes"
+            );
+            for row in rows::of_users(part) {
+                values += row.key.values.len() + super::change::changed(&row).count();
+                bytes += row.weight_bytes();
+                rows.push(row);
+            }
+            ensure!(
+                values <= VALUES_MAX && bytes <= BYTES_MAX,
+                "it changed over {VALUES_MAX} values, or rows of over {} MiB, which is too much for \
+                 one transaction",
+                BYTES_MAX >> 20
+            );
+            Ok(())
+        };
+        rows::read(self.client, follow, head.lsn, take).await?;
+        Ok(Commit { head, rows, schema_version })
+    }
+
+    /// The names and statements of all that the user has declared, and the schema's version.
+    async fn schema(
+        &self,
+        volume: &VolumeName,
+        lsn: Lsn,
+    ) -> Result<(Vec<(String, String)>, Option<i64>)> {
+        if lsn == Lsn::EMPTY {
+            return Ok(Default::default());
+        }
+        let declared = format!(
+            "SELECT name, sql FROM sqlite_schema WHERE sql NOT NULL AND name != '{RECORD}' \
+             AND name NOT GLOB 'sqlite_*' ORDER BY name"
+        );
+        let queries = [Stmt::new(declared, true), Stmt::new("PRAGMA schema_version", true)];
+        let mut stream = Stream::new(self.nodes.clone(), volume.clone()).at(At::Lsn(lsn));
+        let results = stream.query(&queries).await?;
+        let declared = results[0].rows.iter().filter_map(|row| match &row.values[..] {
+            [Value::Text { value: name }, Value::Text { value: sql }] => {
+                Some((name.to_string(), sql.to_string()))
+            }
+            _ => None,
+        });
+        Ok((declared.collect(), crate::shop::integer(results.get(1))))
+    }
+}
+
+/// As when a user types a script's file name, or another letter case.
+fn is_similar(note: &str, wanted: &str) -> bool {
+    let (note, wanted) = (note.trim().to_lowercase(), wanted.trim().to_lowercase());
+    note == wanted.strip_suffix(".sql").unwrap_or(&wanted)
+}
