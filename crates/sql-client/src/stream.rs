@@ -161,7 +161,7 @@ impl Stream {
         }
     }
 
-    /// Like [`Stream::once`] for statements that only read, which it sends again while nodes fail.
+    /// Like [`Stream::once`] for statements that save nothing, which it sends again while nodes fail.
     pub async fn query(&mut self, queries: &[Stmt]) -> anyhow::Result<Vec<StmtResult>> {
         let mut tries = self.tries();
         loop {

@@ -1,11 +1,9 @@
 //! Finds the commits to undo in a volume's log, and reads their rows.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, ensure};
 use fencepost_client::{At, ErrorKind, Event, Follow, Head, Lsn, Origin, Row, VolumeName};
 use fencepost_sql::hrana::{Stmt, Value};
-use fencepost_sql_client::Stream;
+use fencepost_sql_client::{Stream, error_code};
 
 use super::Revert;
 use crate::rows::{self, RECORD};
@@ -48,7 +46,7 @@ impl Revert<'_> {
                 Err(error) => return Err(error.into()),
             },
         };
-        let (mut due, mut earlier) = (BTreeMap::new(), 0);
+        let mut noted = Vec::new();
         while after < head {
             let commits = match client.log(name, after, LOG_COMMITS).await {
                 Ok(commits) => commits,
@@ -61,20 +59,34 @@ impl Revert<'_> {
                 },
             };
             after = commits.last().map_or(head, |last| last.head.lsn);
-            for Event { head, id, note, .. } in commits {
-                earlier += usize::from(due.remove(&id).is_some());
+            for Event { head, note, .. } in commits {
                 if head.deleted {
-                    (due, earlier) = Default::default();
+                    noted.clear();
                 } else if note == self.settings.note {
-                    due.insert(id_of_undo(head.lsn, &head), head);
+                    noted.push(head);
                 } else if !note.is_empty() && is_similar(&note, &self.settings.note) {
                     self.similar.replace(Some(note));
                 }
             }
         }
-        let mut due = Vec::from_iter(due.into_values());
-        due.sort_by_key(|head| head.lsn);
-        Ok(Found { due, earlier })
+        let mut found = Found::default();
+        for commit in noted {
+            match self.is_undone(volume, &commit).await? {
+                true => found.earlier += 1,
+                false => found.due.push(commit),
+            }
+        }
+        Ok(found)
+    }
+
+    /// Only a transaction can ask whether an id is saved. This one ends with its request, unsaved.
+    async fn is_undone(&self, volume: &VolumeName, commit: &Head) -> Result<bool> {
+        let ask = format!("SELECT fencepost_id('{}')", id_of_undo(commit.lsn, commit));
+        let all = ["BEGIN", &ask, "ROLLBACK"].map(|sql| Stmt::new(sql, false));
+        match Stream::new(self.nodes.clone(), volume.clone()).query(&all).await {
+            Err(error) if error_code(&error) == "already_saved" => Ok(true),
+            asked => asked.map(|_| false),
+        }
     }
 
     /// Fails if it is not a commit that can be undone.
