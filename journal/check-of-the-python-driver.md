@@ -19,6 +19,9 @@ It ran three nodes as separate processes, with a bucket of 20-80 ms, on a busy m
 | `at` takes no time as text, so a SQLAlchemy URL takes none. | The error was that of `int()`. |
 | The recipe for Alembic leaves foreign keys off in a pooled connection. | The pool's next user had none. |
 
+The same model then made the fixes, so those have had no independent check. [Blocks](bugs/driver-saves-half-a-block.md), [the setting](bugs/driver-ignores-isolation-level.md), the message, the spare key and `at` are fixed, and a block may follow a query.
+The manual now tells of the rest: what a query locks, Alembic's pragma, and the operator's command, whose answer the driver cannot tell from a failed node's.
+
 ## What held
 
 | area | record |

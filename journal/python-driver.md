@@ -3,7 +3,7 @@
 Django and SQLAlchemy could reach a volume only through the extension, whose transactions hold the shop until they are in the bucket. Django's sale made 16 a second there, and 10 from 20 ms away.
 [Concurrent transactions](concurrent-transactions.md) run on a node, so frameworks need a driver that speaks to one. PyPI's `libsql` makes two requests for each statement, rounds long integers, takes one node, and leaves an unknown outcome to its user.
 
-`fencepost.dbapi` is that driver, and `fencepost.sqlalchemy` and `fencepost.django` rest on it. It has had no independent check, so its page is [at the end of this entry](#the-page-for-the-manual), and not in the manual.
+`fencepost.dbapi` is that driver, and `fencepost.sqlalchemy` and `fencepost.django` rest on it. It entered [the manual](../docs/python-over-http.md) after [an independent check](check-of-the-python-driver.md).
 
 ## A transaction that fails with its node
 
@@ -85,129 +85,4 @@ CI runs SQLAlchemy's whole suite and six of Django's apps, and `scripts/test-fra
 - Each savepoint takes a request, and so does its release. They could ride with the next statement.
 - With every transaction forced to be concurrent, two of Django's test classes failed with `RolledBack`. They probably outlasted 5 s, and got other ids in their replay. A lone client now stays serial.
 - A till that restarts cannot give its own id, and there is no form for asyncio.
-
-## The page for the manual
-
-### Python over HTTP
-
-`fencepost.dbapi` is a [DB-API 2](https://peps.python.org/pep-0249/) driver for [SQL over HTTP](../docs/sql.md), with a backend for Django and a dialect for SQLAlchemy. It needs neither Rust nor the extension.
-The examples run in order against `fencepost dev`.
-
-```python
-from fencepost import dbapi
-
-db = dbapi.connect("prices")
-with db:
-    db.execute("CREATE TABLE items(name TEXT PRIMARY KEY, pence INTEGER)")
-    db.executemany("INSERT INTO items VALUES (?, ?)", [("tea", 320), ("rice", 150)])
-
-
-def raise_price(db: dbapi.Connection) -> int:
-    [(pence,)] = db.execute("SELECT pence FROM items WHERE name = 'tea'")
-    db.execute("UPDATE items SET pence = :pence WHERE name = 'tea'", {"pence": pence + 10})
-    return int(pence) + 10
-
-
-print(db.transact(raise_price))
-```
-```text
-330
-```
-
-A transaction begins with the first statement, and lasts until `commit()` or `rollback()`. A `with` block is one transaction, and blocks do not nest.
-`transact` runs a function as one, and runs it again if a rival has ended it, so the function must have no other effects. Give each thread its own connection.
-
-| argument of `connect` | default | meaning |
-|---|---|---|
-| `nodes`, `token`, `ca_file` | [The commands' variables](../docs/cli.md#shared-options) | List several nodes. The driver prefers the volume's home, if that is listed under the address that it advertises. |
-| `mode` | `"IMMEDIATE"` | How a transaction begins. Use `"READONLY"` for reports and for tokens that only read, as it keeps no writer waiting. `"DEFERRED"` suits transactions that seldom write, and is rolled back more often. |
-| `autocommit` | `False` | Each call is a transaction, unless `begin()` or `BEGIN` came before. |
-| `at` | | An LSN, or a `datetime` with a time zone, whose state to read. |
-| `timeout` | 30 | For how many seconds a call goes on trying after its first failure. |
-
-Integers of 64 bits, floats, text and bytes come back exactly. Dates, times and decimals are sent as text. A longer integer, an infinite number and NaN raise `DataError`.
-A call takes one statement, and its result arrives whole. Foreign keys are on. [A node's limits](../docs/sql.md#limits) apply.
-
-### When a node fails
-
-The driver moves to another node, and runs the open transaction's statements again there. If they give the same results, your program notices only a pause.
-If `COMMIT` gets no answer, the driver finds out whether the transaction was saved. A frozen node costs 3 s, or about 9 s during a `COMMIT`.
-
-| error | what is saved | what to do |
-|---|---|---|
-| `RolledBack`, which is an `OperationalError` | Nothing. A replay gave other results, the transaction had over 4 MiB of statements and results, or no node answered in time. | Call `rollback()`, and run the transaction again. |
-| `OutcomeUnknown`, which is no `OperationalError` | Perhaps all, now or later. No node could tell before the timeout. | Call the error's `settle()`, which returns the LSN, or raises one of these two. |
-| A statement's own, such as `IntegrityError` | Nothing yet. | Go on, or roll back. |
-| Any other from `commit()` | Nothing. | Call `rollback()`. |
-
-Once an error has ended a transaction, writes and `commit()` raise until you call `rollback()`. Django and SQLAlchemy do that for you. They wrap the driver's error, which is then in `__cause__`.
-
-### Django
-
-Django 5.2. `NAME` is the volume, `HOST` has the nodes' URLs, and `PASSWORD` is the token. `OPTIONS` may have `ca_file`, `timeout`, `at` and `transaction_mode`.
-
-```python
-import django
-from django.conf import settings
-from django.core.management import call_command
-from django.db import transaction
-
-settings.configure(
-    DATABASES={"default": {"ENGINE": "fencepost.django", "NAME": "office", "CONN_MAX_AGE": None}},
-    INSTALLED_APPS=["django.contrib.auth", "django.contrib.contenttypes"],
-)
-django.setup()
-call_command("migrate", verbosity=0)
-
-from django.contrib.auth.models import User
-
-with transaction.atomic():
-    User.objects.create(username="ada")
-print(User.objects.filter(date_joined__month__gte=1).get().username)
-```
-```text
-ada
-```
-
-Put a read and the write that depends on it in one `transaction.atomic()`, which needs no `select_for_update`. Run the block again if its `OperationalError` was caused by `RolledBack`.
-`manage.py test` makes the volume `test_office`, so its token must cover that name. With `--parallel` it makes forks of that.
-
-A node has no regular expressions, no hashes such as `MD5`, and no `StdDev` or `Variance` over a window, so those raise `NotSupportedError`.
-Open the same volume [with the extension](../docs/frameworks.md#django) for those, and for a migration that takes over 5 s or changes over 64 MiB.
-An index, a constraint or a generated column that one backend has made with a function of dates may not work in the other: the extension's backend names functions that a node lacks.
-
-### SQLAlchemy
-
-SQLAlchemy 2.0 or later. A full URL is `fencepost+https://:TOKEN@a:7400/shop?node=b:7400&node=c:7400&ca_file=ca.pem`, and may also have `mode`, `timeout` and `at`. Without a host it uses the commands' variables.
-
-```python
-from sqlalchemy import create_engine, select
-from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
-
-engine = create_engine("fencepost:///shop")
-reports = engine.execution_options(fencepost_mode="READONLY")
-
-
-class Base(DeclarativeBase):
-    pass
-
-
-class Item(Base):
-    __tablename__ = "items"
-    name: Mapped[str] = mapped_column(primary_key=True)
-    stock: Mapped[int]
-
-
-Base.metadata.create_all(engine)
-with Session(engine) as session, session.begin():
-    session.add(Item(name="tea", stock=10))
-with Session(engine) as session, session.begin():
-    session.get_one(Item, "tea").stock -= 1
-with Session(reports) as session:
-    print(session.scalar(select(Item.stock)))
-```
-```text
-9
-```
-
-The dialect is SQLite's, without schemas, temporary tables and `regexp_match`. For Alembic's batches, make `PRAGMA foreign_keys = OFF` the connection's first statement.
+- A node answers `STREAM_EXPIRED` whether it has failed or an operator has ended the transaction. So the driver replays that one too. It needs an answer of its own.

@@ -130,6 +130,8 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 
 Drivers begin and end transactions by rules of their own, so test with the real driver, and fail in the middle.
 
+- [The DB-API driver saved half a block](driver-saves-half-a-block.md)
+- [The DB-API driver ignored `isolation_level`](driver-ignores-isolation-level.md)
 - [Python's `autocommit` mode was guessed wrongly](autocommit-mode-was-guessed.md)
 - [A backup into a busy volume resolved, and copied nothing](backup-copies-nothing.md)
 - [A backup into an empty volume could fail inside a savepoint](backup-in-a-savepoint-of-an-empty-volume.md)

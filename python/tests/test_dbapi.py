@@ -59,6 +59,17 @@ def test_other_types_become_sqlites(db):
     assert db.execute("SELECT :b, :a", {"a": 1, "b": 2, "c": 3}).fetchone() == (2, 1)
 
 
+def test_a_name_in_a_text_or_a_comment_is_no_parameter(db):
+    cursor = db.execute("SELECT :a, ':b' AS [:c] -- :d", dict.fromkeys("abcd", 1))
+    assert cursor.fetchone() == (1, ":b")
+
+
+@pytest.mark.parametrize("setting", ["isolation_level", "row_factory"])
+def test_a_setting_of_sqlite3_is_refused_and_not_ignored(setting):
+    with pytest.raises(AttributeError, match=setting):
+        setattr(dbapi.connect("shop", "127.0.0.1:1"), setting, None)
+
+
 @pytest.mark.parametrize(
     ("parameters", "kind", "words"),
     [
@@ -196,11 +207,21 @@ def test_transact_runs_again_after_a_rival(db, saved):
     assert (counts, saved()) == ([10, 9], [("tea", 8)])
 
 
+def test_a_long_transaction_that_fails_names_the_limit(db, saved, monkeypatch):
+    monkeypatch.setattr("fencepost.dbapi._transaction._LONG_S", 0.0, raising=False)
+    db.mode = "DEFERRED"
+    db.execute(STOCK)
+    saved(SELL)
+    with pytest.raises(dbapi.RolledBack, match="had been open for"):
+        db.execute(SELL)
+
+
 def test_the_past_and_readonly_refuse_writes(db, cluster, volume):
     with db:
         db.execute(SELL)
     now = datetime.datetime.now(datetime.timezone(datetime.timedelta(hours=2)))
-    for options, count in ({"at": 1}, 10), ({"at": now}, 9), ({"mode": "readonly"}, 9):
+    pasts = [({"at": at}, count) for at, count in ((1, 10), (now, 9), (now.isoformat(), 9))]
+    for options, count in *pasts, ({"mode": "readonly"}, 9):
         with closing(dbapi.connect(volume, cluster.urls, **options)) as reader:
             with pytest.raises(dbapi.OperationalError, match="READONLY"):
                 reader.execute("VACUUM")

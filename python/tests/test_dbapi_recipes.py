@@ -12,7 +12,7 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_the_recipes(own_cluster, tmp_path):
-    text = (ROOT / "journal/python-driver.md").read_text()
+    text = (ROOT / "docs/python-over-http.md").read_text()
     examples = re.findall(r"```python\n(.*?)```\n```text\n(.*?)```", text, re.DOTALL)
     assert len(examples) == 3
     # An editable installation keeps the entry points that the package had at the time.

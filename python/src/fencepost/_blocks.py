@@ -1,6 +1,5 @@
 """Whose `with` block is open on a connection. It has one at a time, and other threads' wait."""
 
-import asyncio
 import functools
 import inspect
 import itertools
@@ -12,6 +11,8 @@ from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Literal
 
+from ._caller import current_caller
+
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
 _LOOK_EVERY_SECONDS = 0.1
@@ -21,11 +22,6 @@ _YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 
 # `exit` is a weak reference to the `__exit__` that this thread has looked up last.
 _found = threading.local()
-
-
-def _caller() -> tuple[threading.Thread, object]:
-    loop = asyncio._get_running_loop()
-    return threading.current_thread(), loop and asyncio.current_task(loop)
 
 
 def _stack(frame: FrameType | None) -> Iterator[FrameType]:
@@ -45,7 +41,7 @@ class Block:
     """One `with` block, or one try of `transact`."""
 
     def __init__(self, *, may_repeat: bool = False) -> None:
-        self.caller = _caller()
+        self.caller = current_caller()
         self.may_repeat = may_repeat
         self.running = threading.Lock()
         self.running.acquire()
@@ -99,11 +95,11 @@ class Blocks:
 
     def is_caller(self) -> bool:
         """Whether the calling thread or task has a block open."""
-        return any(first.caller == _caller() for first in self.line[:1])
+        return any(first.caller == current_caller() for first in self.line[:1])
 
     def is_another(self) -> bool:
         """Whether some other thread or task has."""
-        return any(first.caller != _caller() for first in self.line[:1])
+        return any(first.caller != current_caller() for first in self.line[:1])
 
     def enter(self, block: Block) -> None:
         """Returns once the block is the open one."""

@@ -7,6 +7,7 @@ from itertools import islice
 _COMMENT = r"--[^\n]*|/\*.*?(?:\*/|\Z)"
 _QUOTED = r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]"""
 _TOKEN = re.compile(rf"[\s;\ufeff]+|{_COMMENT}|({_QUOTED}|\w+|.)", re.DOTALL)
+_PARAMETER = re.compile(rf"{_COMMENT}|{_QUOTED}|[:@$]([\w$]+)", re.DOTALL)
 _SEMICOLON = re.compile(rf"{_COMMENT}|{_QUOTED}|(;)", re.DOTALL)
 
 CHANGES_ROWS = ("INSERT", "UPDATE", "DELETE", "REPLACE")
@@ -56,6 +57,10 @@ def foreign_keys_setting(pragma: str) -> str:
 
 def tokens_of(sql: str) -> Iterator[str]:
     return (match[1].upper() for match in _TOKEN.finditer(sql) if match[1])
+
+
+def parameter_names(sql: str) -> set[str]:
+    return set(_PARAMETER.findall(sql)) - {""}
 
 
 def assigns(sql: str) -> bool:

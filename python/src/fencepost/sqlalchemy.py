@@ -17,7 +17,7 @@ from sqlalchemy.engine import characteristics, interfaces
 from . import dbapi
 from ._settings import listed
 
-_OPTIONS = {"ca_file": str, "mode": str, "timeout": float, "at": int}
+_OPTIONS = {"ca_file": str, "mode": str, "timeout": float, "at": str}
 
 
 class _Mode(characteristics.ConnectionCharacteristic):

@@ -5,9 +5,10 @@ import os
 import re
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
+from .._caller import Caller, current_caller
 from .._patience import Patience
 from .._settings import resolve
 from ._cursor import Cursor
@@ -25,6 +26,13 @@ _REQUEST_BYTES = 1 << 20
 T = TypeVar("T")
 
 
+class _Block(NamedTuple):
+    """One `with` block, or one try of `transact`."""
+
+    caller: Caller
+    may_repeat: bool
+
+
 class Connection:
     """A connection to one volume. Give each thread its own.
 
@@ -38,6 +46,19 @@ class Connection:
     for `timeout` seconds from its first failure.
     """
 
+    # So that a setting of `sqlite3`, such as `isolation_level`, raises and is not ignored.
+    __slots__ = (
+        "__weakref__",
+        "_autocommit",
+        "_block",
+        "_lock",
+        "_stream",
+        "_transaction",
+        "closed",
+        "lsn",
+        "mode",
+    )
+
     def __init__(
         self,
         volume: str,
@@ -48,7 +69,7 @@ class Connection:
         timeout: float = 30.0,
         autocommit: bool = False,
         mode: str = "IMMEDIATE",
-        at: int | datetime.datetime | None = None,
+        at: int | datetime.datetime | str | None = None,
     ) -> None:
         if not isinstance(volume, str) or not _NAME.fullmatch(volume):
             raise InterfaceError(
@@ -60,6 +81,7 @@ class Connection:
         self._stream = Stream(link, timeout)
         self._lock = threading.RLock()
         self._transaction: Transaction | None = None
+        self._block: _Block | None = None
         self._autocommit = autocommit
         self.mode = _checked(mode) if at is None else "READONLY"
         self.closed = False
@@ -93,34 +115,28 @@ class Connection:
 
     def begin(self, mode: str | None = None) -> None:
         with self._lock:
-            self._check_open()
+            self._check_caller()
             if self._transaction:
-                raise OperationalError("a transaction is open already; commit or roll back first")
+                raise OperationalError(
+                    "a transaction is open already, as without autocommit even a query begins "
+                    "one; commit or roll back first"
+                )
             self._transaction = Transaction(self._stream, _checked(mode or self.mode))
 
     def commit(self) -> None:
         """Returns once the transaction is in the bucket. After any error, call `rollback`."""
-        with self._lock:
-            self._check_open()
-            if self._transaction:
-                self.lsn = self._transaction.commit() or self.lsn
-                self._transaction = None
+        self._end(self._commit)
 
     def rollback(self) -> None:
         """It undoes no commit whose outcome is unknown."""
-        with self._lock:
-            self._check_open()
-            transaction, self._transaction = self._transaction, None
-            if transaction:
-                transaction.roll_back()
+        self._end(self._roll_back)
 
     def close(self) -> None:
         """Rolls back any open transaction."""
         with self._lock:
-            if not self.closed:
-                self.rollback()
-                self.closed = True
-                self._stream.link.close()
+            self._roll_back()
+            self.closed = True
+            self._stream.link.close()
 
     def transact(self, function: Callable[["Connection"], T]) -> T:
         """Runs `function` as one transaction, and again after `RolledBack`, until the timeout.
@@ -130,45 +146,88 @@ class Connection:
         return self._insist(lambda: function(self), self.mode)
 
     def __enter__(self) -> "Connection":
-        """A block is one transaction. It leaves the connection open."""
-        self.begin()
+        """A block is one transaction, with any queries that were still open. It leaves the
+        connection open."""
+        with self._lock:
+            self._check_no_block()
+            if not self._transaction or self._transaction.has_written:
+                self.begin()
+            self._block = _Block(current_caller(), may_repeat=False)
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        try:
-            if kind is None:
-                self.commit()
-        finally:
-            if not self.closed:
-                self.rollback()
+        with self._lock:
+            try:
+                if kind is None:
+                    self._commit()
+            finally:
+                self._leave_block()
 
     def _check_open(self) -> None:
         if self.closed:
             raise ProgrammingError("the connection is closed")
 
+    def _check_caller(self) -> None:
+        self._check_open()
+        if self._block and self._block.caller != current_caller():
+            raise ProgrammingError(
+                "another thread or task has a block open here; give each its own connection"
+            )
+
+    def _check_no_block(self) -> None:
+        self._check_caller()
+        if self._block:
+            raise ProgrammingError("blocks and transact() do not nest; use SAVEPOINT")
+
+    def _commit(self) -> None:
+        self._check_open()
+        if self._transaction:
+            self.lsn = self._transaction.commit() or self.lsn
+            self._transaction = None
+
+    def _roll_back(self) -> None:
+        transaction, self._transaction = self._transaction, None
+        if transaction:
+            transaction.roll_back()
+
+    def _end(self, end: Callable[[], None]) -> None:
+        with self._lock:
+            self._check_caller()
+            if self._block and self._block.may_repeat:
+                raise ProgrammingError("the function of transact() may not commit or roll back")
+            end()
+
+    def _leave_block(self) -> None:
+        with self._lock:
+            self._block = None
+            self._roll_back()
+
     def _insist(self, work: Callable[[], T], mode: str) -> T:
         patience = Patience(self._stream.timeout_s)
         while True:
-            self.begin(mode)
-            own = self._transaction
+            block, own = _Block(current_caller(), may_repeat=True), None
             try:
+                with self._lock:
+                    self._check_no_block()
+                    self.begin(mode)
+                    own, self._block = self._transaction, block
                 value = work()
-                if self._transaction is not own:
-                    raise ProgrammingError("the function of transact() has ended its transaction")
-                self.commit()
+                with self._lock:
+                    self._commit()
                 return value
             except RolledBack as error:
-                if self._transaction is not own or not (own and own.is_worth_a_rerun):
+                if not (own and own.is_worth_a_rerun):
                     raise
                 lost = error
             finally:
-                self.rollback()
+                if self._block is block:
+                    self._leave_block()
             patience.wait(lost)
 
     def _run(self, sql: str, kind: Kind, statements: list[bytes]) -> list[Outcome]:
         """Runs statements of one text, up to the first that fails."""
         with self._lock:
-            self._check_open()
+            self._check_caller()
             if kind is Kind.BEGIN:
                 self.begin(mode_of(sql))
             elif kind is Kind.COMMIT:
@@ -195,14 +254,14 @@ class Connection:
     def _run_outside(self, kind: Kind, statements: list[bytes]) -> list[Outcome]:
         if kind is Kind.VACUUM and self.mode == "READONLY":
             raise OperationalError("VACUUM writes, and the mode is READONLY", "SQLITE_READONLY")
-        if kind in (Kind.VACUUM, Kind.SETS_FOREIGN_KEYS) or (
-            kind is Kind.QUERY and self._autocommit
-        ):
+        # After `commit` or `rollback`, a block goes on in a new transaction.
+        is_alone = self._autocommit and not self._block
+        if kind in (Kind.VACUUM, Kind.SETS_FOREIGN_KEYS) or (kind is Kind.QUERY and is_alone):
             outcome = self._stream.ask(statements[0])
             if kind is Kind.SETS_FOREIGN_KEYS and "code" not in outcome:
                 self._stream.setting = statements[0]
             return [outcome]
-        if not self._autocommit:
+        if not is_alone:
             self.begin()
             return self._run_inside(kind, statements)
         if kind in (Kind.SAVEPOINT, Kind.ROLLBACK_TO):
@@ -234,9 +293,9 @@ def _checked(mode: str) -> str:
     return mode.upper()
 
 
-def _route(at: int | datetime.datetime | None) -> str:
+def _route(at: int | datetime.datetime | str | None) -> str:
     if isinstance(at, datetime.datetime):
         if at.utcoffset() is None:
             raise InterfaceError("`at` needs a time with a time zone")
-        return f"at/{quote(at.isoformat())}/sql"
-    return "sql" if at is None else f"at/{int(at)}/sql"
+        at = at.isoformat()
+    return "sql" if at is None else f"at/{quote(str(at), safe='')}/sql"

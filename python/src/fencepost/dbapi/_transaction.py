@@ -10,6 +10,7 @@ Three rules give that.
 """
 
 import os
+import time
 from contextlib import suppress
 
 from .._patience import Patience
@@ -25,6 +26,8 @@ _BEGIN = {mode: statement(f"BEGIN {mode}") for mode in MODES}
 _TRANSCRIPT_BYTES_MAX = 4 << 20
 # A request that ran out of time within this was not itself too long.
 _BRIEF_S = 1.0
+# For longer than this, a node keeps nobody waiting for a transaction.
+_LONG_S = 5.0
 _INTERRUPTED = RolledBack("a call was interrupted, and nothing was saved")
 _TOLD = ("cols", "rows", "affected_row_count", "last_insert_rowid", "code", "message")
 
@@ -37,8 +40,9 @@ class Transaction:
         # Both are `None` until a node has the transaction.
         self._baton: str | None = None
         self._id: str | None = None
-        self._has_sent_id = self._has_written = False
+        self._has_sent_id = self.has_written = False
         self._pid = os.getpid()
+        self._first_sent_at: float | None = None
         self._statements: list[bytes] = []
         self._outcomes: list[Outcome] = []
         self._bytes, self._last_refusal = 0, ""
@@ -51,7 +55,8 @@ class Transaction:
         """Runs statements up to the first that fails. After such an error it may go on."""
         self._enter()
         patience = Patience(self._stream.timeout_s)
-        self._has_written |= writes
+        self._first_sent_at = self._first_sent_at or time.monotonic()
+        self.has_written |= writes
         while True:
             try:
                 self._resume()
@@ -62,7 +67,7 @@ class Transaction:
                 self._id = None
                 self._recover(refusal, patience)
         # A query can write too, as `optimize` does in a full-text table.
-        self._has_written |= bool(answer.outcomes[-1].get("rows_written"))
+        self.has_written |= bool(answer.outcomes[-1].get("rows_written"))
         self._bytes += answer.bytes
         if self._bytes <= _TRANSCRIPT_BYTES_MAX:
             self._statements += statements[: len(answer.outcomes)]
@@ -77,7 +82,7 @@ class Transaction:
     def commit(self) -> int | None:
         """Gives the commit's LSN, or `None` if the transaction has only read."""
         self._enter()
-        if not self._has_written:
+        if not self.has_written:
             # Its results are final already, and a COMMIT would save its id.
             self.roll_back()
             return None
@@ -121,7 +126,7 @@ class Transaction:
         """BEGIN and the id ride with the first statement that needs them."""
         first = [] if self._baton else [_BEGIN[self._mode]]
         # An id counts as a write, so a deferred transaction gets it only with its own first.
-        needs_id = self._has_written if self._mode == "DEFERRED" else self._mode == "IMMEDIATE"
+        needs_id = self.has_written if self._mode == "DEFERRED" else self._mode == "IMMEDIATE"
         if needs_id and not self._has_sent_id:
             self._id, self._has_sent_id = self._id or self._link.new_id(), True
             first.append(naming(self._id))
@@ -137,14 +142,14 @@ class Transaction:
 
     def _recover(self, refusal: Refusal, patience: Patience) -> None:
         """Waits until the transaction may be replayed, or ends it."""
-        self._baton, self._has_sent_id, self._last_refusal = None, False, str(refusal)
+        self._baton, self._has_sent_id, self._last_refusal = None, False, self._cause(refusal)
         # A node ends a long transaction with STREAM_EXPIRED, or with this if a request is running.
         is_expired = refusal.code == "SQLITE_INTERRUPT" and refusal.took_s < _BRIEF_S
         if not (refusal.is_transient or is_expired):
             is_reader = refusal.code == "FORBIDDEN" and self._mode == "IMMEDIATE"
             hint = "; with a token that only reads, use the mode READONLY" * is_reader
             raise self._fail(error_of(refusal.code, f"{refusal}{hint}")) from None
-        self._failure = lost = RolledBack(f"nothing was saved: {refusal}", refusal.code)
+        self._failure = lost = RolledBack(f"nothing was saved: {self._last_refusal}", refusal.code)
         if self._bytes > _TRANSCRIPT_BYTES_MAX:
             self.is_worth_a_rerun = refusal.code == "SQLITE_BUSY"
             raise lost from None
@@ -152,6 +157,13 @@ class Transaction:
             patience.wait(lost)
         except RolledBack:
             raise lost from None
+
+    def _cause(self, refusal: Refusal) -> str:
+        now = time.monotonic()
+        age_s = now - refusal.took_s - (self._first_sent_at or now)
+        if age_s < _LONG_S or refusal.code not in ("STREAM_EXPIRED", "SQLITE_BUSY"):
+            return str(refusal)
+        return f"{refusal}; it had been open for {age_s:.0f} s, and a node waits for {_LONG_S:.0f}"
 
     def _resume(self) -> None:
         if self._baton or not self._statements:

@@ -2,21 +2,19 @@
 
 import datetime
 import math
-import re
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
 from json.encoder import encode_basestring as quoted
 from typing import Any
 
+from .._statements import parameter_names
 from ._errors import DataError, ProgrammingError
 
 Parameters = Sequence[Any] | Mapping[str, Any]
 Row = tuple[Any, ...]
 # A statement's result as the node sent it, or its error, which has a `code`.
 Outcome = dict[str, Any]
-
-_NAME = re.compile(r"[:@$]([\w$]+)")
 
 
 def _integer(value: int) -> str:
@@ -66,7 +64,7 @@ def statement(sql: str, parameters: Parameters = ()) -> bytes:
         values = f'"args":[{",".join(map(_encoded, parameters))}]'
     elif isinstance(parameters, Mapping):
         # As in `sqlite3`, the mapping may have more than the statement needs.
-        names = {name for name in _NAME.findall(sql) if name in parameters}
+        names = {name for name in parameter_names(sql) if name in parameters}
         named = (f'{{"name":{quoted(it)},"value":{_encoded(parameters[it])}}}' for it in names)
         values = f'"named_args":[{",".join(named)}]'
     else:
