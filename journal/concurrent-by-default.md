@@ -71,7 +71,6 @@ That showed one needless `SQLITE_BUSY`, for a request that reads, commits and th
 
 ## What is left
 
-- **The default is still serial,** as the check under faults had not ended. [This patch](patches/concurrent-by-default.patch) changes it, with the manual and the changelog.
 - **Patience is the shop's, and not a client's.** After one pause of 3 s by any writer, a stall in the next minute stops the shop for 5 s, as on the serial path. So does a session that sends a trifle now and then, or is too large to replay. Eight that stall at once on one row are waited for in turn, which took 4.1 s.
 - A transaction that changes the schema after it was told something under a lock stays inside the reservation, as does one that outgrows its transcript then. Either can fail open sales.
 - The first transactions under a new reservation wait for the commits before it to be saved, even if they read other pages.

@@ -22,6 +22,8 @@ pub enum Item {
     Gate,
     /// The gate's part for the transactions that begin with one statement. They read it, and their rivals write it.
     Program(Shape),
+    /// All who lock anything share this. One that must be the only one open takes it alone.
+    Volume,
     /// The schema, and what else SQLite keeps for itself.
     Schema,
     /// What a transaction has asked, in order to decide what it writes. See [`Question`].
@@ -35,6 +37,8 @@ pub enum Item {
     /// A row's [distance](crate::Take) from the bound of a `CHECK`. Whoever takes of it writes here.
     /// A read only waits for those, and holds nothing.
     Margin(Tree, u64),
+    /// A row, a key or a tree that only one client at a time may act on, though its lock is shared.
+    Latch(Tree, u64),
 }
 
 /// Two programs may ask one thing in different ways, as whether an order is marked as paid, and whether it
@@ -72,7 +76,20 @@ impl Item {
         matches!(self, Self::Schema | Self::Tree(_) | Self::Row(..) | Self::Key(..))
     }
 
-    fn is_of_gate(self) -> bool {
+    /// That of a row, a key or a tree.
+    pub fn latch(self) -> Option<Self> {
+        match self {
+            Self::Row(tree, key) | Self::Key(tree, key) => Some(Self::Latch(tree, key)),
+            Self::Tree(tree) => Some(Self::Latch(tree, 1 << 63)),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_latch(self) -> bool {
+        matches!(self, Self::Latch(..))
+    }
+
+    pub(crate) fn is_of_gate(self) -> bool {
         matches!(self, Self::Gate | Self::Program(_))
     }
 }
@@ -183,10 +200,21 @@ impl Claims {
 
     /// Whether two transactions cannot hold these at once.
     pub fn clash(&self, other: &Self) -> bool {
+        self.clashes(other).next().is_some()
+    }
+
+    /// The items on which they do.
+    pub(crate) fn clashes<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Item> {
         let (few, many) =
             if self.items.len() < other.items.len() { (self, other) } else { (other, self) };
-        few.iter()
-            .any(|(item, one)| many.items.get(&item).is_some_and(|two| one.clashes(*two, item)))
+        let clashes = |(item, one): &(Item, Claim)| {
+            many.items.get(item).is_some_and(|two| one.clashes(*two, *item))
+        };
+        few.iter().filter(clashes).map(|(item, _)| item)
+    }
+
+    pub(crate) fn retain(&mut self, mut keeps: impl FnMut(Item, Claim) -> bool) {
+        self.items.retain(|item, claim| keeps(*item, *claim));
     }
 
     /// Drops those that `held` has already.
@@ -221,17 +249,17 @@ impl Locks {
         self.by_holder.get(&holder)
     }
 
-    /// The others whose locks clash with `wanted`. One may come up several times.
+    /// The others whose locks clash with `wanted`, each with the item.
     pub fn blockers(
         &self,
         asker: TransactionNo,
         wanted: &Claims,
-    ) -> impl Iterator<Item = TransactionNo> {
+    ) -> impl Iterator<Item = (TransactionNo, Item)> {
         wanted.iter().flat_map(move |(item, claim)| {
             let holders = self.by_item.get(&item).into_iter().flatten();
             holders
                 .filter(move |(it, held)| *it != asker && held.clashes(claim, item))
-                .map(|it| it.0)
+                .map(move |it| (it.0, item))
         })
     }
 
@@ -258,12 +286,26 @@ impl Locks {
         held.peek().is_some() && held.all(|(item, claim)| gate.of(item) == claim)
     }
 
-    /// Says whether it had the gate.
-    pub fn release_gate(&mut self, holder: TransactionNo) -> bool {
-        let Some(held) = self.by_holder.get_mut(&holder) else { return false };
-        let gate = Vec::from_iter(held.items.extract_if(|item, _| item.is_of_gate()));
-        gate.iter().for_each(|(item, _)| self.remove(holder, *item));
-        !gate.is_empty()
+    /// Gives those that it had.
+    pub fn release_some(
+        &mut self,
+        holder: TransactionNo,
+        is_it: impl Fn(Item) -> bool,
+    ) -> Vec<(Item, Claim)> {
+        let Some(held) = self.by_holder.get_mut(&holder) else { return Vec::new() };
+        let some = Vec::from_iter(held.items.extract_if(|item, _| is_it(*item)));
+        some.iter().for_each(|(item, _)| self.remove(holder, *item));
+        some
+    }
+
+    /// Others may now be told of what it has read, unless it changes that.
+    pub fn share(&mut self, holder: TransactionNo) {
+        let held = self.by_holder.get_mut(&holder).into_iter().flat_map(|it| &mut it.items);
+        for (item, claim) in held.filter(|(item, claim)| item.is_stored() && claim.exclusive != 0) {
+            claim.exclusive = 0;
+            let holders = self.by_item.get_mut(item).expect("both maps have each lock");
+            holders.iter_mut().filter(|it| it.0 == holder).for_each(|it| it.1 = *claim);
+        }
     }
 
     /// Gives what it held.

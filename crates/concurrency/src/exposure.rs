@@ -36,12 +36,12 @@ pub struct LockOrder {
 }
 
 impl LockOrder {
-    /// The first and the last of the locks on rows, keys and trees, unless there are none.
+    /// The first and the last of the locks for reading rows, keys and trees, unless there are none.
     pub fn span(&mut self, claims: &Claims) -> Option<(Position, Position)> {
         if self.ranks.len() >= RANKS_MAX {
             self.ranks.clear();
         }
-        let positions = claims.iter().filter_map(|(item, _)| {
+        let positions = claims.iter().filter(|it| it.1.read != 0).filter_map(|(item, _)| {
             let (tree, key) = match item {
                 Item::Row(tree, key) | Item::Key(tree, key) => (tree, key as i64),
                 Item::Tree(tree) => (tree, i64::MIN),

@@ -25,6 +25,8 @@ pub enum Refusal {
     /// Its block is used up, or it was evicted, so it cannot commit. Its program then gets no
     /// blocks for a while, so that the next try succeeds.
     NoRoom,
+    /// It must wait for [`Need::volume`](crate::Need::volume), and then draw again.
+    NotAlone,
 }
 
 /// What a transaction has used of its block.

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | [`Admission`] | They run while the node has reserved the volume, which it hands over between them. |
 //! | [`Claims`] | Nobody commits a change to what an open transaction was told. |
+//! | latches | Two clients act on one row at once only if it has proved to be mere data. |
 //! | the order | A transaction that draws an id or the time takes a *place*. Commits go by place. |
 //! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
 //! | margins | Blind changes of one row pass each other only while all of them fit its `CHECK`. |
@@ -20,6 +21,7 @@
 mod admission;
 mod changes;
 mod claims;
+mod crowds;
 mod demand;
 mod exposure;
 mod habits;
@@ -38,7 +40,7 @@ pub use ids::{Refusal, Used};
 pub use margins::Take;
 pub use order::Tip;
 pub use recent::Shape;
-pub use scheduler::{Kind, Need, SILENCE_MAX, Scheduler, Standing, Verdict};
+pub use scheduler::{Kind, Need, Scheduler, Standing, Verdict};
 
 /// One transaction of a [`Scheduler`]. A later one has a larger number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -5,6 +5,7 @@
 //! a cycle, so that is when deadlocks are broken.
 
 mod deadlocks;
+mod latches;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,15 +15,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changes::Changes;
 use crate::claims::Locks;
+use crate::crowds::Crowds;
 use crate::exposure::{self, LockOrder, Position};
 use crate::ids::Ids;
 use crate::margins::Margins;
 use crate::order::{Order, Place};
 use crate::rivals::Rivals;
 use crate::{Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
-
-/// A transaction that keeps another waiting is evicted once its client has been silent for this long.
-pub const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 /// A deadlock's victim is of the first kind that it has, and the youngest of those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,7 +37,7 @@ pub enum Kind {
 /// What a transaction must have before it goes on.
 #[derive(Clone, Debug)]
 pub enum Need {
-    /// It holds them until it ends. It holds the gate only until its commit is sent.
+    /// It holds them until it ends. It holds the gate and its latches only until its commit is sent.
     Locks(Claims),
     /// All that are ahead of it in the order have sent their commits.
     Front,
@@ -47,6 +46,13 @@ pub enum Need {
 }
 
 impl Need {
+    /// All others that have locked anything have ended, but for those that wait for it. No more begin.
+    pub fn volume() -> Self {
+        let mut volume = Claims::default();
+        volume.read(Item::Volume, 1, true);
+        Self::Locks(volume)
+    }
+
     /// One word for an operator.
     pub fn name(&self) -> &'static str {
         match self {
@@ -96,6 +102,9 @@ pub struct Scheduler {
     margins: Margins,
     lock_order: LockOrder,
     rivals: Rivals,
+    crowds: Crowds,
+    /// The crowds have heard of every commit up to this.
+    known: Lsn,
 }
 
 struct Transaction {
@@ -113,7 +122,16 @@ struct Transaction {
     /// Whether it may pass those who asked earlier, as one of them waits for it.
     passes_queue: bool,
     exposure: Exposure,
-    silent_since: Option<Duration>,
+    /// Whether it has written what it [latched](latches).
+    is_firm: bool,
+    /// While its client has not sent its next request: until when others wait for that.
+    awaited_until: Option<Duration>,
+}
+
+impl Transaction {
+    fn wants_volume(&self) -> bool {
+        matches!(&self.need, Some(Need::Locks(it)) if it.of(Item::Volume).exclusive != 0)
+    }
 }
 
 impl Scheduler {
@@ -131,7 +149,8 @@ impl Scheduler {
             need: None,
             passes_queue: false,
             exposure: Exposure::None,
-            silent_since: None,
+            is_firm: false,
+            awaited_until: None,
         };
         self.transactions.insert(TransactionNo(self.last), transaction);
         TransactionNo(self.last)
@@ -144,7 +163,9 @@ impl Scheduler {
         gate.read(Item::Program(first), 1, false);
         self.rivals.of(first, self.last).for_each(|rival| gate.write(Item::Program(rival), 1));
         self.get(asker).first = Some(first);
-        if !self.locks.has_gate(asker, &gate) && self.locks.release_gate(asker) {
+        if !self.locks.has_gate(asker, &gate)
+            && !self.locks.release_some(asker, Item::is_of_gate).is_empty()
+        {
             self.grant_all();
         }
         Need::Locks(gate)
@@ -157,6 +178,8 @@ impl Scheduler {
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
         match &mut need {
             Need::Locks(wanted) => {
+                wanted.retain(|item, claim| !self.crowds.is_shared(item, claim.read));
+                wanted.read(Item::Volume, 1, false);
                 let held = self.locks.of(asker);
                 held.inspect(|held| wanted.drop_covered(held))
                     .inspect(|held| wanted.fit_beside(held));
@@ -171,8 +194,10 @@ impl Scheduler {
         let own = self.get(asker);
         assert!(own.need.replace(need).is_none(), "a transaction waits for one thing at a time");
         own.passes_queue = false;
-        let is_held_up =
-            self.wanted_by(asker).is_some_and(|it| self.locks.blockers(asker, it).next().is_some());
+        let is_held_up = self.holders(asker).next().is_some();
+        // A wait for a latch fails nobody.
+        let is_at_risk = self.holders(asker).any(|(_, item)| !item.is_latch());
+        let has_latch = self.wanted_by(asker).is_some_and(|it| it.iter().any(|it| it.0.is_latch()));
         let leaves_place =
             is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker);
         let if_waiting = self.expose(asker);
@@ -181,7 +206,7 @@ impl Scheduler {
             let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
             granted.filter(|_| !leaves_place).and_then(|at| self.verdicts.remove(at)).is_some()
         };
-        if is_held_up || !is_granted {
+        if is_at_risk || !(is_granted || has_latch) {
             let own = self.get(asker);
             own.exposure = own.exposure.max(if_waiting);
         }
@@ -196,14 +221,18 @@ impl Scheduler {
         let company = self.transactions.len() as u64 - 1;
         let own = self.transactions.get_mut(&asker).expect("it has not ended");
         let Some(Need::Locks(wanted)) = &own.need else { return Exposure::None };
-        let Some((first, last)) = self.lock_order.span(wanted) else { return Exposure::None };
         let held =
             own.place.filter(|_| own.is_place_told).map(|_| exposure::LAST).or(own.last_lock);
+        let Some((first, last)) = self.lock_order.span(wanted) else {
+            let writes = wanted.iter().any(|(item, _)| item.is_stored());
+            return if writes && held.is_some() { Exposure::Waited } else { Exposure::None };
+        };
         own.last_lock = own.last_lock.max(Some(last));
         if held < Some(first) {
             return Exposure::None;
         }
-        if wanted.iter().any(|(item, it)| it.exclusive != 0 && !matches!(item, Item::Key(..))) {
+        let is_risk = |item: Item| item.is_stored() && !matches!(item, Item::Key(..));
+        if wanted.iter().any(|(item, it)| it.exclusive != 0 && is_risk(item)) {
             // At the gate it meets nobody. Without that, as many would be open as have just committed.
             let exposure = match company {
                 0 => Exposure::Untried,
@@ -284,6 +313,22 @@ impl Scheduler {
     ) -> Result<i64, Refusal> {
         let place = self.take_place(of, program).ok_or(Refusal::NoRoom)?;
         self.ids.draw(table, place, self.order.ahead(place).map(|it| it.0), (least, snapshot))
+    }
+
+    /// The same where `least` rests on an id that it has named itself. That row may yet be deleted or rolled
+    /// back, so no other id must rest on it.
+    pub fn draw_ids_by_name(
+        &mut self,
+        of: TransactionNo,
+        program: Shape,
+        table: Tree,
+        least: i64,
+    ) -> Result<i64, Refusal> {
+        if self.locks.of(of).is_none_or(|held| held.of(Item::Volume).exclusive == 0) {
+            return Err(Refusal::NotAlone);
+        }
+        let is_behind = self.order.front().is_some_and(|front| front != of);
+        self.draw_ids(of, program, table, (if is_behind { least } else { 0 }, Lsn::EMPTY))
     }
 
     /// Must come after that statement. It `is_all` if the transaction has run to its end.
@@ -384,7 +429,10 @@ impl Scheduler {
             self.order.note_sent(place, made);
             self.ids.note_sent(place, made.state.lsn);
         }
-        self.locks.release_gate(transaction);
+        self.known = self.known.max(made.state.lsn);
+        self.release_latches_if_harmless(transaction);
+        self.locks.release_some(transaction, |item| item.is_of_gate() || item.is_latch());
+        self.locks.share(transaction);
         self.grant_all();
     }
 
@@ -396,18 +444,17 @@ impl Scheduler {
         }
     }
 
-    /// Its client has been answered at this time, or with `None` has sent its next request.
-    pub fn set_silent(&mut self, transaction: TransactionNo, since: Option<Duration>) {
+    /// Its client has been answered, and is waited for `until` then. With `None` it has sent its next request.
+    pub fn set_silent(&mut self, transaction: TransactionNo, until: Option<Duration>) {
         let own = self.get(transaction);
-        own.silent_since = since;
-        own.is_place_told |= since.is_some() && own.place.is_some();
+        own.awaited_until = until;
+        own.is_place_told |= until.is_some() && own.place.is_some();
     }
 
     /// Takes the locks and the place of each silent transaction that keeps another waiting, and says
     /// how many those were. It must be called now and then while any waits.
     pub fn evict_silent(&mut self, now: Duration) -> usize {
-        let is_silent =
-            |it: &Transaction| it.silent_since.is_some_and(|it| now >= it + SILENCE_MAX);
+        let is_silent = |it: &Transaction| it.awaited_until.is_some_and(|until| now >= until);
         if !self.transactions.values().any(is_silent) {
             return 0;
         }
@@ -424,6 +471,7 @@ impl Scheduler {
         self.get(transaction).place.inspect(|place| self.ids.leave(*place, saved.is_some()));
         let held = self.release(transaction);
         saved.inspect(|saved| self.changes.note(&held, *saved));
+        saved.inspect(|_| self.crowds.note_commit(&held));
         self.margins.end(transaction, saved);
         self.transactions.remove(&transaction);
         self.verdicts.retain(|it| it.0 != transaction);
@@ -439,8 +487,8 @@ impl Scheduler {
     pub fn blockers(&self, waiter: TransactionNo) -> Vec<TransactionNo> {
         let own = &self.transactions[&waiter];
         match (&own.need, own.place) {
-            (Some(Need::Locks(wanted)), _) => {
-                self.locks.blockers(waiter, wanted).chain(self.queued_before(waiter)).collect()
+            (Some(Need::Locks(_)), _) => {
+                self.holders(waiter).map(|it| it.0).chain(self.queued_before(waiter)).collect()
             }
             (Some(Need::Front | Need::Block(_)), Some(place)) => {
                 // One that also waits for the front stands for all that are ahead of it.
@@ -497,6 +545,19 @@ impl Scheduler {
         Some(wanted)
     }
 
+    /// Those whose locks it waits for, each with the item. It may change what one has read that has sent its
+    /// commit and is ahead in the order, as that stays ahead even if it must be replayed.
+    fn holders(&self, waiter: TransactionNo) -> impl Iterator<Item = (TransactionNo, Item)> {
+        let place = self.transactions[&waiter].place;
+        self.wanted_by(waiter).into_iter().flat_map(move |wanted| {
+            self.locks.blockers(waiter, wanted).filter(move |(holder, item)| {
+                let holder = &self.transactions[holder];
+                let is_passed = holder.is_sent && holder.place.is_some() && holder.place < place;
+                !is_passed || wanted.of(*item).read != 0
+            })
+        })
+    }
+
     /// Those who asked earlier for locks that clash. Without this, readers could starve a writer.
     fn queued_before(&self, waiter: TransactionNo) -> impl Iterator<Item = TransactionNo> {
         let wanted = self.wanted_by(waiter).filter(|_| !self.transactions[&waiter].passes_queue);
@@ -511,8 +572,8 @@ impl Scheduler {
     fn try_grant(&mut self, waiter: TransactionNo) -> bool {
         let own = &self.transactions[&waiter];
         let blocker = match &own.need {
-            Some(Need::Locks(wanted)) => {
-                self.locks.blockers(waiter, wanted).chain(self.queued_before(waiter)).next()
+            Some(Need::Locks(_)) => {
+                self.holders(waiter).map(|it| it.0).chain(self.queued_before(waiter)).next()
             }
             Some(Need::Block(tree)) if own.place.is_some_and(|it| self.has_block(*tree, it)) => {
                 None

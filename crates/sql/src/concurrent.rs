@@ -16,6 +16,7 @@
 //! out. See `journal/concurrent-transactions.md`.
 
 mod footprint;
+mod latches;
 mod membership;
 mod observing;
 mod pins;
@@ -28,12 +29,13 @@ use std::sync::Arc;
 
 use fencepost_concurrency::{Kind, Need, Standing, Tip, TransactionNo, Verdict};
 use fencepost_core::{Head, Lsn};
+use fencepost_outcome::stream::Verb;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Duration, Instant};
 
-use crate::limits::RUN_TIME_MAX;
+use crate::limits::{READING_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::modes::allow_concurrent;
 use crate::reservation::Reservation;
@@ -43,7 +45,7 @@ use crate::sqlite::memory::Charge;
 use crate::streams::Stream;
 use crate::transcript::Transcript;
 use crate::volumes::Volume;
-use crate::words::{end_after_selects, leave_open};
+use crate::words::{end_before_writing, last_statement, leave_open, verb};
 use crate::{Failure, Request, Terms};
 use footprint::Footprint;
 pub use footprint::Outcome;
@@ -72,7 +74,10 @@ enum Stage {
     OnSnapshot,
     /// Its running request needs a turn.
     InTurn,
-    /// The same, but it needs no pins and no locks, as it waits until all the others have finished.
+    /// It has lost its place. It is replayed on a snapshot with no pins, and goes on alone if that succeeds. So
+    /// one that must fail does not keep the others waiting again.
+    Trial,
+    /// Its running request needs a turn, but no pins and no locks, as it waits until all the others have finished.
     Alone,
     /// An earlier request has left it open in a turn, so it can neither wait nor start again.
     Serial,
@@ -80,7 +85,7 @@ enum Stage {
 
 impl Stage {
     fn is_unordered(self) -> bool {
-        matches!(self, Self::Alone | Self::Serial)
+        matches!(self, Self::Trial | Self::Alone | Self::Serial)
     }
 }
 
@@ -101,6 +106,12 @@ struct State {
     charged: usize,
     /// Whether it has come to a statement that writes.
     has_written: bool,
+    /// How long after `began` it was first answered under a lock.
+    locked_after: Option<Duration>,
+    /// Whether its running request ends with its COMMIT.
+    is_committing: bool,
+    /// Whether it must be the only one that is open, as it goes on in a turn.
+    needs_volume: bool,
     /// The snapshot of its last answer.
     answered_on: Option<Head>,
     wait: Option<oneshot::Receiver<Verdict>>,
@@ -157,6 +168,9 @@ impl Concurrent {
             charge: Charge::default(),
             charged: 0,
             has_written: false,
+            locked_after: None,
+            is_committing: false,
+            needs_volume: false,
             answered_on: None,
             wait: None,
             began: Instant::now(),
@@ -179,9 +193,13 @@ impl Concurrent {
         let Some(this) = session.concurrent.clone() else { return Ok(None) };
         let state = &mut *this.state.lock();
         // A replay in the turn of its later writes would take its reads from their snapshot.
-        if request.will_write && !state.has_written && end_after_selects(&request.requests) {
+        if request.will_write && !state.has_written && end_before_writing(&request.requests) {
             session.concurrent = None;
             return Ok(None);
+        }
+        state.is_committing = last_statement(&request.requests).map(verb) == Some(Verb::Commit);
+        if state.reads_until().is_some_and(|until| until <= Instant::now()) {
+            state.footprint.become_reader();
         }
         let is_evicted = !request.intent.only_rolls_back
             & this.volume.concurrency.with(|it| {
@@ -198,8 +216,8 @@ impl Concurrent {
         match state.stage {
             // It goes on as a serial one that has given way, if it gets the same results without pins.
             Stage::OnSnapshot if is_evicted => {
-                (state.stage, state.earlier) = (Stage::Alone, session.transcript.take());
-                *open = None;
+                (state.stage, state.earlier) = (Stage::Trial, session.transcript.take());
+                (state.snapshot, *open) = (None, None);
             }
             Stage::OnSnapshot => state.earlier = session.transcript.clone(),
             _ => (state.stage, state.earlier) = (Stage::Serial, None),
@@ -222,7 +240,7 @@ impl Concurrent {
     }
 
     pub fn is_on_snapshot(&self) -> bool {
-        self.state.lock().stage == Stage::OnSnapshot
+        matches!(self.state.lock().stage, Stage::OnSnapshot | Stage::Trial)
     }
 
     /// Whether its running request can start again.
@@ -268,10 +286,16 @@ impl Concurrent {
                 || (was_sent && state.losses <= LOSSES_MAX)
                 || state.goes_on_reading();
         }
-        if failure.is_for_want_of_turn() {
+        let runs_again = failure.is_blocked() || failure.is_for_want_of_turn();
+        if runs_again && state.stage == Stage::Trial {
+            state.stage = Stage::Alone;
+        } else if failure.is_for_want_of_turn() {
             state.stage = Stage::InTurn;
+            if state.is_committing {
+                self.volume.concurrency.with(|it| it.scheduler.note_committing(state.number));
+            }
         }
-        failure.is_blocked() || failure.is_for_want_of_turn()
+        runs_again
     }
 
     /// Must come before a run takes a connection. It gives what that must replay first, unless it
@@ -299,11 +323,10 @@ impl Concurrent {
         let state = &mut *self.state.lock();
         let (is_writing, stage) = (session.connection.is_writing(), state.stage);
         match stage {
+            Stage::Trial => return Err(Failure::blocked()),
             Stage::Alone | Stage::Serial => {}
             // It would go on as a serial one, past the locks and places of those who are open.
-            Stage::InTurn
-                if !session.connection.is_autocommit() && self.go_alone_if_untold(state) =>
-            {
+            Stage::InTurn if !session.connection.is_autocommit() && self.go_alone(state) => {
                 return Err(Failure::blocked());
             }
             Stage::InTurn => {
@@ -315,6 +338,7 @@ impl Concurrent {
             Stage::OnSnapshot if session.transcript.is_none() || state.pins.is_full() => {
                 if is_writing {
                     self.volume.concurrency.with(|it| it.scheduler.outgrow(state.number));
+                    state.needs_volume = state.membership.has_told();
                     return Err(Failure::for_want_of_turn());
                 }
                 // It has ended, or goes on as an ordinary reader.
@@ -357,6 +381,10 @@ impl Concurrent {
         state.pins.note_told();
         // One that began too long ago counts as silent whenever it is between two requests.
         let until = (Instant::now() + patience).min(state.began + RUN_TIME_MAX);
+        if state.membership != Membership::None {
+            state.locked_after.get_or_insert_with(|| state.began.elapsed());
+        }
+        let until = state.reads_until().map_or(until, |it| it.min(until));
         self.volume.concurrency.note_silent(state.number, until);
         self.note_silent(state, until);
     }
@@ -373,6 +401,9 @@ impl Concurrent {
     }
 
     fn ask_to_commit(&self, state: &mut State) -> Result<(), Failure> {
+        if state.needs_volume {
+            self.ask(state, Need::volume())?;
+        }
         self.ask(state, Need::Front)?;
         self.ask(state, Need::Locks(state.footprint.writes().clone()))
     }
@@ -407,6 +438,12 @@ impl Concurrent {
 }
 
 impl State {
+    /// When it loses the locks that it took in case it would write, unless it has written.
+    fn reads_until(&self) -> Option<Instant> {
+        let locked_after = self.locked_after.filter(|_| !self.has_written)?;
+        Some(self.began + locked_after + READING_TIME_MAX)
+    }
+
     /// One that has only read must not fail for the locks that it took in case it would write. So it goes
     /// back to its snapshot, and takes no more. Says whether so.
     fn goes_on_reading(&mut self) -> bool {

@@ -18,10 +18,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 /// The mode of a volume that the setting does not name.
-///
-/// `Concurrent` takes a hot shop from 16 interactive sales a second to several hundred. It is not the
-/// default until it has passed its independent checks. See `journal/concurrent-by-default.md`.
-pub const DEFAULT: Mode = Mode::Serial;
+pub const DEFAULT: Mode = Mode::Concurrent;
 
 const KEY: &str = "transactions";
 /// Nodes of earlier formats know of no reservations.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use fencepost_core::Author;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant};
 
 use crate::Request;
 use crate::concurrent::Concurrent;
@@ -60,6 +60,7 @@ struct State {
     idle_since: Option<Instant>,
     concurrent: Weak<Concurrent>,
     turn: TurnState,
+    may_write: bool,
     is_ended: bool,
 }
 
@@ -75,6 +76,7 @@ impl Entry {
     pub fn note_request(&self, request: &Request, concurrent: Option<&Arc<Concurrent>>) {
         let state = &mut *self.state.lock();
         state.concurrent = concurrent.map(Arc::downgrade).unwrap_or_default();
+        state.may_write = request.may_write.is_ok();
         (state.subject, state.idle_since) = (request.author.clone(), None);
         if let Some(sql) = last_statement(&request.requests) {
             sql[..sql.floor_char_boundary(TEXT_BYTES_MAX)].clone_into(&mut state.statement);
@@ -118,6 +120,12 @@ impl Entries {
         }
         all.push(Arc::downgrade(&entry));
         entry
+    }
+
+    /// Whether one that may write has begun within this `time`.
+    pub fn has_young(&self, time: Duration) -> bool {
+        let last = self.0.lock().iter().rev().find_map(Weak::upgrade);
+        last.is_some_and(|it| it.began.elapsed() < time && it.state.lock().may_write)
     }
 
     pub fn is_empty(&self) -> bool {

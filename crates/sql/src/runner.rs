@@ -186,7 +186,7 @@ impl Runner {
         let remote = Remote { past: request.past, ..self.remote(&request.volume) };
         let (mut stream, open) = self.streams.resume(request, &remote, deadline).await?;
         let outcome = self.run_on(request, remote, &mut stream, open, deadline).await;
-        outcome.inspect_err(|failure| self.streams.note_failure(&stream, failure))
+        outcome.inspect_err(|failure| self.streams.note_failure(&request.volume, &stream, failure))
     }
 
     async fn run_on(
@@ -290,16 +290,15 @@ impl Runner {
             Err(_) => return Err(Failure::late()),
         };
         lsn.inspect(|lsn| volume.note_saved(*lsn));
-        concurrent.inspect(|it| {
-            it.note_answer(lsn.filter(|_| commits), self.streams.patience(&request.volume))
-        });
+        let patience = self.streams.patience(&request, open.as_deref());
+        concurrent.inspect(|it| it.note_answer(lsn.filter(|_| commits), patience));
         // The later it is, the fewer commits must look for a ban.
         let permit = || {
             let asked = self.service.homes().map(|homes| homes.last_permit(&request.volume));
             volume.permit().max(asked.unwrap_or_default())
         };
         list(&request, &volume, &mut stream, open.as_deref_mut());
-        let baton = self.streams.suspend(&request.volume, stream, open, share, permit);
+        let baton = self.streams.suspend(&request.volume, stream, open, (share, patience), permit);
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 

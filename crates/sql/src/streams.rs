@@ -16,10 +16,10 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{IDLE_TIME_MAX, RUN_TIME_MAX, STREAMS_MAX, node_bytes_max};
+use crate::limits::{IDLE_TIME_MAX, RUN_TIME_MAX, SILENCE_MAX_SHARED, STREAMS_MAX, node_bytes_max};
 use crate::meters::{METERS, Open};
 use crate::open::{self, Ended, TurnState};
-use crate::patience::Patience;
+use crate::patience::{Likeness, Patience};
 use crate::session::Session;
 use crate::source::Remote;
 use crate::sqlite::{memory::Charge, out_of_memory};
@@ -49,6 +49,8 @@ pub struct Stream {
     pub writer: Option<Writer>,
     /// That of its open transaction, or of the one that its request seems to leave open.
     pub entry: Option<Arc<open::Entry>>,
+    /// The last long silence of its open transaction.
+    silence: Option<Arc<(Likeness, Duration)>>,
     /// Set while a request has taken it from this node's held streams.
     run: Option<Arc<Run>>,
 }
@@ -84,9 +86,14 @@ impl Stream {
             ticket: None,
             writer: None,
             entry: None,
+            silence: None,
             run: None,
         }
     }
+}
+
+fn likeness(request: &Request, open: Option<&Session>) -> Option<Likeness> {
+    Some(Likeness::of(request.author.as_ref(), open?.transcript.as_ref()?))
 }
 
 struct Held {
@@ -145,10 +152,14 @@ impl Streams {
         let is_writer =
             held.as_mut().and_then(|it| it.session.as_deref_mut()).is_some_and(Session::is_writer);
         let stream = match held {
-            Some(Held { stream, session, since, .. }) => {
+            Some(Held { mut stream, session, since, .. }) => {
                 // A longer silence is a stall, for which nobody should learn to wait.
-                if is_writer && now - since < RUN_TIME_MAX {
-                    self.patience.lock().learn(&request.volume, now - since, now);
+                let silence = now - since;
+                if is_writer && silence < RUN_TIME_MAX {
+                    let client = || likeness(request, session.as_deref());
+                    self.patience.lock().note_silence(&request.volume, client, silence, now);
+                    let long = (silence > SILENCE_MAX_SHARED).then(client).flatten();
+                    stream.silence = long.map(|it| (it, silence).into()).or(stream.silence);
                 }
                 // One that has given way need not run again only to be rolled back.
                 let has_given_way = session.as_deref().is_some_and(Session::has_given_way);
@@ -241,9 +252,9 @@ impl Streams {
         }
     }
 
-    /// For how long a writer of the volume may be silent while others wait for it.
-    pub fn patience(&self, volume: &VolumeName) -> Duration {
-        self.patience.lock().of(volume, Instant::now())
+    /// For how long the transaction that a request has left `open` may be silent while others wait for it.
+    pub fn patience(&self, request: &Request, open: Option<&Session>) -> Duration {
+        self.patience.lock().of(&request.volume, || likeness(request, open), Instant::now())
     }
 
     /// Ends a stream that this node holds, unless it is another volume's.
@@ -265,7 +276,10 @@ impl Streams {
     }
 
     /// Spares the client's next statements an inquiry, if a request that resumed `stream` has failed.
-    pub fn note_failure(&self, stream: &Stream, failure: &Failure) {
+    pub fn note_failure(&self, volume: &VolumeName, stream: &Stream, failure: &Failure) {
+        if let Some((client, silence)) = stream.silence.as_deref().filter(|_| failure.is_lost()) {
+            self.patience.lock().note_failure(volume, client.clone(), *silence, Instant::now());
+        }
         if let Some(run) = stream.run.as_ref().filter(|_| !failure.may_be_saved()) {
             self.note_unsaved(run.number());
         }
@@ -321,13 +335,14 @@ impl Streams {
         volume: &VolumeName,
         mut stream: Stream,
         mut session: Option<Box<Session>>,
-        share: Share,
+        (share, patience): (Share, Duration),
         permit: impl FnOnce() -> Permit,
     ) -> Option<Baton> {
         if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
         stream.run = None;
+        stream.silence.take_if(|_| !session.as_ref().is_some_and(|it| it.goes_on));
         if !session.as_deref_mut().is_some_and(Session::is_writer) {
             stream.writer = None;
         }
@@ -340,7 +355,7 @@ impl Streams {
         let expires_at =
             session.as_deref_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
         let expires_at = if stream.is_ended() { since } else { expires_at };
-        let gives_way_at = since + self.patience(volume);
+        let gives_way_at = since + patience;
         let provisional = session.as_deref_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
         debug_assert_eq!(settings.state.is_held_open(), is_open, "{settings:?}");

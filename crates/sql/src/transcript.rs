@@ -10,6 +10,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use fencepost_core::Lsn;
+use rustc_hash::FxHasher;
 
 use crate::hrana::{self, Stmt, StmtResult, Value};
 use crate::limits::{TRANSCRIPT_BYTES_MAX, TRANSCRIPT_WORK_MAX};
@@ -87,22 +88,42 @@ impl Transcript {
             (result.affected_row_count, result.last_insert_rowid).hash(hasher);
             (result.cols.len(), result.rows.len()).hash(hasher);
             result.cols.iter().for_each(|col| (&col.name, &col.decltype).hash(hasher));
-            for value in result.rows.iter().flat_map(|row| &row.values) {
-                discriminant(value).hash(hasher);
-                match value {
-                    Value::None | Value::Null => {}
-                    Value::Integer { value } => value.hash(hasher),
-                    Value::Float { value } => value.to_bits().hash(hasher),
-                    Value::Text { value } => value.hash(hasher),
-                    Value::Blob { value } => value.hash(hasher),
-                }
-            }
+            result.rows.iter().flat_map(|row| &row.values).for_each(|it| hash_value(it, hasher));
         }
         hasher.finish()
     }
 }
 
+fn hash_value(value: &Value, hasher: &mut impl Hasher) {
+    discriminant(value).hash(hasher);
+    match value {
+        Value::None | Value::Null => {}
+        Value::Integer { value } => value.hash(hasher),
+        Value::Float { value } => value.to_bits().hash(hasher),
+        Value::Text { value } => value.hash(hasher),
+        Value::Blob { value } => value.hash(hasher),
+    }
+}
+
 impl Step {
+    pub fn sql(&self) -> &str {
+        match self {
+            Self::Execute(stmt) => stmt.sql.as_deref().unwrap_or_default(),
+            Self::Script(sql) => sql,
+        }
+    }
+
+    /// The hash of its text and its values.
+    pub fn digest(&self) -> u64 {
+        let hasher = &mut FxHasher::default();
+        self.sql().hash(hasher);
+        if let Self::Execute(Stmt { args, named_args, .. }) = self {
+            let named = named_args.iter().map(|arg| &arg.value);
+            args.iter().chain(named).for_each(|it| hash_value(it, hasher));
+        }
+        hasher.finish()
+    }
+
     fn bytes(&self) -> usize {
         let value_bytes = |value: &Value| match value {
             Value::Text { value } => ITEM_BYTES + value.len(),

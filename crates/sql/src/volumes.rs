@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::concurrent::Concurrency;
 use crate::likely::Likely;
-use crate::limits::node_bytes_max;
+use crate::limits::{READING_TIME_MAX, node_bytes_max};
 use crate::open::Entries;
 use crate::reservation::Reservation;
 use crate::runner::{Seats, WriteQueue, threads};
@@ -125,9 +125,11 @@ impl Volume {
         self.state.lock().queued_until = Some(Instant::now() + QUEUE_TIME_KEPT);
     }
 
-    /// Whether a transaction that begins now is likely to meet another writer.
+    /// Whether a transaction that begins now is likely to meet another writer. A deferred one that has
+    /// just begun may be that, though it has only read so far.
     pub fn do_writers_queue(&self, own: Option<&Writer>) -> bool {
         self.writers() > usize::from(own.is_some())
+            || self.open.has_young(READING_TIME_MAX)
             || self.state.lock().queued_until.is_some_and(|until| Instant::now() < until)
     }
 

@@ -1,10 +1,12 @@
 //! What can be told from SQL's text without a database.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use fencepost_dbfile::words::{from_first_statement, from_token};
+use fencepost_concurrency::Shape;
+use fencepost_dbfile::words::{from_first_statement, from_token, tokens};
 use fencepost_outcome::stream::{Intent, Verb};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHasher};
 
 use crate::hrana::{self, BatchCond, BatchStep, StreamRequest};
 pub use crate::sqlite::is_complete;
@@ -220,13 +222,29 @@ pub fn only_select(requests: &[StreamRequest]) -> bool {
     statements(requests).is_some_and(|all| all.iter().all(|sql| starts(sql, &["SELECT"])))
 }
 
-/// Whether the requests end the transaction that they come with, after nothing but SELECTs.
-pub fn end_after_selects(requests: &[StreamRequest]) -> bool {
-    let mut all = statements(requests).unwrap_or_default().into_iter();
-    matches!(
-        all.find(|sql| !starts(sql, &["SELECT"])).map(verb),
-        Some(Verb::Commit | Verb::Rollback)
-    )
+/// Whether the requests end the transaction that they come with, before any statement that plainly writes.
+pub fn end_before_writing(requests: &[StreamRequest]) -> bool {
+    let ends = |sql| matches!(verb(sql), Verb::Commit | Verb::Rollback);
+    let texts = requests.iter().flat_map(|request| match request {
+        StreamRequest::Sequence(sequence) => {
+            script_parts(sequence.sql.as_deref().unwrap_or_default())
+        }
+        request => statements(std::slice::from_ref(request)).unwrap_or_default(),
+    });
+    let writes = |sql| plainly_writes(sql) || changes_schema(sql);
+    texts.into_iter().find(|sql| ends(sql) || writes(sql)).is_some_and(ends)
+}
+
+/// A script, cut at each semicolon. That also cuts the body of a trigger.
+fn script_parts(mut sql: &str) -> Vec<&str> {
+    let mut parts = Vec::new();
+    while let Some(end) = words(sql).find(|word| *word == ";") {
+        let rest = from_token(sql, end);
+        parts.push(&sql[..sql.len() - rest.len()]);
+        sql = &rest[1..];
+    }
+    parts.push(sql);
+    parts
 }
 
 /// Whether the requests only frame a transaction or describe statements, and so read no rows.
@@ -241,6 +259,21 @@ pub fn only_frames(sql: &str) -> bool {
         || ["fencepost_id", "fencepost_new_id", "fencepost_note"]
             .iter()
             .any(|name| starts(sql, &["SELECT", name]))
+}
+
+/// The same for all statements that differ only in their values, and in the lengths of their lists.
+/// `None` if it only frames a transaction.
+pub fn shape(sql: &str) -> Option<Shape> {
+    let (mut hasher, mut is_named) = (FxHasher::default(), false);
+    for word in tokens(sql) {
+        let is_name = std::mem::replace(&mut is_named, matches!(word, ":" | "@" | "$"));
+        let is_listed =
+            word.starts_with(|first: char| first.is_ascii_digit() || "'?:@$,().-".contains(first));
+        if !(is_name || is_listed || ["NULL", "x"].iter().any(|it| word.eq_ignore_ascii_case(it))) {
+            word.hash(&mut hasher);
+        }
+    }
+    (!only_frames(sql)).then(|| hasher.finish())
 }
 
 /// The texts that the requests run, with an empty one for each that is stored. `None` for a script.

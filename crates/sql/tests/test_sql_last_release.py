@@ -106,6 +106,5 @@ def test_transactions_are_serial_until_an_upgrade_is_finished(start_cluster):
     Stream(node.url, "shop").script(SHOP)
     assert not has_been_concurrent()
     cluster.run("upgrade", "--finish")
-    cluster.run("transactions", "concurrent")
     while not has_been_concurrent():
         pass

@@ -1,5 +1,6 @@
 """Which concurrent transactions wait for each other, and which ids and times they get."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -115,6 +116,70 @@ def test_of_two_tills_that_ask_whether_to_go_ahead_only_one_is_told_so(shop, nam
     assert not race(first, second, lambda: may_go(second, questions[-1], 99), ends)
 
 
+@pytest.mark.parametrize("change", ["n + 1", "n"])
+def test_a_first_statement_that_updates_a_row_is_a_mutex(shop, change):
+    till = shop()
+    first, second, mutex = till(), till(), f"UPDATE orders SET n = {change} WHERE id = 1"
+    make_known(first, [mutex, RECORD])
+    begin(first, [mutex], 0)
+    with ThreadPoolExecutor(1) as pool:
+        other = pool.submit(begin, second, [mutex], 0)
+        for _ in range(50):
+            first.run("SELECT 1")
+        assert not other.done()
+        first.run("COMMIT")
+    other.result()
+    second.run("COMMIT")
+
+
+def test_a_statement_that_has_only_shown_orders_still_locks_one_that_is_paid(shop):
+    till = shop()
+    first, second = till(), till()
+    for _ in range(KNOWN):
+        begin(first, [IS_UNPAID, RECORD], 7)
+        first.run("COMMIT")
+    assert may_go(first, IS_UNPAID, 7)
+    assert not race(first, second, lambda: may_go(second, IS_UNPAID, 7), [PAY.format(7)])
+
+
+@pytest.mark.parametrize("is_serial", [False, True])
+def test_a_row_for_which_tills_have_queued_in_vain_is_shared_until_it_changes(shop, is_serial):
+    till = shop()
+    first, second, is_due = till(), till(), "SELECT at AND NOT paid FROM orders WHERE id = 1"
+    make_known(first, [is_due, RECORD])
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(20):
+            begin(first, [is_due], 0)
+            other = pool.submit(begin, second, [is_due], 0)
+            for _ in range(20):
+                first.run("SELECT 1")
+            was_shared = other.done()
+            first.run(RECORD.format(0), "COMMIT")
+            other.result()
+            second.run("COMMIT")
+            if was_shared:
+                break
+    assert was_shared
+    begin(first, ["SELECT * FROM tags"], 0)
+    till(unsaved=is_serial).run("BEGIN IMMEDIATE", "UPDATE orders SET at = 1", "COMMIT")
+    first.run("COMMIT")
+    assert begin(first, [is_due], 0) == [(1,)]
+    assert race(first, second, lambda: begin(second, [is_due], 0), [PAY.format(1)]) == [(0,)]
+
+
+def test_a_price_may_change_beside_a_sale_that_logs_to_the_same_table(shop):
+    till = shop()
+    first, second = till(), till()
+    price, reprice = (
+        "SELECT n FROM orders WHERE id = {}",
+        "UPDATE orders SET n = n + 1 WHERE id = {}",
+    )
+    make_known(first, [price, RECORD])
+    make_known(first, [reprice, RECORD])
+    begin(first, [reprice, RECORD], 99)
+    assert race(first, second, lambda: begin(second, [price, RECORD, price], 99), []) == [(2,)]
+
+
 def test_polls_of_an_empty_queue_do_not_make_its_lock_shared(shop):
     till = shop()
     first, second, poll = till(), till(), "SELECT id FROM tags WHERE name = 'job'"
@@ -127,8 +192,8 @@ def test_polls_of_an_empty_queue_do_not_make_its_lock_shared(shop):
 COUNTING = """CREATE TRIGGER counting AFTER INSERT ON payments
               BEGIN UPDATE orders SET paid = paid + 1 WHERE id = 1; END"""
 PASSING = {
-    "ample_stock": ("UPDATE orders SET n = 999", ["UPDATE orders SET n = n - 1 WHERE id = 1"]),
-    "copied_price": ("", ["INSERT INTO tags(name) SELECT n + {} FROM orders WHERE id = 1"]),
+    "ample_stock": ("UPDATE orders SET n = 999", [PAY, "UPDATE orders SET n = n - 1 WHERE id = 1"]),
+    "copied_price": ("", ["INSERT INTO tags(name) SELECT n + {0} FROM orders WHERE id = {0}"]),
     "counting_trigger": (COUNTING, [f"{RECORD} RETURNING id"]),
     "full_text": ("CREATE VIRTUAL TABLE f USING fts5(a)", ["INSERT INTO f VALUES ('w{}')"]),
     "own_lines": ("", [RECORD, "SELECT * FROM payments WHERE of = {}"]),
@@ -208,6 +273,15 @@ def test_a_table_that_has_the_largest_rowid_still_takes_rows(shop):
     assert told in till.run("COMMIT", "SELECT * FROM payments")[1]
 
 
+def test_a_high_id_that_is_deleted_again_is_forgotten(shop):
+    till = shop()()
+    high = ["INSERT INTO payments VALUES (3000000000, 0)", RECORD, "DELETE FROM payments"]
+    for steps in [[*high, RECORD], high, [RECORD]]:
+        begin(till, steps, 1)
+        till.run("COMMIT")
+        assert till.one("SELECT coalesce(max(id), 1) FROM payments") == 1
+
+
 def test_a_row_that_is_given_a_high_id_waits_for_lower_ones(shop):
     till = shop()
     first, second = till(), till()
@@ -279,10 +353,28 @@ def test_a_reader_does_not_fail_though_it_shares_a_statement_with_sales(shop):
     reader.run("COMMIT")
 
 
-def test_a_request_may_end_a_reader_and_then_write(shop):
+def test_such_a_reader_keeps_no_writer_waiting_though_it_goes_on(shop):
+    till = shop()
+    reader = till()
+    make_known(till(), [IS_UNPAID, PAY])
+    reader.run("BEGIN", IS_UNPAID.format(99))
+    with ThreadPoolExecutor(1) as pool:
+        writer, until = pool.submit(till().run, PAY.format(99)), time.monotonic() + 4
+        # Any transaction loses its locks after 5 s.
+        while not writer.done() and time.monotonic() < until:
+            assert reader.run(IS_UNPAID.format(99)) == [[(1,)]]
+        assert writer.done()
+    writer.result()
+    reader.run("COMMIT")
+
+
+@pytest.mark.parametrize("query", ["SELECT 1", "VALUES (1)"])
+@pytest.mark.parametrize("is_script", [False, True])
+def test_a_request_may_end_a_reader_and_then_write(shop, query, is_script):
     till = shop()
     reader = till()
     reader.run("BEGIN", IS_UNPAID.format(1))
     till().run(PAY.format(1))
-    reader.run("COMMIT", RECORD.format(1))
+    rest = [query, "COMMIT", RECORD.format(1)]
+    reader.script(";".join(rest)) if is_script else reader.run(*rest)
     assert till().one("SELECT of FROM payments") == 1

@@ -21,8 +21,8 @@ LOG = "INSERT INTO log DEFAULT VALUES RETURNING id"
 
 
 @pytest.fixture
-def volume(volume):
-    return f"concurrent-{volume}"
+def volume(volume, request):
+    return volume if "mode" in request.fixturenames else f"concurrent-{volume}"
 
 
 @pytest.fixture
@@ -36,7 +36,7 @@ def shop(stream, cluster, volume):
 @pytest.fixture
 def patient_shop(shop):
     """It has had a slow client, so a busy machine's pauses evict nobody."""
-    transact(shop, pause=1.0)
+    transact(shop, pause=0.4)
     return shop
 
 
@@ -155,7 +155,54 @@ def test_a_program_may_write_through_a_second_connection_inside_its_transaction(
     assert shop.run("SELECT id FROM log") == [[told]]
 
 
-def test_a_slow_client_finishes_on_a_busy_row(shop, stream):
+@pytest.mark.usefixtures("patient_shop")
+def test_a_migration_that_has_read_under_a_lock_waits_for_an_open_sale(shop, stream):
+    migration = stream()
+    for _ in range(10):
+        transact(shop, "SELECT * FROM stock", SALE)
+        transact(migration, "SELECT count(*) FROM log")
+    migration.run("BEGIN IMMEDIATE", "SELECT count(*) FROM log")
+    shop.run("BEGIN IMMEDIATE", "SELECT * FROM stock")
+    with ThreadPoolExecutor(1) as pool:
+        change = pool.submit(migration.run, "ALTER TABLE stock ADD price", "COMMIT")
+        for _ in range(30):
+            time.sleep(0.01)
+            shop.run("SELECT 1")
+        shop.run(SALE, "COMMIT")
+    change.result()
+    assert shop.run("SELECT * FROM stock") == [[("tea", 1000, None)]]
+
+
+@pytest.mark.parametrize("mode", ["serial", "concurrent"])
+def test_a_slow_client_does_not_make_a_shop_wait_for_another_that_stalls(stream, mode):
+    slow, stalled = stream().script(SCHEMA), stream()
+    slow.run("BEGIN IMMEDIATE", LOG)
+    time.sleep(2.5)
+    slow.run("COMMIT")
+    stalled.run("BEGIN IMMEDIATE", SALE)
+    began = time.monotonic()
+    transact(stream(), SALE)
+    assert time.monotonic() - began < 4, "it was waited for as long as for the slow one"
+
+
+def test_tills_that_begin_by_reading_are_concurrent_from_their_start(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    stream(on=cluster).script(SCHEMA)
+    # On a busy machine, two need not begin at about the same time.
+    for _ in range(20):
+        tills = [stream(on=cluster) for _ in range(2)]
+        for till in tills:
+            till.run("BEGIN", TEA)
+        tills[0].run("COMMIT")
+        tills[1].run(SALE)
+        tills[1].run("COMMIT")
+        if reservations(cluster):
+            return
+    pytest.fail("they were all serial")
+
+
+@pytest.mark.parametrize("pause", [0.7, 1.0])
+def test_a_slow_client_finishes_on_a_busy_row(shop, stream, pause):
     is_over = threading.Event()
 
     def sell(till):
@@ -164,7 +211,7 @@ def test_a_slow_client_finishes_on_a_busy_row(shop, stream):
 
     def is_done_slowly():
         with suppress(SqlError):
-            transact(stream(), TEA, LOG, SELL, pause=0.7)
+            transact(stream(), TEA, LOG, SELL, pause=pause)
             return True
 
     with ThreadPoolExecutor(2) as pool:

@@ -11,14 +11,13 @@ impl Scheduler {
         while !self.queue.is_empty()
             && let Some(cycle) = self.cycle_through(asker)
         {
-            let mut edges = cycle.iter().copied().zip(cycle.iter().copied().cycle().skip(1));
+            let edges = cycle.iter().copied().zip(cycle.iter().copied().cycle().skip(1));
             let only_queues = |(waiter, next): &(TransactionNo, TransactionNo)| {
-                self.wanted_by(*waiter)
-                    .is_some_and(|it| !self.locks.blockers(*waiter, it).any(|it| it == *next))
+                self.wanted_by(*waiter).is_some() && !self.holders(*waiter).any(|it| it.0 == *next)
             };
-            if let Some((waiter, _)) = edges.find(only_queues) {
+            if let Some((waiter, _)) = edges.clone().find(only_queues) {
                 self.get(waiter).passes_queue = true;
-            } else {
+            } else if !edges.clone().any(|(waiter, holder)| self.give_way(waiter, holder)) {
                 let victim = self.victim_of(&cycle);
                 self.release(victim);
                 self.verdicts.push_back((victim, Verdict::Deadlock));

@@ -3,9 +3,8 @@
 mod cases;
 mod world;
 
-use fencepost_concurrency::SILENCE_MAX;
 use rand::{RngExt, rngs::SmallRng};
-use world::{PUT_MS, Step, Tally, World};
+use world::{PATIENCE_MS, PUT_MS, Step, Tally, World};
 
 fn sale(dice: &mut SmallRng) -> Vec<Step> {
     let rows: Vec<u64> = (0..dice.random_range(1..=6)).map(|_| dice.random_range(0..50)).collect();
@@ -28,6 +27,7 @@ fn anything(dice: &mut SmallRng) -> Vec<Step> {
         860..900 => Step::Sell { amount: dice.random_range(1..60) },
         900..905 => Step::Deliver,
         905..935 => Step::Stamp,
+        935..940 => Step::Migrate,
         _ => Step::Time,
     };
     (0..dice.random_range(1..8)).map(|_| step(dice)).collect()
@@ -47,7 +47,7 @@ fn any_mix_keeps_every_rule_through_stalls_and_lost_tips() {
     assert!(counts.iter().all(|count| *count > 50), "some case is hardly tested: {counts:?}");
     // A few stalled clients may come one after another.
     let longest = tallies.iter().map(|it| it.longest_wait_ms).max().unwrap();
-    assert!(longest < 5 * SILENCE_MAX.as_millis() as u64, "one waited for {longest} ms");
+    assert!(longest < 5 * PATIENCE_MS, "one waited for {longest} ms");
 }
 
 #[test]

@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 /// The model's clock counts milliseconds.
 pub const PUT_MS: u64 = 20;
+pub const PATIENCE_MS: u64 = 500;
 const STALL_MS: u64 = 12_000;
 pub const STOCK: u32 = 1;
 const DELIVERY: i64 = 100;
@@ -50,6 +51,8 @@ pub enum Step {
     /// It is far away, but not silent.
     Travel,
     RollBack,
+    /// It waits for all others that can finish before it.
+    Migrate,
     /// Another node commits a row with the present time.
     Elsewhere,
 }
@@ -77,6 +80,9 @@ struct Open {
     waits_since: Option<u64>,
     may_be_evicted: bool,
     sent: Option<Tip>,
+    /// Whether it ever has, though that commit may be lost.
+    has_sent: bool,
+    latches: bool,
 }
 
 #[derive(Clone, Default)]
@@ -192,6 +198,8 @@ impl World {
             waits_since: None,
             may_be_evicted: false,
             sent: None,
+            has_sent: false,
+            latches: is_immediate,
         }
     }
 
@@ -265,7 +273,14 @@ impl World {
                 return Some(open);
             }
             Step::Read { .. } => {}
-            Step::Write { row } => _ = open.work.writes.insert(row),
+            Step::Write { row } => {
+                let mut claims = Claims::default();
+                claims.write(Item::Row(STOCK, row), 1);
+                if !self.has(&mut open, Need::Locks(claims)) {
+                    return Some(open);
+                }
+                open.work.writes.insert(row);
+            }
             Step::Insert { table, rows } => match self.insert(&mut open, table, rows) {
                 Ok(()) => {}
                 Err(Refusal::NoBlock(table)) => {
@@ -273,7 +288,7 @@ impl World {
                     self.has(&mut open, Need::Block(table));
                     return Some(open);
                 }
-                Err(Refusal::NoRoom) => {
+                Err(Refusal::NoRoom | Refusal::NotAlone) => {
                     self.tally.without_room += 1;
                     return self.fail(&open);
                 }
@@ -290,6 +305,8 @@ impl World {
                 ));
             }
             Step::Stall => (pause, open.may_be_evicted) = (STALL_MS, true),
+            Step::Migrate if !self.has(&mut open, Need::volume()) => return Some(open),
+            Step::Migrate => {}
             Step::Travel => pause = 2 * PUT_MS,
             Step::RollBack => return self.fail(&open),
             Step::Elsewhere => {
@@ -299,13 +316,16 @@ impl World {
         }
         open.steps.pop();
         open.ready_at = self.now + pause;
-        self.scheduler.set_silent(open.number, Some(Duration::from_millis(self.now)));
+        self.scheduler.set_silent(open.number, Some(Duration::from_millis(self.now + PATIENCE_MS)));
         Some(open)
     }
 
     fn read(&mut self, open: &mut Open, row: u64, is_exclusive: bool) -> bool {
         let mut claims = Claims::default();
         claims.read(Item::Row(STOCK, row), 1, is_exclusive);
+        if open.latches && !is_exclusive {
+            claims.read(Item::Latch(STOCK, row), 1, true);
+        }
         if !self.has(open, Need::Locks(claims.clone())) {
             return false;
         }
@@ -314,7 +334,8 @@ impl World {
         }
         for other in self.open().filter(|it| !it.may_be_evicted && it.work.told.contains_key(&row))
         {
-            assert!(!is_exclusive && !other.work.exclusive.contains(&row), "two hold one lock");
+            let is_kept = other.work.exclusive.contains(&row) && !other.has_sent;
+            assert!(!is_exclusive && !is_kept, "two hold one lock");
         }
         let version = self.states[open.snapshot.0 as usize].0.rows.get(&row).copied();
         open.work.told.entry(row).or_insert(version.unwrap_or_default());
@@ -347,6 +368,10 @@ impl World {
             self.scheduler.note_lost(open.number);
             self.tally.sent_again += 1;
         }
+        if open.work.writes.iter().any(|row| open.work.told.contains_key(row)) {
+            self.scheduler.make_firm(open.number);
+        }
+        self.scheduler.note_committing(open.number);
         let mut claims = Claims::default();
         open.work.writes.iter().for_each(|row| claims.write(Item::Row(STOCK, *row), 1));
         let tip = self.states.last().expect("there is a first").0.clone();
@@ -378,7 +403,7 @@ impl World {
             }
         }
         let made = Tip { tenure, state: self.append(&work) };
-        (open.sent, open.ready_at) = (Some(made), self.now + PUT_MS);
+        (open.sent, open.has_sent, open.ready_at) = (Some(made), true, self.now + PUT_MS);
         self.scheduler.note_sent(open.number, made);
         Some(open)
     }

@@ -66,9 +66,6 @@ pub enum Command {
     /// Shows or sets the time zone of SQL's 'localtime' and 'utc', for all nodes.
     TimeZone(time_zone::Args),
     /// Shows or sets whether volumes' SQL transactions run side by side, or one at a time.
-    // It stays hidden until concurrent transactions have had their independent checks. See
-    // `fencepost_sql::modes::DEFAULT`.
-    #[command(hide = true)]
     Transactions(transactions::Args),
     /// Shows or sets the three buckets that hold the log, two of which acknowledge a commit.
     LogBuckets(log_buckets::Args),

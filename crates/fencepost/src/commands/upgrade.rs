@@ -93,6 +93,12 @@ pub async fn run(args: Args) -> Result<()> {
              `fencepost upgrade --finish` goes on to format {FORMAT_VERSION}."
         ),
     };
+    if finishes {
+        remark(
+            "SQL transactions over HTTP now run side by side while a volume's writers queue, so ids \
+             may have gaps. `fencepost transactions serial` keeps them one at a time.",
+        );
+    }
     show_setting(&text, finishes)
 }
 

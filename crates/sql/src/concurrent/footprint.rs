@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use fencepost_concurrency::{Claims, Habits, Item, MEMBERS, Question, Shape, Take};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::latches::Latches;
 use super::stamps::Stamps;
 use super::touches::{DEFINITIONS, Touches, take_of};
 use crate::sqlite::Statement;
@@ -23,7 +24,7 @@ pub struct Footprint {
     /// Whether its client has that statement's answer. Until then it may come as the first again.
     is_first_answered: bool,
     running: Running,
-    /// What the present run has read.
+    /// What the present run has read and written.
     fresh: Claims,
     /// What earlier requests have read while it seemed to be a mere reader.
     unlocked: Claims,
@@ -33,6 +34,7 @@ pub struct Footprint {
     question: Option<(Shape, Question)>,
     lessons: FxHashMap<Shape, Lesson>,
     writes: Claims,
+    latches: Latches,
     pub stamps: Stamps,
     /// Each with whether the scheduler has yet to hear of it.
     takes: FxHashMap<Item, (Take, bool)>,
@@ -85,6 +87,10 @@ impl Footprint {
 
     pub fn write(&mut self, item: Item, columns: u64) {
         self.writes.write(item, columns);
+        // To lock it only for the commit would let others read it meanwhile, and then wait behind its place.
+        if self.running.touches.is_some() {
+            self.fresh.write(item, columns);
+        }
     }
 
     pub fn is_in_writer(&self) -> bool {
@@ -105,12 +111,13 @@ impl Footprint {
         let of_lesson = |it: &Lesson| 3 * it.told.bytes() + it.blind.bytes() + it.derived.bytes();
         let takes = self.takes.capacity() * size_of::<(Item, Take)>();
         let lessons: usize = self.lessons.values().map(of_lesson).sum();
-        lessons + self.unlocked.bytes() + self.writes.bytes() + 3 * takes
+        lessons + self.unlocked.bytes() + self.writes.bytes() + self.latches.bytes() + 3 * takes
     }
 
     /// A run that `is_from_start` begins with the transaction's first statement.
     pub fn start_run(&mut self, is_from_start: bool) {
         self.fresh = Claims::default();
+        self.latches.start_run();
         self.first.take_if(|_| !self.is_first_answered);
         if is_from_start {
             (self.takes, self.writes) = Default::default();
@@ -120,6 +127,12 @@ impl Footprint {
 
     pub fn note_answer(&mut self) {
         self.is_first_answered = self.first.is_some();
+        self.latches.note_answer();
+    }
+
+    /// Whether it has just come to write something that it has latched.
+    pub fn become_firm(&mut self) -> bool {
+        self.latches.become_firm(&self.writes)
     }
 
     /// Gives the statement's shape, if it is the first that `tells` its client anything.
@@ -142,12 +155,10 @@ impl Footprint {
     pub fn note(&mut self, access: Access) {
         let tree = access.tree;
         match access.what {
-            What::Changed { row, columns } => self.writes.write(Item::Row(tree, row), columns),
-            What::AddedOrRemoved { key: Some(key) } => {
-                self.writes.write(Item::Key(tree, key), MEMBERS)
-            }
-            What::AddedOrRemoved { key: None } => self.writes.write(Item::Tree(tree), MEMBERS),
-            What::Cleared => self.writes.write(Item::Tree(tree), u64::MAX),
+            What::Changed { row, columns } => self.write(Item::Row(tree, row), columns),
+            What::AddedOrRemoved { key: Some(key) } => self.write(Item::Key(tree, key), MEMBERS),
+            What::AddedOrRemoved { key: None } => self.write(Item::Tree(tree), MEMBERS),
+            What::Cleared => self.write(Item::Tree(tree), u64::MAX),
             _ => {}
         }
         if let Some((margin, Take { amount, left })) = take_of(access)
@@ -171,9 +182,11 @@ impl Footprint {
         let mut touches = self.running.touches.take();
         touches.iter_mut().for_each(|it| it.decide(outcome == Outcome::Failed));
         self.stamps.end_statement(touches.as_ref());
-        let Some(Touches { mut told, found, blind, derived, counts_changes, .. }) = touches else {
-            return;
-        };
+        let Some(touches) = touches else { return };
+        let Touches { mut told, found, blind, derived, updated, counts_changes, .. } = touches;
+        if self.running.writes || !told.is_empty() {
+            self.latches.note_statement(&updated, &mut self.fresh);
+        }
         // What an earlier statement has written blindly tells of that one's reads.
         for lesson in self.lessons.values().filter(|it| !it.blind.is_empty()) {
             if counts_changes || told.clash(&lesson.derived) {
@@ -194,14 +207,16 @@ impl Footprint {
             let is_written = self.writes.of(item).write & claim.read != 0;
             self.fresh.read(item, claim.read, is_written);
         }
+        // To look for a key before it adds that is no reason to keep others from all else that it reads.
+        let is_own_key =
+            |item| matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item);
+        let asked = || told.iter().filter(|it| !is_own_key(it.0)).map(|it| (it.0, it.1.read));
+        if self.running.is_in_writer && !is_exclusive {
+            self.latches.note_reads(asked(), &mut self.fresh);
+        }
         if self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape) {
             let lesson = self.lessons.entry(shape).or_default();
-            // To look for a key before it adds that is no reason to keep others from all else that it reads.
-            let is_own_key = |item| {
-                matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item)
-            };
-            let asked = told.iter().filter(|(item, _)| !is_own_key(*item));
-            asked.for_each(|(item, claim)| lesson.told.read(item, claim.read, false));
+            asked().for_each(|(item, columns)| lesson.told.read(item, columns, false));
             if !blind.is_empty() {
                 lesson.blind.extend(&blind);
                 lesson.derived.extend(&derived);

@@ -29,7 +29,7 @@ pub enum Membership {
 }
 
 impl Membership {
-    fn has_told(self) -> bool {
+    pub fn has_told(self) -> bool {
         matches!(self, Self::Waiting { has_told: true } | Self::Admitted { has_told: true })
     }
 }
@@ -78,7 +78,7 @@ impl Concurrent {
             Stage::OnSnapshot => self.admit_on(state, session.durable),
             _ if only_frames(&sql) => Ok(()),
             // No lock covers a change of the schema, which may alter any open transaction's results.
-            _ if statement.writes() && !changes_rows(&sql) && self.go_alone_if_untold(state) => {
+            _ if statement.writes() && !changes_rows(&sql) && self.go_alone(state) => {
                 Err(Failure::blocked())
             }
             _ => Ok(()),
@@ -93,6 +93,7 @@ impl Concurrent {
             Some(_) => Membership::Admitted { has_told },
             None => Membership::Waiting { has_told },
         };
+        floor.inspect(|floor| self.volume.concurrency.with(|it| it.scheduler.note_floor(*floor)));
         if floor.is_some_and(|floor| floor <= snapshot) {
             return Ok(());
         }
@@ -108,14 +109,15 @@ impl Concurrent {
         }
     }
 
-    /// Has it start again as another writer, if its client was told nothing under a lock. Says whether so.
-    pub(super) fn go_alone_if_untold(&self, state: &mut State) -> bool {
-        let may = !state.membership.has_told();
-        if may {
-            self.step_out(state);
-            state.stage = Stage::Alone;
+    /// Has it wait for all that are open, and says whether it must start again for that. It waits as another
+    /// writer, unless it needs its locks for what its client was told.
+    pub(super) fn go_alone(&self, state: &mut State) -> bool {
+        if state.membership.has_told() {
+            return !std::mem::replace(&mut state.needs_volume, true);
         }
-        may
+        self.step_out(state);
+        state.stage = Stage::Alone;
+        true
     }
 
     /// For one that cannot go on beside the others. A program seldom tries `BEGIN IMMEDIATE` again, so

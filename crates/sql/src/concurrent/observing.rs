@@ -17,6 +17,9 @@ impl Concurrent {
     /// Must come before each statement runs.
     pub fn start_statement(&self, statement: &Statement, session: &Session) -> Result<(), Failure> {
         let state = &mut *self.state.lock();
+        if state.stage == Stage::Trial && !session.is_replaying {
+            return Err(Failure::blocked());
+        }
         state.durable = session.durable;
         self.admit_statement(state, statement, session)?;
         let tells = state.stage == Stage::OnSnapshot && !session.is_replaying;
@@ -39,10 +42,13 @@ impl Concurrent {
     /// Must come after each statement has run, also if it failed.
     pub fn end_statement(&self, outcome: Outcome) -> Result<(), Failure> {
         let (state, shared) = (&mut *self.state.lock(), &self.volume.concurrency);
-        let State { number, footprint, rowids, durable, stage, .. } = state;
+        let State { number, footprint, rowids, stage, .. } = state;
         footprint.end_statement(outcome, |shape, is_writing| {
             shared.with(|it| (it.habits.is_exclusive(shape, is_writing), it.habits.question(shape)))
         });
+        if footprint.become_firm() {
+            shared.with(|it| it.scheduler.make_firm(*number));
+        }
         if footprint.stamps.must_start_again() && !stage.is_unordered() {
             state.pins.forget_untold();
             return Err(Failure::blocked());
@@ -55,7 +61,7 @@ impl Concurrent {
                     let is_in_the_way = it.scheduler.is_in_the_way(table, id);
                     let program = footprint.program();
                     is_in_the_way
-                        .then(|| it.scheduler.draw_ids(*number, program, table, (id, *durable)))
+                        .then(|| it.scheduler.draw_ids_by_name(*number, program, table, id))
                 })
             });
         }
@@ -78,6 +84,10 @@ impl Concurrent {
                 _ = self.ask(state, Need::Block(table));
                 state.snapshot = snapshot;
                 Err(Failure::blocked())
+            }
+            Some(Refusal::NotAlone) => {
+                state.snapshot = None;
+                self.ask(state, Need::volume()).and(Err(Failure::blocked()))
             }
             Some(Refusal::NoRoom) if self.start_afresh(state) => Err(Failure::blocked()),
             Some(Refusal::NoRoom) => {
@@ -150,6 +160,7 @@ impl Observer for Concurrent {
         let State { number, stage, pins, footprint, durable, .. } = &mut *self.state.lock();
         let shared = &self.volume.concurrency;
         match stage {
+            Stage::Trial => clock,
             Stage::Alone | Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
             _ if footprint.has_loose_time(!self.is_batch()) => match stage {
                 Stage::OnSnapshot => clock,
@@ -179,9 +190,12 @@ impl Observer for Concurrent {
             return least;
         }
         // SQLite cannot wait here, so a statement that is refused runs to its end and is then dropped.
-        let id = rowids.draw(table, least, footprint.is_replaying(), || {
-            shared.with(|it| {
-                it.scheduler.draw_ids(*number, footprint.program(), table, (least, *durable))
+        let id = rowids.draw(table, least, footprint.is_replaying(), |is_by_name| {
+            shared.with(|it| match is_by_name && !stage.is_unordered() {
+                true => it.scheduler.draw_ids_by_name(*number, footprint.program(), table, least),
+                false => {
+                    it.scheduler.draw_ids(*number, footprint.program(), table, (least, *durable))
+                }
             })
         });
         if is_autoincrement {

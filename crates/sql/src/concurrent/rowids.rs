@@ -22,6 +22,8 @@ struct Table {
     answer: Option<Result<(), Refusal>>,
     /// The highest id that the running statement has named.
     named: Option<i64>,
+    /// The same of the present run.
+    named_max: Option<i64>,
 }
 
 impl Table {
@@ -40,17 +42,19 @@ impl Rowids {
         });
     }
 
-    /// `ask` gives the block's start. A statement that `is_replayed` has had its ids already.
+    /// `ask` gives the block's start, and hears whether `least` follows an id that the transaction has named.
+    /// A statement that `is_replayed` has had its ids already.
     pub fn draw(
         &mut self,
         tree: Tree,
         least: i64,
         is_replayed: bool,
-        ask: impl FnOnce() -> Result<i64, Refusal>,
+        ask: impl FnOnce(bool) -> Result<i64, Refusal>,
     ) -> i64 {
         let table = self.tables.entry(tree).or_default();
         if table.answer.is_none() && !(is_replayed && table.start.is_some()) {
-            table.answer = Some(ask().map(|start| table.start = Some(start)));
+            let is_by_name = table.start.is_none() && table.named_max == Some(least - 1);
+            table.answer = Some(ask(is_by_name).map(|start| table.start = Some(start)));
         }
         *table.drawn.insert(table.start.map_or(least, |start| start.max(least)))
     }
@@ -58,9 +62,10 @@ impl Rowids {
     /// A row has got this id, or `AUTOINCREMENT` has used it up. Until then a refusal does not matter, as
     /// with an upsert that finds its row.
     pub fn note_used(&mut self, tree: Tree, id: i64) {
-        let Table { drawn, used, named, answer, .. } = self.tables.entry(tree).or_default();
+        let Table { drawn, used, named, named_max, answer, .. } =
+            self.tables.entry(tree).or_default();
         if *drawn != Some(id) {
-            *named = Some(id).max(*named);
+            (*named, *named_max) = (Some(id).max(*named), Some(id).max(*named_max));
             return;
         }
         self.refusal = self.refusal.or(answer.and_then(Result::err));
@@ -69,10 +74,12 @@ impl Rowids {
         *used = Used { rows: (used.rows - again).max(0) + 1, last: Some(id) };
     }
 
-    /// Has its blocks hold the ids that the running statement has named. `ask` gives `None` for one that need not.
+    /// Has its blocks hold the ids that the running statement has named, above those that it has drawn.
+    /// `ask` gives `None` for one that need not.
     pub fn hold_named(&mut self, mut ask: impl FnMut(Tree, i64) -> Option<Result<i64, Refusal>>) {
         for (tree, table) in &mut self.tables {
-            let Some(answer) = table.named.and_then(|id| ask(*tree, id)) else { continue };
+            let named = table.named.filter(|id| Some(*id) > table.used.last);
+            let Some(answer) = named.and_then(|id| ask(*tree, id)) else { continue };
             self.refusal = self.refusal.or(answer.err());
             (table.answer, table.held) = (Some(answer.map(drop)), table.named.max(table.held));
         }

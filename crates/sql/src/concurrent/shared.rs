@@ -3,9 +3,7 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use fencepost_concurrency::{
-    Habits, Kind, Need, SILENCE_MAX, Scheduler, Shape, TransactionNo, Verdict,
-};
+use fencepost_concurrency::{Habits, Kind, Need, Scheduler, Shape, TransactionNo, Verdict};
 use fencepost_core::Lsn;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -15,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::meters::METERS;
 
 /// How often one who waits looks for silent clients.
-const EVICTION_GAP: Duration = Duration::from_millis(100);
+const EVICTION_GAP: Duration = Duration::from_millis(25);
 
 /// One volume's. It takes no memory until its first concurrent transaction.
 #[derive(Default)]
@@ -94,7 +92,7 @@ impl Concurrency {
 
     /// Those who need its locks or its place wait for its client `until` then.
     pub(super) fn note_silent(&self, transaction: TransactionNo, until: Instant) {
-        self.with(|it| it.scheduler.set_silent(transaction, Some(until - SILENCE_MAX - it.origin)));
+        self.with(|it| it.scheduler.set_silent(transaction, Some(until - it.origin)));
     }
 
     pub(super) fn end(

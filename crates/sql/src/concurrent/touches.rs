@@ -15,6 +15,8 @@ use crate::sqlite::observer::{Access, Via, What};
 /// The columns of [`Item::Schema`].
 pub const DEFINITIONS: u64 = 1;
 pub const SEQUENCES: u64 = 2;
+/// A statement latches at most so many rows and keys.
+pub const LATCHES_MAX: usize = 256;
 
 /// Those of the running statement.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct Touches {
     pub blind: Claims,
     /// What it has written that may rest on those.
     pub derived: Claims,
+    /// The first rows that it has updated itself.
+    pub updated: Vec<Item>,
     /// Blind if their rows are updated.
     undecided: Claims,
 }
@@ -71,7 +75,12 @@ impl Touches {
                 claims.read(Item::Key(tree, key), MEMBERS, false);
             }
             What::Scanned | What::Cleared => claims.read(Item::Tree(tree), MEMBERS, false),
-            What::Changed { row, columns } => self.derived.write(Item::Row(tree, row), columns),
+            What::Changed { row, columns } => {
+                self.derived.write(Item::Row(tree, row), columns);
+                if via == Via::Itself && self.updated.len() < LATCHES_MAX {
+                    self.updated.push(Item::Row(tree, row));
+                }
+            }
             What::AddedOrRemoved { key: Some(key) } if via != Via::Itself => {
                 self.derived.write(Item::Key(tree, key), MEMBERS);
             }

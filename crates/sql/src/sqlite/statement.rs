@@ -2,18 +2,15 @@
 
 use std::cell::OnceCell;
 use std::ffi::c_int;
-use std::hash::{Hash, Hasher};
 use std::slice;
 
 use fencepost_concurrency::Shape;
-use fencepost_dbfile::words::tokens;
 use libsqlite3_sys as sys;
-use rustc_hash::FxHasher;
 
 use super::{guard::Traits, out_of_memory, text};
 use crate::Failure;
 use crate::hrana::{Col, Value};
-use crate::words::only_frames;
+use crate::words::shape;
 
 unsafe extern "C" {
     /// `sqlite-build` adds this to SQLite.
@@ -39,26 +36,9 @@ impl Statement {
         unsafe { text(sys::sqlite3_sql(self.raw)).unwrap_or_default() }
     }
 
-    /// The same for all statements that differ only in their values, and in the lengths of their lists.
-    /// `None` if it only frames a transaction.
+    /// That of its [text](shape).
     pub fn shape(&self) -> Option<Shape> {
-        *self.shape.get_or_init(|| {
-            let (sql, mut hasher) = (self.sql(), FxHasher::default());
-            let mut is_named = false;
-            for word in tokens(&sql) {
-                let is_name = std::mem::replace(&mut is_named, matches!(word, ":" | "@" | "$"));
-                let is_listed = word.starts_with(|first: char| {
-                    first.is_ascii_digit() || "'?:@$,().-".contains(first)
-                });
-                if !(is_name
-                    || is_listed
-                    || ["NULL", "x"].iter().any(|it| word.eq_ignore_ascii_case(it)))
-                {
-                    word.hash(&mut hasher);
-                }
-            }
-            (!only_frames(&sql)).then(|| hasher.finish())
-        })
+        *self.shape.get_or_init(|| shape(&self.sql()))
     }
 
     /// Whether one of its triggers has a `RAISE`.
