@@ -23,6 +23,19 @@ The four finds that the check under faults had left open were still there. So wa
 
 One race of seven let a concurrent till in beside a transaction under `unsaved/`, after 0.7 s. The load was then 138, and the holder may have been silent for 0.5 s. That was not recorded.
 
+## After the first fixes
+
+The checks ran again on a development build of the fixes, before those were merged.
+
+| find | then |
+|---|---|
+| The order after 100 views, the reorder, and the quiet shop | The lock held. So did a mutex row. The high id and the reader that delayed a writer were fixed too. |
+| **A row that several transactions have shared, and that has not changed since** | **Two tills still both acted,** on an order that four screens had shown, and on a day that the first sale after midnight closes. Both held on 0.6. An `UPDATE` of the order before the `SELECT` kept the second till out. |
+| Failures under `BEGIN IMMEDIATE` | Three of 3,840 races failed, where five of the same had. The large baskets, the upsert by time and one sale of 452 beside price changes still failed, and so did three transactions in other loads. |
+| Losses, serializability, locks and pollers | A run with six faults saved 1,552 transactions, and was clean. All 82 locks held, and no poller missed a row. |
+
+Runs that cut nodes off were clean too, but saved only about two sales a second, with either build and either setting. The likely cause is the check's own proxy, which reads the machine's table of sockets, and that had grown to 62,000.
+
 ## What held
 
 | promise | record |
@@ -54,3 +67,5 @@ The checkers caught the ten faults of [the earlier check](check-of-concurrent-sq
 - More than 12 tills in a shop, clocks that differ, slow links, cold shops, log buckets, tokens and TLS.
 - Overload with several nodes, where requests are passed on.
 - A second kind of processor.
+
+[Its scripts](patches/second-check-of-sql.patch) are kept as a patch, with those of [the driver's check](check-of-the-python-driver.md).
