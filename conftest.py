@@ -49,6 +49,10 @@ class Process:
         self._spawn(through)
         self.wait_until_serving()
 
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
     def kill(self) -> None:
         self._process.kill()
         self._process.wait()
