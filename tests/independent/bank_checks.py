@@ -9,7 +9,7 @@ from functools import lru_cache
 from .banks import BALANCES, accounts_of, fingerprint, schema
 from .model import Findings, Model
 from .record import Entry
-from .shop_checks import EXCUSED
+from .shop_checks import EXCUSED, next_id
 from .sql import UNKNOWN
 
 CLAIMED = "SQLITE_CONSTRAINT_PRIMARYKEY"
@@ -53,10 +53,19 @@ class Bank:
                     self.sums[lsn] = fingerprint(db.execute(BALANCES))
 
     def _run(self, db: sqlite3.Connection, transfer: Entry) -> None:
-        self.results[transfer["key"]] = [result_of(db, step["sql"]) for step in transfer["steps"]]
+        self.results[transfer["key"]] = [self._step(db, step) for step in transfer["steps"]]
         if "write" in transfer:
             db.execute(transfer["write"])
         db.commit()
+
+    def _step(self, db: sqlite3.Connection, told: Entry) -> Entry:
+        """A slip's number may skip some."""
+        true = result_of(db, told["sql"])
+        if "rowid" in true and "rowid" in told and told["sql"].startswith("INSERT INTO slips"):
+            number = next_id(told["rowid"], true["rowid"] - 1, len(self.results) + 1)
+            db.execute("UPDATE slips SET number = ? WHERE number = ?", (number, true["rowid"]))
+            true["rowid"] = number
+        return true
 
 
 @lru_cache(1)

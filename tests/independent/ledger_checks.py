@@ -10,7 +10,7 @@ from typing import Any
 from .ledgers import COLUMNS, LOOKS, TRIALS, draw_values, exact
 from .model import Findings, Model, Timeline
 from .record import Entry
-from .shop_checks import EXCUSED, audited_events, shops_of
+from .shop_checks import EXCUSED, audited_events, next_id, shops_of
 from .sql import UNKNOWN
 
 NOT_NULL = "SQLITE_CONSTRAINT_NOTNULL"
@@ -38,12 +38,17 @@ class Ledger(Timeline):
                 self.lsns_of_id[sending["id"]].append(lsn)
         self.lasts: list[Any] = [[]]
         rows: dict[int, Entry] = {}
+        self.with_wrong_ids: list[Entry] = []
         for event in events:
             changes = (row for row in event["rows"] if row["table"] == "entries")
             for change in changes:
+                number = change["key"]["number"]
+                is_new = change["op"] == "insert" and not event.get("origin")
+                if is_new and number != next_id(number, max(rows, default=0), event["lsn"]):
+                    self.with_wrong_ids.append(event)
                 rows.pop(change["key"]["number"], None)
                 rows |= {change["key"]["number"]: change["after"]} if change["after"] else {}
-            last = rows.get(len(rows))
+            last = rows.get(max(rows, default=0))
             self.lasts.append([[last[name] for name in ("number", *COLUMNS)]] if last else [])
         self.set_sent([sending.get("t0", -math.inf) for sending in self.sendings])
         self.set_acks([(-math.inf, 1), *((s["t1"], s["lsn"]) for s in sendings if s["lsn"])])
@@ -140,6 +145,8 @@ def final_results_rest_on_saved_commits(model: Model) -> Findings:
 def values_are_exact(model: Model) -> Findings:
     """What queries give is compared with these same rows."""
     for ledger in ledgers_of(model).values():
+        for event in ledger.with_wrong_ids:
+            yield "its id is not above the last, or ids grow too fast", event
         for event, sending in zip(ledger.events, ledger.sendings, strict=False):
             if sending and sending["shape"] not in ("restore", "empty"):
                 sent = exact(draw_values(sending["key"]))

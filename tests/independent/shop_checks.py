@@ -35,8 +35,15 @@ def key_of(event: Entry) -> str:
     return " and ".join(keys)
 
 
+def next_id(claimed: int, last: int, commits: int) -> int:
+    """The id that a new row must have. It may skip some, but ids rise, and at most four for each
+    commit. For a claim that breaks this, it is the one after the last."""
+    return claimed if last < claimed <= 4 * commits else last + 1
+
+
 class Shop(Timeline):
-    """Every row at every LSN. The audit's feed gives only the order of the sales."""
+    """Every row at every LSN. The audit's feed gives only the order of the sales, and the gaps
+    between their numbers."""
 
     def __init__(self, events: list[Entry], sales: list[Entry]) -> None:
         sent = {sale["plan"]["key"]: sale for sale in sales}
@@ -44,9 +51,10 @@ class Shop(Timeline):
         self.sales: list[Entry] = [{}, {}, *(sent.get(key_of(event), {}) for event in events[1:])]
         self.lsn_of = {key_of(event): event["lsn"] for event in events}
         self.changes: list[dict[Place, tuple[Row, Row]]] = [{}]
-        self.counts, self.sums = [0], [0]
+        # The number of the last sale, how many sales there are, and the fingerprint.
+        self.lasts, self.counts, self.sums = [0], [0], [0]
         self._versions: dict[Place, list[tuple[int, Row]]] = defaultdict(list)
-        self._commit(self._stocked(OPENING, set(range(ITEMS)), sold=0), 0)
+        self._commit(self._stocked(OPENING, set(range(ITEMS)), sold=0), 0, 0)
         for sale in self.sales[2:]:
             self._apply({} if sale.get("mode") in CHORES else sale.get("plan", {}))
         self.set_sent([sale.get("t0", -math.inf) for sale in self.sales])
@@ -64,7 +72,7 @@ class Shop(Timeline):
 
     def seen(self, looks: list[int], lsn: int) -> list[list[Row]]:
         """What a transaction's two queries must give."""
-        last = self.row(("sales", self.counts[lsn]), lsn)
+        last = self.row(("sales", self.lasts[lsn]), lsn)
         return [[last] if last else [], [self.row(("stock", item), lsn) for item in looks]]
 
     def _stocked(self, plan: Entry, items: set[int], sold: int) -> dict[Place, Row]:
@@ -77,18 +85,22 @@ class Shop(Timeline):
 
     def _apply(self, plan: Entry) -> None:
         if not plan:
-            self._commit({}, self.counts[-1])
+            self._commit({}, self.lasts[-1], self.counts[-1])
         elif "lsn" in plan:
             lsn = min(plan["lsn"], self.head)
             places = {place for changes in self.changes[lsn + 1 :] for place in changes}
-            self._commit({place: self.row(place, lsn) for place in places}, self.counts[lsn])
+            rows = {place: self.row(place, lsn) for place in places}
+            self._commit(rows, self.lasts[lsn], self.counts[lsn])
         else:
-            number = self.counts[-1] + 1
+            changes = self.events[self.head + 1]["rows"]
+            added = [row["after"][0] for row in changes if row["table"] == "sales" and row["after"]]
+            number = next_id(max(added, default=0), self.lasts[-1], self.head)
             items = {*range(plan["low"], min(plan["high"] + 1, ITEMS)), plan["other"]}
             sale = [number, *(plan[column] for column in SALE_COLUMNS)]
-            self._commit(self._stocked(plan, items, sold=1) | {("sales", number): sale}, number)
+            rows = self._stocked(plan, items, sold=1) | {("sales", number): sale}
+            self._commit(rows, number, self.counts[-1] + 1)
 
-    def _commit(self, rows: dict[Place, Row], count: int) -> None:
+    def _commit(self, rows: dict[Place, Row], last: int, count: int) -> None:
         pairs = {place: (self.row(place, self.head), row) for place, row in rows.items()}
         changes = {place: pair for place, pair in pairs.items() if pair[0] != pair[1]}
         total = self.sums[-1]
@@ -97,6 +109,7 @@ class Shop(Timeline):
             total += weight(place[0], after) if after else 0
             total -= weight(place[0], before) if before else 0
         self.changes.append(changes)
+        self.lasts.append(last)
         self.counts.append(count)
         self.sums.append(total)
 

@@ -43,6 +43,21 @@ def the_last_sale_is_lost(model):
     feed(model, "sales").pop()
 
 
+def renumber_last_sale(model, number):
+    row = next(event for event in reversed(feed(model, "sales")) if event["rows"])["rows"][0]
+    row["key"]["number"] = row["after"][0] = number
+
+
+@caught_by(shop_checks.row_events_are_ordered_and_exact)
+def an_id_falls(model):
+    renumber_last_sale(model, -1)
+
+
+@caught_by(shop_checks.row_events_are_ordered_and_exact)
+def an_id_leaps(model):
+    renumber_last_sale(model, 10**9)
+
+
 @caught_by(shop_checks.saved_sales_survive)
 def a_sale_is_told_another_lsn(model):
     last(model, "saved", way="extension")["lsn"] -= 1
