@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// An open stream looks at the time of day at least this often, in case the clock was set.
 const EXPIRY_CHECK: Duration = Duration::from_secs(60);
+const METRICS_PREFIX: &str = "(metrics only)";
 
 /// The volumes that a token covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,6 +17,18 @@ pub enum Scope {
     Prefix(String),
     /// Just one.
     Volume(VolumeName),
+}
+
+impl Scope {
+    /// That of a token which gets the metrics and nothing else. It is a prefix that no name has. So
+    /// release 0.6 gives it nothing, and still reads a list of revocations that has it.
+    pub fn metrics() -> Self {
+        Self::Prefix(METRICS_PREFIX.into())
+    }
+
+    fn is_metrics(&self) -> bool {
+        matches!(self, Self::Prefix(prefix) if prefix == METRICS_PREFIX)
+    }
 }
 
 /// A token's claims.
@@ -94,7 +107,11 @@ impl Grant {
         }
     }
 
-    /// Metrics and status name volumes of the whole store.
+    pub(crate) fn may_scrape(&self) -> Result<()> {
+        if self.scope.is_metrics() { Ok(()) } else { self.may_observe() }
+    }
+
+    /// The status names volumes of the whole store.
     pub(crate) fn may_observe(&self) -> Result<()> {
         if self.scope == Scope::Prefix(String::new()) { Ok(()) } else { Err(self.outside()) }
     }
@@ -117,6 +134,7 @@ impl Grant {
     /// The prefix of the names that both start with `asked` and may be covered.
     pub(crate) fn narrow<'a>(&'a self, asked: &'a str) -> Result<&'a str> {
         match &self.scope {
+            scope if scope.is_metrics() => Err(self.outside()),
             Scope::Prefix(own) if asked.starts_with(own) => Ok(asked),
             Scope::Prefix(own) if own.starts_with(asked) => Ok(own),
             Scope::Volume(own) if own.as_str().starts_with(asked) => Ok(own.as_str()),
@@ -151,6 +169,7 @@ impl Grant {
 
     fn outside(&self) -> Error {
         Error::Forbidden(match &self.scope {
+            scope if scope.is_metrics() => "this token covers only /metrics".into(),
             Scope::Prefix(prefix) => format!("this token covers only volumes named {prefix}*"),
             Scope::Volume(volume) => format!("this token covers only the volume {volume}"),
         })

@@ -67,6 +67,12 @@ impl Pass {
         self.grant.may_observe()
     }
 
+    /// Like [`Pass::may_observe`], for the metrics alone.
+    pub fn may_scrape(&self) -> Result<()> {
+        self.policy.check(&self.grant)?;
+        self.grant.may_scrape()
+    }
+
     /// Whether it may change any consumer.
     pub fn may_steer_all(&self) -> Result<()> {
         self.held()?.may_steer_all()

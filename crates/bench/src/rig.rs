@@ -140,7 +140,7 @@ impl Rig {
         Access { token, ca_file }: Access,
     ) -> Result<Self> {
         let timeout = Duration::from_secs_f64(options.patience_s());
-        let access = fencepost_client::Options { token, ca_file, timeout };
+        let access = fencepost_client::Options { token, ca_file, timeout, token_file: None };
         // Kept within what JSON readers hold exactly.
         let seed = options.seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
         let http = Http::new(&access)?;

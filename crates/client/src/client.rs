@@ -13,6 +13,8 @@ const PAGE_CACHE_BYTES: u64 = 256 << 20;
 pub struct Options {
     /// From `fencepost token`. A node on loopback needs none until its store has issued one.
     pub token: Option<String>,
+    /// In its place, a file that holds it. A new token in the file takes over when the old one ends.
+    pub token_file: Option<PathBuf>,
     /// The certificates, in PEM form, that `https` nodes are checked against. By default the
     /// system's.
     pub ca_file: Option<PathBuf>,
@@ -25,7 +27,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { token: None, ca_file: None, timeout: Duration::from_secs(30) }
+        Self { token: None, token_file: None, ca_file: None, timeout: Duration::from_secs(30) }
     }
 }
 

@@ -30,6 +30,7 @@ mod session;
 mod settle;
 mod snapshot;
 mod starts;
+mod token;
 mod transaction;
 mod upkeep;
 mod urls;
@@ -62,6 +63,8 @@ pub use fencepost_core::{
 pub use history::{Diff, Event};
 pub use lease::{HUNG_AFTER, Lease};
 pub use snapshot::{At, Snapshot};
+#[doc(hidden)]
+pub use token::Token;
 pub use transaction::{Committed, Transaction};
 pub use urls::node_urls;
 pub use view::View;

@@ -8,17 +8,16 @@ use fencepost_proto::{
     ReadReply, ReadRequest, error_of, fencepost_client::FencepostClient, frames,
 };
 use http_body_util::BodyExt;
-use hyper::http::{Response, uri::Authority};
+use hyper::http::{HeaderValue, Response, header::AUTHORIZATION, uri::Authority};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
-use tonic::metadata::AsciiMetadataValue;
 use tonic::service::{Interceptor, interceptor::InterceptedService};
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 use tower::util::MapResponse;
 
-use crate::connection::Tls;
 use crate::{ErrorKind, Options, Result, error::Fault, feeds::Feeds, link::Link, session::Session};
+use crate::{Token, connection::Tls};
 
 /// A node answers within 10 s. One that has not by now never will.
 pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(11);
@@ -48,24 +47,12 @@ pub type Rpc = FencepostClient<Line>;
 
 /// Adds the token to each request.
 #[derive(Clone)]
-pub struct Bearer(Option<AsciiMetadataValue>);
-
-impl Bearer {
-    fn new(token: Option<&str>) -> Result<Self> {
-        let Some(token) = token.map(str::trim).filter(|token| !token.is_empty()) else {
-            return Ok(Self(None));
-        };
-        let mut value = AsciiMetadataValue::try_from(format!("Bearer {token}"))
-            .map_err(|_| ErrorKind::Invalid("a token is one line of ASCII".into()))?;
-        value.set_sensitive(true);
-        Ok(Self(Some(value)))
-    }
-}
+pub struct Bearer(Token);
 
 impl Interceptor for Bearer {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(value) = &self.0 {
-            request.metadata_mut().insert("authorization", value.clone());
+        if let Some(value) = self.0.header() {
+            request.metadata_mut().as_mut().insert(AUTHORIZATION, value);
         }
         Ok(request)
     }
@@ -141,15 +128,15 @@ impl Address {
             let why = format!("a CA file is given, but {url} would not use TLS; write https://");
             return Err(ErrorKind::Invalid(why).into());
         }
-        Ok(Self { url: url.into(), tls, endpoint, bearer: Bearer::new(options.token.as_deref())? })
+        Ok(Self { url: url.into(), tls, endpoint, bearer: Bearer(Token::new(options)?) })
     }
 
     pub fn authority(&self) -> &Authority {
         self.endpoint.uri().authority().expect("a node's URL has a host and a port")
     }
 
-    pub fn authorization(&self) -> Option<&[u8]> {
-        self.bearer.0.as_ref().map(AsciiMetadataValue::as_bytes)
+    pub fn authorization(&self) -> Option<HeaderValue> {
+        self.bearer.0.header()
     }
 
     /// A channel for a caller that times silence itself. On a slow link a ping waits behind all that
@@ -184,6 +171,10 @@ impl Node {
             connections,
             patient_connections,
         })
+    }
+
+    pub fn token(&self) -> &Token {
+        &self.address.bearer.0
     }
 
     /// The open session. The node has answered on it, so a fault here means that nothing was sent.

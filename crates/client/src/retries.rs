@@ -93,6 +93,7 @@ pub struct Tries {
     pub(crate) blocked: BTreeSet<usize>,
     /// Why a node last said that it cannot serve the call.
     pub(crate) cause: Option<String>,
+    pub(crate) refused_token: crate::token::Refused,
 }
 
 /// A task that a failure calls for. Run it with [`Retries::probe`].
@@ -116,6 +117,7 @@ impl Tries {
             waits_for_work: 0,
             blocked: BTreeSet::new(),
             cause: None,
+            refused_token: None,
         }
     }
 

@@ -14,6 +14,8 @@ use crate::{ErrorKind, Head, Page, Result, VolumeName, error::Fault};
 
 /// About three minutes for a restore or a diff of a whole volume, on top of the timeout.
 const WAITS_FOR_WORK_MAX: u32 = 20;
+/// Before a token's file is read again, after a refusal.
+const TOKEN_PAUSE: Duration = Duration::from_millis(100);
 
 /// A client's nodes, in order of preference.
 pub struct Nodes {
@@ -148,6 +150,13 @@ impl Nodes {
             (Fault::Working(_), _) if tries.waits_for_work < WAITS_FOR_WORK_MAX => {
                 tries.waits_for_work += 1;
                 tries.deadline = tries.deadline.extended(REQUEST_TIME_MAX);
+                return Ok(());
+            }
+            (Fault::Answered(ErrorKind::Unauthenticated(_)), _)
+                if self.all[index].token().is_worth_a_try(&mut tries.refused_token)
+                    && !tries.deadline.is_over() =>
+            {
+                tokio::time::sleep(TOKEN_PAUSE).await;
                 return Ok(());
             }
             (Fault::Shed, _) => return Err(fault.into_kind()),

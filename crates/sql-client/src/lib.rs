@@ -9,6 +9,7 @@ mod text;
 use std::time::Duration;
 
 use fencepost_client::Options;
+use fencepost_client::Token;
 use reqwest::{Certificate, header::AUTHORIZATION};
 
 pub use self::stream::{Nodes, Stream, Tries, may_pass, of_a_read};
@@ -42,7 +43,9 @@ pub fn http_client(options: &Options, patience: Duration) -> anyhow::Result<reqw
     if let Some(path) = &options.ca_file {
         http = http.tls_certs_only(Certificate::from_pem_bundle(&std::fs::read(path)?)?);
     }
-    let bearer = options.token.iter().map(|token| format!("Bearer {}", token.trim()).parse());
-    let headers = bearer.map(|bearer| bearer.map(|bearer| (AUTHORIZATION, bearer)));
-    Ok(http.default_headers(headers.collect::<Result<_, _>>()?).build()?)
+    Ok(http.default_headers(authorization(&Token::new(options)?)).build()?)
+}
+
+fn authorization(token: &Token) -> reqwest::header::HeaderMap {
+    token.header().map(|value| (AUTHORIZATION, value)).into_iter().collect()
 }

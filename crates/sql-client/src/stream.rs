@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use fencepost_client::Token;
 use fencepost_client::{At, ErrorKind, Options, VolumeName, node_urls};
 use fencepost_dbfile::words::{starts_with, tokens};
 use fencepost_sql::hrana::{
@@ -13,7 +14,7 @@ use fencepost_sql::hrana::{
 };
 use reqwest::Response;
 
-use crate::{CONNECT_TIME_MAX, Refusal, error_code, http_client};
+use crate::{CONNECT_TIME_MAX, Refusal, authorization, error_code, http_client};
 
 /// A node answers within 10 s of getting the request.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -24,6 +25,7 @@ const MAY_BE_SAVED: &str = ", so the statements may or may not be saved";
 /// What streams share: the connections, and which node to try first.
 pub struct Nodes {
     http: reqwest::Client,
+    token: Token,
     urls: Vec<String>,
     preferred: AtomicUsize,
     /// For each node, whether it has answered the last request.
@@ -41,6 +43,7 @@ impl Nodes {
         let timeout = options.timeout;
         Ok(Arc::new(Self {
             http,
+            token: Token::new(options)?,
             urls,
             preferred: AtomicUsize::new(0),
             is_alive,
@@ -53,6 +56,7 @@ impl Nodes {
     pub fn each_first(&self) -> Vec<Arc<Self>> {
         let nodes = |first: usize| Self {
             http: self.http.clone(),
+            token: self.token.clone(),
             urls: self.urls.clone(),
             preferred: first.into(),
             is_alive: self.is_alive.clone(),
@@ -122,6 +126,12 @@ impl Stream {
             is_in_transaction: false,
             must_roll_back: false,
         }
+    }
+
+    /// A second session on the same volume.
+    pub fn another(&self) -> Self {
+        let (nodes, place) = (self.nodes.clone(), self.place.clone());
+        Self { nodes, place, baton: None, is_in_transaction: false, must_roll_back: false }
     }
 
     /// The same on a past state, which it can only read.
@@ -282,7 +292,8 @@ impl Stream {
             let url = format!("{}/v1/volumes/{}/sql/v3", urls[at], self.place);
             let sent = async {
                 self.nodes.check_alive(at, &url).await?;
-                match http.post(format!("{url}/pipeline")).json(&request).send().await {
+                let post = http.post(format!("{url}/pipeline"));
+                match post.headers(authorization(&self.nodes.token)).json(&request).send().await {
                     Err(unsent) if unsent.is_connect() => Err(unsent),
                     response => Ok(response),
                 }

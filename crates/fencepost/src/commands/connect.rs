@@ -29,6 +29,9 @@ pub struct Connect {
     /// A token from `fencepost token`. The variable keeps it out of the process list.
     #[arg(long, env = "FENCEPOST_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// A file that holds the token. Put a new one there before the old one ends, and the command goes on.
+    #[arg(long, env = "FENCEPOST_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
     /// The certificates (PEM) that https nodes are checked against, in place of the system's.
     #[arg(long, env = "FENCEPOST_CA_FILE", value_name = "FILE")]
     pub ca_file: Option<PathBuf>,
@@ -63,7 +66,8 @@ impl Connect {
 
     fn options(&self) -> Options {
         let (token, ca_file) = (self.token.clone(), self.ca_file.clone());
-        Options { token, ca_file, timeout: Duration::from_secs(self.timeout) }
+        let (token_file, timeout) = (self.token_file.clone(), Duration::from_secs(self.timeout));
+        Options { token, token_file, ca_file, timeout }
     }
 
     /// Runs a command. If it fails, this reports why and ends the process.

@@ -37,6 +37,11 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_TOKEN_ALL", group = "what", value_parser = BoolishValueParser::new())]
     all: bool,
 
+    /// Cover the metrics and nothing else, as Prometheus needs.
+    #[arg(long, env = "FENCEPOST_TOKEN_METRICS", group = "what", value_parser = BoolishValueParser::new())]
+    #[arg(conflicts_with_all = ["till", "write", "consumer"])]
+    metrics: bool,
+
     /// Print no token, but the certificates that clients must trust for TLS.
     #[arg(long, env = "FENCEPOST_TOKEN_CA", group = "what", value_parser = BoolishValueParser::new())]
     ca: bool,
@@ -122,8 +127,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (Some(volume), _) => Scope::Volume(volume),
         (_, Some(prefix)) => Scope::Prefix(prefix.to_string()),
         _ if args.all => Scope::Prefix(String::new()),
+        _ if args.metrics => Scope::metrics(),
         // A variable that is set to false satisfies the parser.
-        _ => anyhow::bail!("say what the token covers, with --volume, --prefix or --all"),
+        _ => {
+            anyhow::bail!("say what the token covers, with --volume, --prefix, --all or --metrics")
+        }
     };
     access::await_known(&identity, store.host().now()).await;
     access::guard(&store)

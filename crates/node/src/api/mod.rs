@@ -181,9 +181,15 @@ impl Caller {
         &self.node().observer
     }
 
-    /// Metrics and status, if this caller may see them.
+    /// The status, if this caller may see it.
     pub fn observe(&self) -> Result<&Observer> {
         self.grant().may_observe().map(|()| self.observer())
+    }
+
+    /// The metrics, if this caller may see them.
+    pub async fn metrics(&self) -> Result<String> {
+        self.grant().may_scrape()?;
+        Ok(self.observer().metrics().await)
     }
 
     /// Counts an error that is about to be sent to this caller.

@@ -27,7 +27,7 @@ async fn report(Extension(caller): Extension<Caller>, mut params: Params) -> Ans
 }
 
 async fn metrics(Extension(caller): Extension<Caller>) -> Answer {
-    let text = caller.observe()?.metrics().await;
+    let text = caller.metrics().await?;
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text).into_response())
 }
 
