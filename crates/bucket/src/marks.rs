@@ -83,6 +83,33 @@ impl Mark {
         format!("{FOLDER}{id:032x}")
     }
 
+    /// The id for a node whose address is exclusive: whatever starts it has made sure that every earlier
+    /// process with that address has ended. Such nodes share the id's first half, so one listing
+    /// finds them.
+    pub fn exclusive_id(address: &str, random: u64) -> u128 {
+        u128::from(xxhash_rust::xxh3::xxh3_64(address.as_bytes())) << 64 | u128::from(random)
+    }
+
+    /// Strikes the marks of the earlier processes with an [exclusive id](Self::exclusive_id). Each is
+    /// called first, in case the address is shared after all. Gives the number that answered.
+    pub async fn strike_predecessors(&self, store: &Store, id: u128) -> Result<usize> {
+        let (own, listed) = (Self::key(id), store.list(FOLDER).await?.into_iter());
+        let shared = &own[..FOLDER.len() + 16];
+        let keys = listed.map(|it| it.key).filter(|key| key.starts_with(shared) && *key != own);
+        let mut call = RollCall::to(store, keys.collect(), Vec::new(), BTreeMap::new());
+        // Counted, not timed, so that a pause of this process or the bucket shortens no node's time.
+        for _ in 0..=Self::ANSWER_TIME.as_secs() {
+            if call.silent().await?.is_empty() {
+                return Ok(call.answers.len());
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        for mark in call.silent().await?.iter().filter(|it| it.node.address == self.address) {
+            mark.strike(store).await?;
+        }
+        Ok(call.answers.len())
+    }
+
     /// Stores it. That may be repeated.
     pub async fn enter(&self, store: &Store, id: u128) -> Result<()> {
         store.create(&Self::key(id), self.to_bytes()).await.map(drop)
@@ -243,9 +270,18 @@ impl RollCall {
         volumes: Vec<VolumeName>,
         locations: BTreeMap<String, Vec<u8>>,
     ) -> Result<Self> {
-        let request = Request { nonce: store.host().random(), volumes, locations };
         let open = StoredMark::list(store).await?.into_iter().map(|mark| mark.key).collect();
-        Ok(Self { store: store.clone(), request, open, answers: Vec::new() })
+        Ok(Self::to(store, open, volumes, locations))
+    }
+
+    fn to(
+        store: &Store,
+        open: Vec<String>,
+        volumes: Vec<VolumeName>,
+        locations: BTreeMap<String, Vec<u8>>,
+    ) -> Self {
+        let request = Request { nonce: store.host().random(), volumes, locations };
+        Self { store: store.clone(), request, open, answers: Vec::new() }
     }
 
     /// The nodes that have neither confirmed nor stopped. It asks those that are not busy with

@@ -64,6 +64,11 @@ impl Membership {
     /// It sends no request. Peers refuse it until [`Membership::enter`] has succeeded.
     pub fn new(store: Store) -> Arc<Self> {
         let mark = u128::from(store.host().random()) << 64 | u128::from(store.host().random());
+        Self::with_mark(store, mark)
+    }
+
+    /// The same, with a mark whose id is given.
+    pub fn with_mark(store: Store, mark: u128) -> Arc<Self> {
         Arc::new(Self { store, mark, groups: Mutex::default(), looks: Mutex::default() })
     }
 

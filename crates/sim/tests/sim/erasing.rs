@@ -758,3 +758,25 @@ fn a_leftover_in_another_trimmed_shard_does_not_hold_an_erasure_up_until_its_reg
         assert_eq!(cluster.store.read(key), None);
     });
 }
+
+#[test]
+fn a_successor_strikes_only_the_silent_marks_of_its_exclusive_address() {
+    story(async |_, cluster| {
+        let store = cluster.operator();
+        let enter = async |address: &str, id| Mark::new(address).enter(&store, id).await.unwrap();
+        let [dead, running, own] = [1, 2, 3].map(|random| Mark::exclusive_id("pod-0", random));
+        for id in [dead, running, own, 4] {
+            enter("pod-0", id).await;
+        }
+        enter("pod-1", Mark::exclusive_id("pod-1", 1)).await;
+        let twin = store.clone();
+        store.host().detach(async move {
+            Mark::new("pod-0").keep(&twin, running, |_| async { Ok(()) }).await;
+        });
+        assert_eq!(Mark::new("pod-0").strike_predecessors(&store, own).await, Ok(1));
+        let left = StoredMark::list(&store).await.unwrap();
+        assert_eq!(left.len(), 4);
+        let struck = store.get(&Mark::key(dead)).await.unwrap().unwrap();
+        assert!(!struck.bytes.starts_with(b"{"));
+    });
+}

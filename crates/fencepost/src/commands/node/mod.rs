@@ -9,6 +9,7 @@ mod last_witness;
 mod log;
 mod memory;
 mod options;
+mod predecessors;
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::{sync::Arc, time::Duration};
@@ -74,7 +75,11 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let store = args.store.open_on(host)?;
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
-    let (membership, address) = (Membership::new(store.clone()), args.address(server.address()));
+    let address = args.address(server.address());
+    let membership = match args.exclusive_address {
+        true => predecessors::membership(&store, &address),
+        false => Membership::new(store.clone()),
+    };
     // A node without a disk does without it, and after a crash it must be named with --gone.
     let mut note = last_mark::Note::open(&args.cache_dir, &membership);
     let (identity, tokens, witness) = tokio::select! {
@@ -96,6 +101,9 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     first_token::remember(&args.cache_dir, &identity, &gate);
     tokio::spawn(hear_of_ended_tokens(network, engine.clone(), gate.clone(), keys.clone()));
     let keeping = keep_mark(&address, membership.mark(), &store, &engine);
+    if args.exclusive_address {
+        tokio::spawn(predecessors::strike(store.clone(), address.clone(), membership.mark()));
+    }
     if args.scouts {
         fencepost_sql::send_scouts();
     }

@@ -40,6 +40,12 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ZONE", value_name = "NAME")]
     pub zone: Option<fencepost_engine::Zone>,
 
+    /// Promise that every earlier node with this --advertise has ended, as a StatefulSet does. One
+    /// that died with its disk then needs no --gone.
+    #[arg(long, env = "FENCEPOST_EXCLUSIVE_ADDRESS", requires = "advertise")]
+    #[arg(value_parser = BoolishValueParser::new())]
+    pub exclusive_address: bool,
+
     #[command(flatten)]
     pub memory: super::memory::Options,
 
