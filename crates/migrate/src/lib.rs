@@ -9,7 +9,7 @@ mod rehearsal;
 mod revert;
 mod rows;
 mod script;
-mod sharing;
+pub mod sharing;
 mod shop;
 mod step;
 mod transactions;

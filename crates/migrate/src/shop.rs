@@ -68,13 +68,8 @@ impl Shop<'_> {
 
     /// The migration is saved, so a failure here is none of it.
     pub async fn warn_of_indexes(&mut self) {
-        let names = Vec::from_iter(
-            self.steps
-                .iter()
-                .flat_map(Step::body)
-                .filter(|it| index::is_index(it.1))
-                .map(|it| index::name(it.1)),
-        );
+        let statements = self.steps.iter().flat_map(Step::body);
+        let names = Vec::from_iter(statements.filter_map(|it| sharing::made_by(it.1)));
         if !names.is_empty()
             && let Ok((indexes, _)) = self.read([Stmt::new(sharing::INDEXES, true)]).await
         {

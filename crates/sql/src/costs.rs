@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::overview::Slow;
+
 /// A statement that takes this long is always noted.
 const SAMPLE_MS: f64 = 1.0;
 /// A report covers the running period, and the one before.
@@ -96,6 +98,16 @@ pub fn of(volume: &VolumeName) -> Vec<Cost> {
     let periods = profile.now().periods.iter().filter_map(|period| period.get(volume));
     periods.flatten().for_each(|cost| add(&mut costs, cost.clone()));
     costs
+}
+
+/// The longest run on each volume in that time. A volume may come twice.
+pub(crate) fn longest() -> Vec<Slow> {
+    let mut profile = PROFILE.lock();
+    let longest = |(volume, costs): (&VolumeName, &Vec<Cost>)| {
+        let cost = costs.iter().max_by(|a, b| a.longest_ms.total_cmp(&b.longest_ms))?;
+        Some(Slow { volume: volume.clone(), longest_ms: cost.longest_ms, sql: cost.sql.clone() })
+    };
+    profile.now().periods.iter().flatten().filter_map(longest).collect()
 }
 
 /// SQLite takes a word in double quotes for a text if it names no column. So one stays only where it

@@ -236,6 +236,9 @@ impl Disk {
         let flaw = records::flaw(&before, &after, |page| {
             self.page(page).map(|data| Outline::of(page, data?, usable?))
         });
+        if matches!(flaw, Ok(None)) {
+            crate::exclusion::report(&self.remote.volume, &before, &after);
+        }
         self.catalog = if matches!(flaw, Ok(None)) { after } else { before };
         flaw?
             .map_or(Ok(()), |flaw| Err(Error::Invalid(format!("{flaw}; nothing was saved")).into()))

@@ -28,6 +28,7 @@ pub(crate) struct Meters {
     pub reservations: Counter,
     pub gave_way: Counter,
     pub expired: Counter,
+    pub unshared_indexes: Counter,
     open: Gauge,
 }
 
@@ -57,6 +58,7 @@ impl Meters {
             reservations,
             gave_way,
             expired,
+            unshared_indexes: Counter::default(),
             open,
         };
         // They are exported from 0, so that a rate sees the first.
@@ -143,6 +145,7 @@ pub fn register(registry: &mut Registry) {
         reservations,
         gave_way,
         expired,
+        unshared_indexes,
         open,
     } = &*METERS;
     let sql = registry.sub_registry_with_prefix("sql");
@@ -156,6 +159,8 @@ pub fn register(registry: &mut Registry) {
     sql.register("reservations", "Times that it has reserved a volume", reservations.clone());
     sql.register("gave_way", "Turns taken from silent transactions", gave_way.clone());
     sql.register("expired", "Transactions whose clients never came back", expired.clone());
+    let help = "New indexes that keep the extension from writing to their table";
+    sql.register("unshared_indexes", help, unshared_indexes.clone());
     sql.register("open_transactions", "Transactions that wait for their clients", open.clone());
     let mut gauge = |name, help, bytes: usize| {
         let gauge: Gauge = Gauge::default();

@@ -35,6 +35,7 @@ use crate::ids::Ids;
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::open::{Ended, OpenTransaction, TurnState};
+use crate::overview::{Blocked, Overview};
 use crate::pauses::Pauses;
 use crate::recovery::Terms;
 use crate::session::Session;
@@ -135,6 +136,15 @@ impl Runner {
         if let Baton::Held { number, .. } = baton {
             self.streams.end(volume, number);
         }
+    }
+
+    /// `waiting` counts those on this node that wait for a volume's turn.
+    pub fn overview(&self, waiting: impl Fn(&VolumeName) -> usize) -> Overview {
+        let blocked = self.volumes.at_work().into_iter().map(|volume| {
+            let (for_turn, open) = (waiting(&volume), self.open_transactions(&volume));
+            Blocked::new(volume, for_turn, open)
+        });
+        Overview::of_node(crate::costs::longest(), blocked.collect())
     }
 
     /// The volume's transactions that are open on this node, from the oldest.

@@ -81,6 +81,13 @@ impl Volumes {
         self.0.lock().get(name).cloned()
     }
 
+    /// Those that may have a writer or an open transaction.
+    pub fn at_work(&self) -> Vec<VolumeName> {
+        let all = self.0.lock();
+        let at_work = all.iter().filter(|(_, it)| it.writers() > 0 || !it.open.is_empty());
+        at_work.map(|(name, _)| name.clone()).collect()
+    }
+
     pub fn get(&self, name: &VolumeName) -> Arc<Volume> {
         let new = || Volume {
             threads: threads::Share::default(),

@@ -15,7 +15,8 @@ use super::{
     CALL_ROUTE, CONNECT_ROUTE, COSTS_ROUTE, ENDED_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE,
 };
 use super::{
-    INTRODUCTION, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames, membership::Card,
+    INTRODUCTION, OVERVIEW_ROUTE, SAVES_ROUTE, SQL_ROUTE, VERSION_HEADER, calls::Line, frames,
+    membership::Card,
 };
 use fencepost_access::Keys;
 
@@ -62,6 +63,7 @@ fn serve(
         }),
         SQL_ROUTE => serve_calls(request, until, move |it| sql.clone().answer_peer(it)),
         COSTS_ROUTE => serve_calls(request, until, move |it| sql.clone().report_to_peer(it)),
+        OVERVIEW_ROUTE => serve_calls(request, until, move |_| ready(sql.overview_for_peer())),
         SAVES_ROUTE => serve_calls(request, until, move |it| node.clone().save_for_peer(it)),
         ENDED_ROUTE => serve_calls(request, until, move |_| ready(gate.tell(&keys))),
         _ => return Err(Error::Invalid("there is no such route for peers".into())),

@@ -27,6 +27,8 @@ const CALL_ROUTE: &str = "/peer/call";
 pub const SQL_ROUTE: &str = "/peer/sql";
 /// A call for what a volume's SQL has cost on that node.
 pub const COSTS_ROUTE: &str = "/peer/costs";
+/// A call for its slowest and its blocked volumes.
+pub const OVERVIEW_ROUTE: &str = "/peer/overview";
 const SAVES_ROUTE: &str = "/peer/saves";
 const ENDED_ROUTE: &str = "/peer/ended";
 const UPGRADE: &str = "fencepost-peer";

@@ -3,11 +3,15 @@
 import os
 import re
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 import fencepost
+import fencepost.dbapi
 
 expect.set_options(timeout=30_000)
 
@@ -87,3 +91,42 @@ def test_text_stays_text(cluster, visit):
     for part in ("node", "lanes", "hottest", "subscribers", "consumers", "members"):
         expect(page.locator(f"#{part}")).to_contain_text(markup)
     expect(page.locator("img, b")).to_have_count(0)
+
+
+def test_it_shows_the_slow_and_the_blocked_shops_of_other_nodes(start_cluster, visit):
+    cluster = start_cluster(nodes=1)
+    cluster.add_node("--no-lanes")
+    hub, home = cluster.nodes
+    cluster.set_transactions("serial")
+    count = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000)"
+    cluster.run(
+        "sql", "slow", f"CREATE TABLE t AS {count} SELECT max(i) FROM n", "--node", home.url
+    )
+    cluster.run("sql", "stuck", "CREATE TABLE t(a)", "--node", home.url)
+    page = visit(hub.url)
+    expect(page.locator("#slowest td").first).to_have_text("slow")
+    expect(page.locator("#slowest td").nth(2)).to_contain_text("WHERE i < ?")
+    expect(page.locator("#blocked .note")).to_have_text("None.")
+
+    # A silent transaction soon gives way, so these two keep each other waiting.
+    def hog(stop):
+        with fencepost.dbapi.connect("stuck", home.url, autocommit=True) as db:
+            while not stop.is_set():
+                with suppress(fencepost.dbapi.Error):
+                    db.execute("BEGIN IMMEDIATE")
+                    db.execute("INSERT INTO t VALUES (1)")
+                    while not stop.wait(0.05):
+                        db.execute("SELECT 'ann'")
+                with suppress(fencepost.dbapi.Error):
+                    db.execute("ROLLBACK")
+
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        stack.callback((stop := threading.Event()).set)
+        hogs = [pool.submit(hog, stop) for _ in range(2)]
+        anything = re.compile(r"\w")
+        row = ["stuck", "1", anything, anything, "\N{EN DASH}", "SELECT ?"]
+        expect(page.locator("#blocked td")).to_have_text(row)
+    assert [each.exception() for each in hogs] == [None, None]
+
+    page.locator("#slowest a").first.click()
+    expect(page.locator("body")).to_contain_text('"volume":"slow"')

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_migrate::sharing;
 use fencepost_sql_client::{Splitter, Stream, is_needless_in_a_dump};
 
 use super::print::Printer;
@@ -31,19 +32,15 @@ pub struct Shell {
     partial: Splitter,
     whole: Vec<Statement>,
     rebuilds: Rebuilds,
+    /// Those that statements may have made since the last look.
+    indexes: Vec<String>,
 }
 
 impl Shell {
     pub fn new(stream: Stream, printer: Printer, is_interactive: bool) -> Self {
-        let (line, partial, whole, rebuilds) = Default::default();
-        Self {
-            script: Script::new(stream, printer),
-            is_interactive,
-            line,
-            partial,
-            whole,
-            rebuilds,
-        }
+        let script = Script::new(stream, printer);
+        let (line, partial, whole, rebuilds, indexes) = Default::default();
+        Self { script, is_interactive, line, partial, whole, rebuilds, indexes }
     }
 
     pub async fn run(mut self, input: impl Read) -> Result<()> {
@@ -54,6 +51,7 @@ impl Shell {
                 false => Ok(()),
             });
         let closed = self.script.stream.close().await;
+        self.warn_of_indexes().await;
         ran.and(closed)?;
         self.script.printer.out.failure().map_or(Ok(()), |error| {
             let message = format!("all statements have run, but their results are lost: {error}");
@@ -70,6 +68,9 @@ impl Shell {
             let has_more = self.read_piece(&mut input);
             // What came before an error in the input runs first.
             self.send().await?;
+            if !self.script.stream.is_in_transaction {
+                self.warn_of_indexes().await;
+            }
             if !has_more.map_err(|error| self.stop(error))? {
                 return Ok(());
             }
@@ -135,6 +136,7 @@ impl Shell {
         let start =
             tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
         let line = (self.line + 1).saturating_sub(sql[start..].lines().count());
+        self.indexes.extend(sharing::made_by(&sql));
         self.whole.push(Statement { sql, line, tied });
         Ok(())
     }
@@ -146,6 +148,20 @@ impl Shell {
     fn prompt(&self) {
         if self.is_interactive {
             _ = write!(io::stderr(), "{}> ", if self.partial.is_idle() { "sql" } else { "..." });
+        }
+    }
+
+    /// It asks on a stream of its own, which sees only what is saved.
+    async fn warn_of_indexes(&mut self) {
+        if self.indexes.is_empty() {
+            return;
+        }
+        let names = std::mem::take(&mut self.indexes);
+        let mut stream = self.script.stream.another();
+        if let Ok((indexes, _)) = stream.batch([sharing::INDEXES].into_iter()).await {
+            for warning in sharing::warnings(&indexes, &names) {
+                remark(format_args!("Warning: {}.", printable(&warning)));
+            }
         }
     }
 

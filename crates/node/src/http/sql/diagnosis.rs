@@ -19,7 +19,7 @@ use crate::http::{Answer, request::Params};
 use crate::peer::COSTS_ROUTE;
 
 const RATE_SPAN_US: u64 = 10_000_000;
-const PEER_TIME_MAX: Duration = Duration::from_secs(1);
+pub(super) const PEER_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// One volume, as its sequencer and the nodes that run its SQL see it.
 #[derive(Serialize, Deserialize)]

@@ -6,6 +6,7 @@ pub mod diagnosis;
 mod door;
 mod draining;
 mod forward;
+mod overview;
 mod packing;
 mod past;
 mod refusal;
@@ -135,6 +136,7 @@ pub fn router(sql: Arc<Sql>) -> Router {
             .route(&path("v3/cursor"), answer(Endpoint::Cursor, false));
     }
     router
+        .route("/v1/status/volumes", get(overview::report))
         .route("/v1/volumes/{volume}/status", get(diagnosis::report))
         .route("/v1/volumes/{volume}/transactions/{id}", delete(diagnosis::end_transaction))
         .with_state(sql)

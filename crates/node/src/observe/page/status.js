@@ -3,6 +3,8 @@
 import { plot } from "./plot.js";
 
 const REFRESH_MS = 1000;
+// Each of these asks every node.
+const VOLUMES_REFRESH_MS = 5000;
 const ANSWER_TIME_MAX_MS = 10_000;
 const ROWS_MAX = 10;
 const PLOTS = {
@@ -21,6 +23,12 @@ function element(tag, className, ...children) {
   node.className = className;
   node.append(...children);
   return node;
+}
+
+function link(volume) {
+  const anchor = element("a", "", volume);
+  anchor.href = `v1/volumes/${encodeURIComponent(volume)}/status`;
+  return anchor;
 }
 
 // Leaves unchanged content alone, so that text can be selected and copied.
@@ -72,7 +80,21 @@ function drawLanes(lanes) {
 
   const hottest = lanes.flatMap((lane) => lane.hottest.map(([volume, rate]) => [volume, lane.lane, rate]));
   const rows = hottest.sort((a, b) => b[2] - a[2]).slice(0, ROWS_MAX);
-  table("hottest", ["Volume", "#Lane", "#Commits/s"], rows.map(([volume, lane, rate]) => [volume, lane, count(rate)]));
+  table("hottest", ["Volume", "#Lane", "#Commits/s"], rows.map(([volume, lane, rate]) => [link(volume), lane, count(rate)]));
+}
+
+function drawFullest(volumes) {
+  const rows = volumes.map((each) => [link(each.volume), mebibytes(each.bytes), count(each.fill * 100)]);
+  table("fullest", ["Volume", "#Size", "#% of the limit"], rows, rows.length ? undefined : "None has 256 MiB.");
+}
+
+function drawVolumes({ slowest, blocked, silent }) {
+  const note = silent.length ? `No answer from ${silent.join(", ")}.` : undefined;
+  const blocker = (open) => (open ? [count(open.age_ms / 1000), open.id, open.subject ?? "–", open.statement] : ["–", "–", "–", "–"]);
+  const waits = blocked.map((each) => [link(each.volume), count(each.waiting), ...blocker(each.oldest)]);
+  table("blocked", ["Volume", "#Waiting", "#Oldest transaction, s", "Id", "Subject", "Its last statement"], waits, note);
+  const runs = slowest.map((each) => [link(each.volume), count(each.longest_ms), each.sql]);
+  table("slowest", ["Volume", "#Longest run, ms", "Statement"], runs, note);
 }
 
 function drawLag(id, heading, lag) {
@@ -103,15 +125,16 @@ function draw(status) {
   drawFigures(status);
   drawPlots(status.samples);
   drawLanes(status.lanes);
+  drawFullest(status.fullest_volumes ?? []);
   drawLag("subscribers", "Client", status.subscribers);
   drawLag("consumers", "Name", status.consumers);
   const member = (each) => element("li", "", each.address, each.sequences ? "" : " (edge only)");
   fill(find("#members"), status.members.map(member));
 }
 
-async function load() {
+async function load(path) {
   // Unlike a relative URL, this leaves out a password in the address, which fetch refuses.
-  const url = `${location.origin}${location.pathname}v1/status?samples=300`;
+  const url = `${location.origin}${location.pathname}${path}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_TIME_MAX_MS) }).catch(() => {
     throw new Error("This node does not answer");
   });
@@ -130,7 +153,7 @@ async function refresh() {
   try {
     // A hidden tab asks nothing of the cluster.
     if (document.hidden) return;
-    const status = await load();
+    const status = await load("v1/status?samples=300");
     draw(status);
     show(trouble(status), false);
   } catch (error) {
@@ -140,4 +163,15 @@ async function refresh() {
   }
 }
 
+async function refreshVolumes() {
+  try {
+    if (!document.hidden) drawVolumes(await load("v1/status/volumes"));
+  } catch (error) {
+    for (const id of ["blocked", "slowest"]) table(id, [], [], `Unknown: ${error.message}`);
+  } finally {
+    setTimeout(refreshVolumes, VOLUMES_REFRESH_MS);
+  }
+}
+
 refresh();
+refreshVolumes();
