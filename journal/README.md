@@ -59,6 +59,8 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A damaged shard must not hold its lane](quarantine.md)
 - [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md)
 - [An erasure ends with a roll call](roll-call.md)
+- [A dead pod leaves the list on its supervisor's word](dead-pods.md)
+- [Packaging, and narrower tokens](packaging.md)
 - [Format 6, and who may write it](format-6.md), and [the code for old programs that went, and that stayed](old-programs.md)
 - [Listings and cold reads among a million volumes](million-volumes.md), and [writes past 2 GiB](wide-writes.md)
 - [Collection compares, and erasing has a command](collection-compares.md)
