@@ -84,6 +84,7 @@ function drawLanes(lanes) {
 }
 
 function drawFullest(volumes) {
+  if (!volumes) return table("fullest", [], [], "Unknown.");
   const rows = volumes.map((each) => [link(each.volume), mebibytes(each.bytes), count(each.fill * 100)]);
   table("fullest", ["Volume", "#Size", "#% of the limit"], rows, rows.length ? undefined : "None has 256 MiB.");
 }
@@ -125,7 +126,7 @@ function draw(status) {
   drawFigures(status);
   drawPlots(status.samples);
   drawLanes(status.lanes);
-  drawFullest(status.fullest_volumes ?? []);
+  drawFullest(status.fullest_volumes);
   drawLag("subscribers", "Client", status.subscribers);
   drawLag("consumers", "Name", status.consumers);
   const member = (each) => element("li", "", each.address, each.sequences ? "" : " (edge only)");
