@@ -73,6 +73,14 @@ class Process:
     def threads(self) -> int:
         return len(list(Path(f"/proc/{self._process.pid}/task").iterdir()))
 
+    def thread_seconds(self, name: str) -> float:
+        """The CPU time of its one thread with this name."""
+        for task in Path(f"/proc/{self._process.pid}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if (task / "comm").read_text().strip() == name:
+                    return int((task / "schedstat").read_text().split()[0]) / 1e9
+        raise LookupError(name)
+
     def peak_bytes(self) -> int:
         """The most memory that it has had resident."""
         status = Path(f"/proc/{self._process.pid}/status").read_text()

@@ -4,10 +4,11 @@ use std::{io, sync::Arc, time::Duration, time::SystemTime};
 
 use fencepost_core::Timestamp;
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
-use crate::event_loop;
+use crate::event_loop::{self, Runtimes};
+use crate::near_loop::{self, Terms};
 
 /// The process that a node runs in.
 pub trait Host: Send + Sync {
@@ -28,6 +29,12 @@ pub trait Host: Send + Sync {
     /// are brief, and the loop is busy for less than this share of its time, it runs there. That saves
     /// waking a second thread. Otherwise it runs on the pool.
     fn spawn_near_loop(&self, _busy_share_max: f64, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
+    /// The same for a task with work of many kinds, as a connection has. It runs on the pool, unless
+    /// it has [said](crate::set_near_loop) that its present work is short.
+    fn spawn_near_loop_on_request(&self, task: BoxFuture<'static, ()>) {
         self.spawn(task);
     }
 
@@ -113,11 +120,6 @@ pub struct SystemHost {
     runtimes: Option<Runtimes>,
 }
 
-struct Runtimes {
-    pool: Handle,
-    event_loop: Handle,
-}
-
 impl SystemHost {
     /// Offloaded work gets at most this many threads, so that its memory is bounded.
     const BACKGROUND_THREADS_MAX: usize = 8;
@@ -129,7 +131,7 @@ impl SystemHost {
 
     /// The host of a node. The current runtime is its pool, and its loop lasts as long as the process.
     pub fn with_loop() -> io::Result<Arc<dyn Host>> {
-        Ok(Self::on(Some(Runtimes { pool: Handle::current(), event_loop: event_loop::start()? })))
+        Ok(Self::on(Some(event_loop::start()?)))
     }
 
     fn on(runtimes: Option<Runtimes>) -> Arc<dyn Host> {
@@ -174,9 +176,14 @@ impl Host for SystemHost {
 
     fn spawn_near_loop(&self, busy_share_max: f64, task: BoxFuture<'static, ()>) {
         match &self.runtimes {
-            Some(Runtimes { pool, event_loop }) => {
-                event_loop::spawn_near(task, busy_share_max, pool, event_loop)
-            }
+            Some(runtimes) => near_loop::spawn(task, Terms::always(busy_share_max), runtimes),
+            None => self.spawn(task),
+        }
+    }
+
+    fn spawn_near_loop_on_request(&self, task: BoxFuture<'static, ()>) {
+        match &self.runtimes {
+            Some(runtimes) => near_loop::spawn(task, Terms::ON_REQUEST, runtimes),
             None => self.spawn(task),
         }
     }

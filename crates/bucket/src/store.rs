@@ -499,6 +499,8 @@ impl Store {
     where
         F: Future<Output = Result<T, BucketError>>,
     {
+        // Or a connection that it opens would stay there.
+        crate::leave_loop().await;
         let Shared { connections, budget, repaid, repeats, .. } = &*self.shared;
         let lateness = &self.shared.of(call.kind).lateness;
         let _place = OptionFuture::from(self.queue.as_deref().map(Semaphore::acquire)).await;

@@ -6,7 +6,7 @@ use axum::http::{HeaderValue, StatusCode, Uri, header, request};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, body::Body, extract::Request};
 use fencepost_access::{Gate, Keys, Tls};
-use fencepost_bucket::Store;
+use fencepost_bucket::{Store, set_near_loop, yield_loop};
 use fencepost_consumers::Consumers;
 use fencepost_core::{Error, Result};
 use fencepost_proto::status_of;
@@ -135,6 +135,8 @@ impl Front {
 
 /// Answers one request. There is no front until the node has reached its store.
 pub async fn answer(front: Option<&Front>, mut request: Request, client: &Arc<Client>) -> Response {
+    set_near_loop(http::suits_loop(&request));
+    yield_loop().await;
     if let Some(Front { door, node, .. }) = front.filter(|it| it.door.turns_away(&mut request)) {
         node.observer.failed(door.failure.error.code());
         return with_usual_headers(door.refuse(client).await);

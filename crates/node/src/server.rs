@@ -133,7 +133,12 @@ async fn accept(shared: Arc<Shared>, listener: TcpListener) {
             Ok((socket, address)) => {
                 let seat = shared.pools.connections.seat(address).await;
                 let connection = greet(shared.clone(), socket, seat.clone());
-                shared.connections.spawn(connection.map(move |_| seat.leave()));
+                let connection =
+                    shared.connections.track_future(connection.map(move |_| seat.leave()));
+                match shared.front.get().map(|front| front.parts.store.host()) {
+                    Some(host) => host.spawn_near_loop_on_request(connection.boxed()),
+                    None => drop(tokio::spawn(connection)),
+                }
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

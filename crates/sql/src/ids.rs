@@ -121,7 +121,14 @@ impl Ids {
         loop {
             let cached = self.search_from(history, key, start, state);
             let read = |reader| {
-                tokio::spawn(read(self.clone(), history.clone(), cached.clone(), reader, key, upto))
+                fencepost_bucket::spawn_off_loop(read(
+                    self.clone(),
+                    history.clone(),
+                    cached.clone(),
+                    reader,
+                    key,
+                    upto,
+                ))
             };
             let (answer, through) = (cached.answer(key, upto), cached.search().through());
             // A read has a task of its own, so that it goes on if this request runs out of time.

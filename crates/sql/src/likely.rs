@@ -41,7 +41,7 @@ impl Likely {
             let remote = remote.clone();
             // A request that needs one of these pages reports any error.
             let walk = async move { walk(&*remote.latest().await?).await };
-            tokio::spawn(walk).map(drop).boxed().shared()
+            fencepost_bucket::spawn_off_loop(walk).map(drop).boxed().shared()
         };
         self.0.get_or_init(start).clone()
     }

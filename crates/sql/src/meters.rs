@@ -22,6 +22,7 @@ pub(crate) struct Meters {
     turn_waits: Histogram,
     waits: Histograms,
     runs: Histogram,
+    pub loop_runs: Counter,
     reruns: Counters,
     replays: Counters,
     rivals: Counters,
@@ -52,6 +53,7 @@ impl Meters {
             turn_waits,
             waits,
             runs,
+            loop_runs: Counter::default(),
             reruns,
             replays,
             rivals,
@@ -139,6 +141,7 @@ pub fn register(registry: &mut Registry) {
         turn_waits,
         waits,
         runs,
+        loop_runs,
         reruns,
         replays,
         rivals,
@@ -153,6 +156,7 @@ pub fn register(registry: &mut Registry) {
     sql.register("turn_wait_seconds", "Time until a writer had its turn", turn_waits.clone());
     sql.register("wait_seconds", "Waits of concurrent transactions for each other", waits.clone());
     sql.register("run_seconds", "Time of each run of a request's SQL", runs.clone());
+    sql.register("loop_runs", "Those runs that were on the node's loop", loop_runs.clone());
     sql.register("reruns", "Requests that started again", reruns.clone());
     sql.register("replays", "Open transactions that met a later state", replays.clone());
     sql.register("rivals", "Concurrent transactions that failed for another", rivals.clone());

@@ -137,7 +137,7 @@ impl Follower {
         let reading = self.reading.clone().try_lock_owned().ok();
         let Some(mut last) = reading.filter(|last| is_due(last)) else { return };
         let began = *last.insert(Instant::now());
-        tokio::spawn(async move {
+        fencepost_bucket::spawn_off_loop(async move {
             match Modes::load(&self.store).await {
                 Ok(modes) => *self.known.write() = Some((modes, began)),
                 Err(error) if error.is_transient() => {}

@@ -165,7 +165,8 @@ impl Runner {
         number: Number,
     ) -> impl Future<Output = bool> + use<> {
         let remote = self.remote(volume);
-        let recall = tokio::spawn(async move { gone::cancel(number, &remote).await });
+        let recall =
+            fencepost_bucket::spawn_off_loop(async move { gone::cancel(number, &remote).await });
         recall.map(|recalled| matches!(recalled, Ok(Ok(_))))
     }
 
@@ -279,6 +280,9 @@ impl Runner {
     ) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let (volume, concurrent) = (attempt.volume.clone(), attempt.concurrent.clone());
+        if first_in_line.is_some() {
+            volume.threads.choose_thread().await;
+        }
         let optimistic = if first_in_line.is_some() { self.optimistic(&attempt) } else { None };
         let is_optimistic = optimistic.is_some();
         let ran = match optimistic {
@@ -338,6 +342,7 @@ impl Runner {
         if source.is_none() && is_brief() {
             source = attempt.snapshot().await?;
         }
+        volume.threads.choose_thread().await;
         match source {
             _ if (source.is_some() || attempt.has_source()) && is_brief() => {
                 self.run_briefly(attempt, source, kind)
@@ -352,7 +357,9 @@ impl Runner {
         source: Option<Source>,
         kind: Kind,
     ) -> Result<Ran, Failure> {
-        let (began, ran) = (Instant::now(), attempt.run(source, kind, Pace::Brief));
+        let pace = if fencepost_bucket::is_on_loop() { Pace::OnLoop } else { Pace::Brief };
+        METERS.loop_runs.inc_by((pace == Pace::OnLoop).into());
+        let (began, ran) = (Instant::now(), attempt.run(source, kind, pace));
         if ran.as_ref().is_err_and(Failure::is_long) {
             self.threads.note_waste(kind, began.elapsed().min(BRIEF_TIME_MAX));
         }

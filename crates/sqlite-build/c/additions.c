@@ -29,3 +29,7 @@ void fencepost_call_built_in(sqlite3_context *context, int count, sqlite3_value 
 void fencepost_set_local_time(const char *(*shift)(long long*)){
   fencepost_local_time = shift;
 }
+
+void fencepost_set_slice(int (*isOver)(void)){
+  fencepost_is_slice_over = isOver;
+}

@@ -1,6 +1,19 @@
 /* What the patches refer to. It comes before SQLite's source, and the other files here after it. */
 
-#define IS_STOPPED(db) (AtomicLoad(&(db)->aLimit[SQLITE_LIMIT_LIKE_PATTERN_LENGTH])==0)
+#define IS_STOPPED(db) \
+  (AtomicLoad(&(db)->aLimit[SQLITE_LIMIT_LIKE_PATTERN_LENGTH])==0 || isSliceOver())
+
+/* Brief work must stop sooner than a watchdog on another thread would notice. */
+static int (*fencepost_is_slice_over)(void);
+static _Thread_local int nStepsUntilLook;
+
+/* Once it has said so, it asks each time, so that no result of an aborted match is used. */
+static inline int isSliceOver(void){
+  if( nStepsUntilLook-- > 0 ) return 0;
+  int isOver = fencepost_is_slice_over && fencepost_is_slice_over();
+  nStepsUntilLook = isOver ? 0 : 64;
+  return isOver;
+}
 
 static const char *(*fencepost_local_time)(long long*);
 

@@ -6,7 +6,12 @@ use std::{ptr::null_mut, sync::Once};
 
 use libsqlite3_sys as sys;
 
-use crate::{give_back, take};
+use crate::{give_back, has_had_its_slice, take};
+
+unsafe extern "C" {
+    /// Has SQLite ask `is_over` every few steps, and stop if it is. `c/additions.c` has this.
+    fn fencepost_set_slice(is_over: extern "C" fn() -> c_int);
+}
 
 /// Each block starts with its size.
 const PREFIX_BYTES: usize = 8;
@@ -29,6 +34,7 @@ fn configure() {
         pAppData: null_mut(),
     };
     let codes = unsafe {
+        fencepost_set_slice(has_had_its_slice);
         [
             sys::sqlite3_config(sys::SQLITE_CONFIG_MALLOC, &raw const methods),
             // SQLite's own count takes one lock for all threads.

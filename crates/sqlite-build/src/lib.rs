@@ -21,7 +21,7 @@ use std::time::Duration;
 pub use allocator::install;
 use fencepost_core::PAGE_BYTES;
 use slice::Slice;
-pub use slice::thread_time;
+pub use slice::{LOOP_TIME_MAX, thread_time};
 use tokio::time::Instant;
 
 /// What a request may still take once the node is past its limit, until it is half as far again.
@@ -90,6 +90,8 @@ impl Allowance {
 pub enum Pace {
     /// One that others wait for. The work gets a few milliseconds, short values and little stack.
     Brief,
+    /// The same on a node's loop, where it gets less time.
+    OnLoop,
     /// One of its own, with [`STACK_BYTES`].
     Apart,
 }
@@ -263,8 +265,8 @@ pub struct Metered {
 pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T, Metered) {
     let mut account = Account::new(*bytes, Allowance::of_connection());
     let apart = (pace == Pace::Apart).then(Slice::timed_from_now);
-    if pace == Pace::Brief {
-        account.slice = Some(Slice::new(Instant::now()));
+    if pace != Pace::Apart {
+        account.slice = Some(Slice::new(Instant::now(), pace));
         account.allowance.stack_bytes = SMALL_STACK_DEPTH_MAX;
         account.allowance.may_overdraw = false;
     }
@@ -302,6 +304,11 @@ pub fn is_late() -> bool {
         account.note_if_refused(refusal)
     };
     with_account(look) == Some(true)
+}
+
+/// The same, but only brief work is ever late.
+extern "C" fn has_had_its_slice() -> std::ffi::c_int {
+    (with_account(|account| account.slice.is_some()) == Some(true) && is_late()).into()
 }
 
 /// Must be asked before a step that is long and cannot be interrupted. Brief work may take none,

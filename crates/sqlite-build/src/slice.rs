@@ -8,27 +8,34 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
+use crate::Pace;
+
 /// The work is not timed until it has taken this long.
 const UNTIMED: Duration = Duration::from_millis(1);
 /// It then gets this much of the thread's time. On a virtual machine, a sale's first touch of new
 /// memory can take a few milliseconds.
 const CPU_TIME_MAX: Duration = Duration::from_millis(7);
+/// On the loop, it gets this much in all.
+pub const LOOP_TIME_MAX: Duration = Duration::from_millis(2);
 
 pub struct Slice {
     /// It cannot be over before then.
     look_at: Instant,
     /// By the thread's clock.
     end: Option<Duration>,
+    timed: Duration,
 }
 
 impl Slice {
-    pub fn new(now: Instant) -> Self {
-        Self { look_at: now + UNTIMED, end: None }
+    pub fn new(now: Instant, pace: Pace) -> Self {
+        let timed = if pace == Pace::OnLoop { LOOP_TIME_MAX - UNTIMED } else { CPU_TIME_MAX };
+        Self { look_at: now + UNTIMED, end: None, timed }
     }
 
     /// For work that is not looked at until it has ended.
     pub fn timed_from_now() -> Self {
-        Self { look_at: Instant::now() + CPU_TIME_MAX, end: Some(thread_time() + CPU_TIME_MAX) }
+        let timed = CPU_TIME_MAX;
+        Self { look_at: Instant::now() + timed, end: Some(thread_time() + timed), timed }
     }
 
     pub fn is_over(&mut self, now: Instant) -> bool {
@@ -36,7 +43,7 @@ impl Slice {
             return false;
         }
         let used = thread_time();
-        let left = self.end.get_or_insert(CPU_TIME_MAX + used).saturating_sub(used);
+        let left = self.end.get_or_insert(self.timed + used).saturating_sub(used);
         self.look_at = now + left;
         left.is_zero()
     }

@@ -9,6 +9,8 @@ use super::{Client, Hold, budget::REQUEST_BYTES};
 
 /// A larger body or message counts as a transfer.
 pub const SMALL_BYTES_MAX: usize = 256 << 10;
+/// A longer request or answer in SQL is not read, decoded or encoded on the loop.
+pub const LOOP_BYTES_MAX: usize = 32 << 10;
 
 /// Collects one body or message, and counts it as it grows.
 pub struct Intake {

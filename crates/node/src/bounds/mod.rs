@@ -37,7 +37,7 @@ use connections::Connections;
 pub use connections::{Busy, Seat};
 pub use fields::{Schema, check_json, check_name_part, check_reads, method_at};
 use incoming::ReadBuffer;
-pub use incoming::{Intake, SMALL_BYTES_MAX};
+pub use incoming::{Intake, LOOP_BYTES_MAX, SMALL_BYTES_MAX};
 pub use outgoing::Outgoing;
 pub use pool::Hold;
 use pool::Pool;

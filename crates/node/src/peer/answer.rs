@@ -6,6 +6,7 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use fencepost_bucket::spawn_near_loop_too;
 use fencepost_core::{Error, Result};
 use fencepost_service::Versions;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -79,11 +80,11 @@ fn serve_calls<F: Future<Output = Bytes> + Send>(
     answer: impl Fn(Bytes) -> F + Send + 'static,
 ) {
     let connections: TaskTracker = request.extensions_mut().remove().unwrap_or_default();
-    connections.spawn(async move {
+    spawn_near_loop_too(connections.track_future(async move {
         if let Ok(socket) = hyper::upgrade::on(request).await {
             drop(Line::new(socket).serve(stopping, trust, answer).await);
         }
-    });
+    }));
 }
 
 /// Checks the sender's proof, and returns the version that the two nodes agree on.

@@ -10,6 +10,7 @@
 use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
+use fencepost_bucket::leave_loop;
 use futures::FutureExt;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
@@ -19,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::trust::Trust;
+use crate::bounds::LOOP_BYTES_MAX;
 
 /// The largest question or answer.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -109,6 +111,9 @@ impl Line {
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             };
             check_length(length)?;
+            if length > LOOP_BYTES_MAX {
+                leave_loop().await;
+            }
             match length.checked_sub(arrived).ok_or(io::ErrorKind::InvalidData)? {
                 0 => {
                     bytes.advance(bytes.len() - length);

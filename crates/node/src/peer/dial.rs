@@ -8,6 +8,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::{Request, Response, StatusCode, header};
 use bytes::Bytes;
 use fencepost_access::{Keys, Tls};
+use fencepost_bucket::leave_loop;
 use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Versions};
 use futures::StreamExt;
 use hyper::{body::Incoming, client::conn::http1::SendRequest, upgrade::Upgraded};
@@ -85,6 +86,8 @@ impl PeerNetwork {
         let mut line = match idle {
             Some(line) => line,
             None => {
+                // A handshake of TLS is slow.
+                leave_loop().await;
                 let opened = async { timeout(patience, self.open(route, address)).await? };
                 Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?)
             }

@@ -141,7 +141,7 @@ impl Attempt {
         let (mut bytes, mut charge) =
             (session.as_ref().map_or(0, |s| s.bytes), AnswerCharge::default());
         let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
-        let (is_brief, mut undone, mut refused_in) = (pace == Pace::Brief, None, None);
+        let (is_brief, mut undone, mut refused_in) = (pace != Pace::Apart, None, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
         let (outcome, Metered { overdraft, was_refused, was_long, waited }) =
             memory::metered(&mut bytes, pace, || {
@@ -215,7 +215,7 @@ impl Attempt {
         }
         let has_met_limit = |failure: &Failure| failure.is_too_slow() || failure.is_out_of_memory();
         let is_dropped = is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit));
-        volume.threads.note_run(kind, is_dropped || was_long);
+        volume.threads.note_run(kind, is_dropped || was_long, began.elapsed());
         if is_dropped {
             return Err(Failure::long());
         }

@@ -5,6 +5,9 @@
 //! page, nor take more than a few milliseconds. If it needs to, that run is dropped, and it starts
 //! again *apart*, on a thread of its own.
 //!
+//! That first thread is the node's loop while it has time, if the volume's last runs were short. Every
+//! commit waits for the loop, so a run gets less time there.
+//!
 //! Each [`Kind`] of run has a number of places on those threads, so that no kind keeps another
 //! waiting. A volume gets a share of each.
 
@@ -12,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
+use fencepost_bucket::{leave_loop, set_near_loop, yield_loop};
 use fencepost_core::Error;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -20,6 +24,7 @@ use tokio::time::Instant;
 
 use super::pool::{Pool, THREAD_BYTES};
 use crate::limits::node_bytes_max;
+use crate::sqlite::memory::LOOP_TIME_MAX;
 
 /// The places for each kind of reader. A writer may wait for pages, so those kinds have more.
 const READERS_MAX: usize = 64;
@@ -70,6 +75,8 @@ pub struct Threads {
 pub struct Share {
     places: [Arc<Semaphore>; KINDS.len()],
     probation: [AtomicU8; KINDS.len()],
+    /// The short runs that it must have before one may be on the loop.
+    off_loop: AtomicU8,
 }
 
 impl Kind {
@@ -113,6 +120,7 @@ impl Threads {
         share: &Share,
         prepare: impl Future<Output = Result<W, Error>>,
     ) -> Result<T, Error> {
+        leave_loop().await;
         let of_volume = share.places[kind as usize].clone().acquire_owned().await;
         let _of_node = self.places[kind as usize].acquire().await;
         let (work, caller) = (prepare.await?, Handle::current());
@@ -129,17 +137,27 @@ impl Threads {
 impl Default for Share {
     fn default() -> Self {
         let places = KINDS.map(|kind| Semaphore::new(kind.places().div_ceil(VOLUME_SHARE)).into());
-        Self { places, probation: Default::default() }
+        // Its first run opens a connection, and parses the schema.
+        Self { places, probation: Default::default(), off_loop: 1.into() }
     }
 }
 
 impl Share {
-    pub fn note_run(&self, kind: Kind, was_long: bool) {
-        let runs = &self.probation[kind as usize];
-        runs.store(
-            if was_long { PROBATION_RUNS } else { runs.load(Relaxed).saturating_sub(1) },
-            Relaxed,
-        );
+    /// Must come just before a brief run.
+    pub async fn choose_thread(&self) {
+        if self.off_loop.load(Relaxed) > 0 {
+            set_near_loop(false);
+        }
+        yield_loop().await;
+    }
+
+    pub fn note_run(&self, kind: Kind, was_long: bool, took: Duration) {
+        let count = |runs: &AtomicU8, has_failed| {
+            let left = runs.load(Relaxed).saturating_sub(1);
+            runs.store(if has_failed { PROBATION_RUNS } else { left }, Relaxed);
+        };
+        count(&self.probation[kind as usize], was_long);
+        count(&self.off_loop, was_long || took > LOOP_TIME_MAX);
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::{future::poll_fn, task::Poll};
 
+use fencepost_bucket::{set_near_loop, spawn_near_loop_too};
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -23,6 +24,10 @@ impl WriteQueue {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> RemoteHandle<T> {
+        let work = async move {
+            set_near_loop(true);
+            work.await
+        };
         let ((job, result), jobs) = (work.remote_handle(), &mut *self.0.lock());
         let mut job = job.boxed();
         while let Err(unsent) = jobs.get_or_insert_with(start).unbounded_send(job) {
@@ -34,7 +39,7 @@ impl WriteQueue {
 
 fn start() -> UnboundedSender<Job> {
     let (sender, jobs) = unbounded();
-    tokio::spawn(serve(jobs));
+    spawn_near_loop_too(serve(jobs));
     sender
 }
 

@@ -13,6 +13,7 @@ use std::hash::BuildHasher;
 use std::ptr::{null, null_mut};
 use std::time::Duration;
 
+use fencepost_bucket::{is_on_loop, set_near_loop};
 use libsqlite3_sys as sys;
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
@@ -48,16 +49,22 @@ pub struct Judge<'a> {
     bytes: usize,
 }
 
-/// Runs `work` with a new allowance.
+/// Runs `work` with a new allowance. If that runs out, its task does not suit the loop.
 pub fn judging<T>(work: impl FnOnce(&mut Judge) -> T) -> T {
+    let time_max = if is_on_loop() { memory::LOOP_TIME_MAX } else { TIME_MAX };
     EMPTY.with(|empty| {
         let allowance = Allowance {
             bytes: MEMORY_BYTES_MAX,
             stack_bytes: memory::SMALL_STACK_DEPTH_MAX,
-            deadline: Some(Instant::now() + TIME_MAX),
+            deadline: Some(Instant::now() + time_max),
             may_overdraw: false,
         };
-        memory::within(allowance, || work(&mut Judge { empty, bytes: REQUEST_BYTES_MAX })).0
+        let (result, refusal) =
+            memory::within(allowance, || work(&mut Judge { empty, bytes: REQUEST_BYTES_MAX }));
+        if refusal.is_some() {
+            set_near_loop(false);
+        }
+        result
     })
 }
 

@@ -94,7 +94,7 @@ impl Attacher {
         }
         if source.needs_sqlite.into_inner() {
             let (service, backlog) = (self.service.clone(), self.backlog.clone());
-            tokio::spawn(
+            fencepost_bucket::spawn_off_loop(
                 Durable { service, backlog, volume }.parse_tables(reader, self.model.clone()),
             );
         }

@@ -9,11 +9,12 @@ use std::{sync::Arc, time::Duration};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_sql::Failure;
 use futures::{FutureExt, StreamExt, stream};
 
+use super::is_pipeline;
 use super::refusal::{error_body, seems_to_close};
 use super::searched::{BATON_KEY, first_field};
 use crate::bounds::{Client, SMALL_BYTES_MAX, Starts};
@@ -42,9 +43,7 @@ impl Door {
 
     /// Whether the request is to be refused. If so, its body has been read.
     pub fn turns_away(&self, request: &mut Request) -> bool {
-        let path = request.uri().path();
-        let is_sql = path.starts_with("/v1/volumes/") && path.ends_with("/pipeline");
-        if !(is_sql && request.method() == Method::POST && self.starts.is_full()) {
+        if !(is_pipeline(request) && self.starts.is_full()) {
             return false;
         }
         let length = request.body().size_hint().exact();

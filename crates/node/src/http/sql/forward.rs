@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use fencepost_bucket::{set_near_loop, yield_loop};
 use fencepost_core::{Commit, CommitId, Error, Lsn};
 use fencepost_forward::{Arrival, Errand, Passable, Trip};
 use fencepost_outcome::{Forwarding, Permit, forwarding::Held};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::packing::{pack, unpack};
 use super::{Admitted, Answered, Call, Decoded, Refused, Searched, Sql, baton};
 use crate::api::DEADLINE;
+use crate::bounds::LOOP_BYTES_MAX;
 use crate::peer::{SQL_ROUTE, Unanswered, patience};
 
 /// A home declines a call that took longer to reach it, as its sender has probably recalled it.
@@ -202,8 +204,12 @@ impl Sql {
 
     /// Runs a call that another node has passed on. It goes no further.
     pub async fn answer_peer(self: Arc<Self>, question: Bytes) -> Bytes {
-        let relayed = match unpack(&question) {
-            Ok(question) => self.answer_question(question).await,
+        let relayed = match unpack::<Question>(&question) {
+            Ok(question) => {
+                set_near_loop(question.call.body.len() <= LOOP_BYTES_MAX);
+                yield_loop().await;
+                self.answer_question(question).await
+            }
             Err(error) => Forwarded::Answered(Err(error.into())),
         };
         pack(&relayed)

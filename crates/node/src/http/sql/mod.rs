@@ -17,14 +17,15 @@ mod unanswered;
 
 use std::{convert::Infallible, sync::Arc, sync::atomic::AtomicBool};
 
-use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderValue, header};
+use axum::body::{Body, HttpBody};
+use axum::extract::{self, State};
+use axum::http::{HeaderValue, Method, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_access::Keys;
+use fencepost_bucket::{again_if_unfit, leave_loop};
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::{At, Service};
 use fencepost_sql::hrana::PipelineReqBody;
@@ -38,7 +39,9 @@ use tokio::time::{Duration, Instant, timeout};
 use super::LSN_HEADER;
 use super::request::{self, Params};
 use crate::api::{Caller, stopping};
-use crate::bounds::{Budget, Budgets, Hold, Priority, SMALL_BYTES_MAX, Starts, Ticket};
+use crate::bounds::{
+    Budget, Budgets, Hold, LOOP_BYTES_MAX, Priority, SMALL_BYTES_MAX, Starts, Ticket,
+};
 use crate::{Parts, PeerNetwork};
 pub use door::Door;
 pub use refusal::refuse_at;
@@ -113,6 +116,19 @@ enum Admitted {
     /// runs it decodes it.
     Undecoded(Ticket),
     Decoded(Box<Decoded>),
+}
+
+fn is_pipeline(request: &extract::Request) -> bool {
+    let path = request.uri().path();
+    request.method() == Method::POST
+        && path.starts_with("/v1/volumes/")
+        && path.ends_with("/pipeline")
+}
+
+/// Whether a request may begin on the loop. In HTTP/2, it would bring its connection's other streams.
+pub fn suits_loop(request: &extract::Request) -> bool {
+    let is_short = request.body().size_hint().exact().is_some_and(|it| it <= LOOP_BYTES_MAX as u64);
+    is_short && request.version() < Version::HTTP_2 && is_pipeline(request)
 }
 
 pub fn router(sql: Arc<Sql>) -> Router {
@@ -347,46 +363,49 @@ impl Sql {
             Admitted::Undecoded(ticket) => ticket,
             Admitted::Decoded(decoded) => return Ok(*decoded),
         };
-        let (sql, is_large) = (self.clone(), call.body.len() > SMALL_BYTES_MAX);
-        let Call {
-            endpoint,
-            volume,
-            may_write,
-            past,
-            author,
-            shows_unsaved,
-            may_drop_stream,
-            id,
-            body,
-        } = call.clone();
-        let decode = move || {
-            let PipelineReqBody { baton: sent_baton, requests } =
-                requests::decode(endpoint, &body)?;
-            let will_write = may_write.is_ok() && will_write(&requests);
-            let intent = intent(&requests, will_write);
-            let sent_baton = sent_baton.map(|it| baton::on_arrival(&sql.keys, it, intent));
-            let opened = sent_baton.as_ref().map(|text| baton::open(&sql.keys, text));
-            let (baton, holder) = opened.transpose()?.unwrap_or_default();
-            // Any node can tell such a request what became of its transaction.
-            let holder = holder.filter(|_| baton.state().may_resume(intent));
-            let request = Request {
-                volume,
-                may_write,
-                past,
-                author,
-                will_write,
-                shows_unsaved,
-                may_drop_stream,
-                id: baton.commit_id().unwrap_or(id),
-                baton,
-                requests,
-                intent,
-                terms: Terms::Any,
-            };
-            Ok::<_, Error>(Decoded { request, holder, sent_baton, _ticket })
+        let decoded = if call.body.len() > SMALL_BYTES_MAX {
+            let (sql, call) = (self.clone(), call.clone());
+            off_thread_if(true, move || sql.request_of(&call)).await
+        } else {
+            // On the loop, SQLite may give up judging whether the texts write.
+            again_if_unfit(|| self.request_of(call)).await
         };
-        let decoded = off_thread_if(is_large, decode).await;
-        decoded.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
+        let decoded =
+            decoded.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread);
+        decoded.map(|(request, holder, sent_baton)| Decoded {
+            request,
+            holder,
+            sent_baton,
+            _ticket,
+        })
+    }
+
+    /// Also gives the holder of its stream, and its baton as it was sent.
+    fn request_of(&self, call: &Call) -> Result<(Request, Option<String>, Option<String>), Error> {
+        let PipelineReqBody { baton: sent_baton, requests } =
+            requests::decode(call.endpoint, &call.body)?;
+        let will_write = call.may_write.is_ok() && will_write(&requests);
+        let intent = intent(&requests, will_write);
+        let sent_baton = sent_baton.map(|it| baton::on_arrival(&self.keys, it, intent));
+        let opened = sent_baton.as_ref().map(|text| baton::open(&self.keys, text));
+        let (baton, holder) = opened.transpose()?.unwrap_or_default();
+        // Any node can tell such a request what became of its transaction.
+        let holder = holder.filter(|_| baton.state().may_resume(intent));
+        let request = Request {
+            volume: call.volume.clone(),
+            may_write: call.may_write.clone(),
+            past: call.past,
+            author: call.author.clone(),
+            will_write,
+            shows_unsaved: call.shows_unsaved,
+            may_drop_stream: call.may_drop_stream,
+            id: baton.commit_id().unwrap_or_else(|| call.id.clone()),
+            baton,
+            requests,
+            intent,
+            terms: Terms::Any,
+        };
+        Ok((request, holder, sent_baton))
     }
 
     async fn run(
@@ -399,6 +418,9 @@ impl Sql {
         let holder =
             matches!(reply.baton, Some(Baton::Held { .. })).then_some(self.address.as_str());
         let baton = reply.baton.map(|baton| baton::seal(&self.keys, baton, holder));
+        if reply.bytes() > LOOP_BYTES_MAX {
+            leave_loop().await;
+        }
         let (is_large, home) = (reply.bytes() > SMALL_BYTES_MAX, self.address.clone());
         Ok(off_thread_if(is_large, move || encode(endpoint, baton, reply, home)).await)
     }
@@ -433,6 +455,7 @@ async fn off_thread_if<T: Send + 'static>(
     if !is_long {
         return work();
     }
+    leave_loop().await;
     match tokio::task::spawn_blocking(work).await {
         Ok(result) => result,
         // The runtime is shutting down, and this request ends with it.

@@ -77,10 +77,10 @@ impl Drop for Unanswered {
         if let Some(call) = self.call.take()
             && let Some(mark) =
                 self.mark.get_mut().take().or_else(|| Mark::of(&self.sql, &self.body))
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && tokio::runtime::Handle::try_current().is_ok()
         {
             let body = self.body.clone();
-            runtime.spawn(async move { mark.0.end_stream(call, body).await });
+            fencepost_bucket::spawn_off_loop(async move { mark.0.end_stream(call, body).await });
         }
     }
 }

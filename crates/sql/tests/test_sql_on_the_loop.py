@@ -1,0 +1,65 @@
+"""Short SQL runs on a node's loop, for which every commit waits. Nothing long may."""
+
+import json
+from http.client import HTTPConnection
+
+import pytest
+from hrana import COUNT_TO, SHOP, TEA, Stream, metrics
+
+TEXT = "printf('%.{}c', 'a')"
+SLOW_MATCH = f"x LIKE '%{'a' * 490}b'"
+# Each takes a tenth of a second or more.
+LONG = {
+    "recursion": f"{COUNT_TO.format(2_000_000)} SELECT count(*) FROM n",
+    "one row of matches": f"""WITH v(x) AS MATERIALIZED (SELECT {TEXT.format(60_000)})
+        SELECT {", ".join([SLOW_MATCH] * 10)} FROM v""",
+    "huge values": f"SELECT {', '.join(['length(hex(randomblob(3000000)))'] * 10)}",
+    "a search": f"SELECT ltrim({TEXT.format(8000)}, printf('%.8000c', 'b') || 'a')",
+    "a large answer": f"{COUNT_TO.format(150_000)} SELECT i, 'tea' FROM n",
+    "a large request": f"SELECT count(*) FROM (VALUES {', '.join(['(1)'] * 300_000)})",
+    "a large commit": f"""CREATE TABLE IF NOT EXISTS big(x);
+        INSERT INTO big {COUNT_TO.format(4000)} SELECT randomblob(4000) FROM n""",
+    "names that expand": "ATTACH (WITH a0 AS (SELECT 1), "
+    + ", ".join(f"a{n + 1} AS (SELECT 1 FROM a{n}, a{n} b)" for n in range(30))
+    + " SELECT * FROM a30) AS other",
+}
+
+
+class KeptAlive(Stream):
+    """Its requests share a connection, as a driver's do."""
+
+    def __init__(self, node, volume):
+        super().__init__(node.url, volume)
+        self.connection = HTTPConnection("127.0.0.1", node.port, timeout=30)
+
+    def post(self, route, body):
+        self.connection.request("POST", f"/v1/volumes/{self.volume}/sql/{route}", body)
+        return self.connection.getresponse().read()
+
+
+def runs_on_loop(node):
+    return metrics(node.url)["loop_runs_total"]
+
+
+@pytest.mark.parametrize("kind", LONG)
+def test_long_sql_gives_the_loop_back_at_once(cluster, volume, kind):
+    node = cluster.nodes[0]
+    till = KeptAlive(node, volume).script(SHOP)
+    request = {"type": "sequence", "sql": LONG[kind]}
+    if kind == "a large answer":
+        request = {"type": "execute", "stmt": {"sql": LONG[kind]}}
+
+    def loop_seconds():
+        # On a busy machine, the loop has time only now and then.
+        for _ in range(2000):
+            before = runs_on_loop(node)
+            assert till.one(TEA) == 10
+            if runs_on_loop(node) > before:
+                break
+        else:
+            pytest.fail("short SQL never ran on the loop")
+        before = node.thread_seconds("loop")
+        till.post("v3/pipeline", json.dumps({"requests": [request]}).encode())
+        return node.thread_seconds("loop") - before
+
+    assert loop_seconds() < 0.04
