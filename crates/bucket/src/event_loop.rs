@@ -3,85 +3,123 @@
 //! Tokio's scheduler for one thread makes its rounds: it asks the kernel which sockets are ready,
 //! runs their tasks, then the tasks that those have woken, and sleeps. The busier it is, the more
 //! messages share each round. It never pauses to gather more: see `journal/p99-and-wake-ups.md`.
+//!
+//! A node also has *side loops*, which are threads of the same kind. They take only the
+//! [short requests](crate::near_loop) for which the loop has no time.
 
 #![allow(clippy::disallowed_methods, reason = "this is where the real world comes in")]
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 
-/// The share of its time that the loop works is a running mean over about this long.
+/// The share of its time that a loop works is a running mean over about this long.
 const MEMORY: Duration = Duration::from_millis(20);
+/// A node has one side loop for so many threads of its pool.
+const THREADS_PER_SIDE_LOOP: usize = 2;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Rounds {
-    /// When the present round began.
-    pub began: Instant,
-    /// When the round before had ended.
-    idle_since: Instant,
-    pub busy_share: f64,
-}
-
-/// A node's loop, and the pool of threads beside it.
-#[derive(Clone)]
+/// A node's loops, and the pool of threads beside them.
 pub(crate) struct Runtimes {
     pub pool: Handle,
-    pub event_loop: Handle,
+    /// The first is the loop itself.
+    pub loops: Vec<Loop>,
+    /// When a task may next move to another, by the clock of the first.
+    pub next_move: AtomicU64,
+}
+
+pub(crate) struct Loop {
+    pub handle: Handle,
+    pub rounds: Arc<Rounds>,
+}
+
+/// How busy a loop is. Other threads may see a mix of two rounds, which costs only speed.
+pub(crate) struct Rounds {
+    origin: Instant,
+    /// When the last round began and the last one ended, in nanoseconds since the origin.
+    began: AtomicU64,
+    ended: AtomicU64,
+    /// The bits of the share as it was at that end.
+    busy_share: AtomicU64,
 }
 
 thread_local! {
-    /// `None` on every other thread.
-    static ROUNDS: Cell<Option<Rounds>> = const { Cell::new(None) };
-    /// Only the loop has it.
-    static POOL: OnceCell<Handle> = const { OnceCell::new() };
+    /// On a loop, its place among the node's loops, and the pool.
+    static LOOP: OnceCell<(usize, Handle)> = const { OnceCell::new() };
 }
 
-/// `None` unless the calling thread is the loop.
-pub(crate) fn rounds() -> Option<Rounds> {
-    ROUNDS.get()
+/// Which of a node's loops the calling thread is, if any. Side loops count from 1.
+pub fn loop_number() -> Option<usize> {
+    LOOP.try_with(|it| it.get().map(|(number, _)| *number)).ok().flatten()
 }
 
-/// [`tokio::spawn`], for a task that must not run on the loop even if its caller does.
+/// Whether the calling thread is a node's loop, or one of its side loops.
+pub fn is_on_loop() -> bool {
+    loop_number().is_some()
+}
+
+/// [`tokio::spawn`], for a task that must not run on a loop even if its caller does.
 pub fn spawn_off_loop<T: Send + 'static>(
     task: impl Future<Output = T> + Send + 'static,
 ) -> JoinHandle<T> {
-    POOL.with(|pool| pool.get().cloned()).unwrap_or_else(Handle::current).spawn(task)
+    LOOP.with(|it| it.get().map_or_else(Handle::current, |(_, pool)| pool.clone())).spawn(task)
 }
 
-/// Whether the calling thread is a node's loop.
-pub fn is_on_loop() -> bool {
-    ROUNDS.get().is_some()
+/// Starts a node's loops, which last as long as the process. The current runtime is its pool.
+pub(crate) fn start() -> io::Result<Arc<Runtimes>> {
+    let pool = Handle::current();
+    let side_loops = pool.metrics().num_workers() / THREADS_PER_SIDE_LOOP;
+    let loops = (0..=side_loops).map(|number| Loop::start(number, pool.clone()));
+    Ok(Arc::new(Runtimes { loops: loops.collect::<io::Result<_>>()?, pool, next_move: 0.into() }))
 }
 
-/// Starts a loop, which lasts as long as the process. The current runtime is its pool.
-pub(crate) fn start() -> io::Result<Runtimes> {
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .on_thread_unpark(begin_round)
-        .on_thread_park(end_round)
-        .build()?;
-    let runtimes = Runtimes { pool: Handle::current(), event_loop: runtime.handle().clone() };
-    let pool = runtimes.pool.clone();
-    thread::Builder::new().name("loop".into()).spawn(move || {
-        POOL.with(|it| _ = it.set(pool));
-        let now = Instant::now();
-        ROUNDS.set(Some(Rounds { began: now, idle_since: now, busy_share: 0.0 }));
-        runtime.block_on(std::future::pending::<()>());
-    })?;
-    Ok(runtimes)
+impl Loop {
+    fn start(number: usize, pool: Handle) -> io::Result<Self> {
+        let (began, ended, busy_share) = Default::default();
+        let rounds = Arc::new(Rounds { origin: Instant::now(), began, ended, busy_share });
+        let (waking, sleeping) = (rounds.clone(), rounds.clone());
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_unpark(move || waking.began.store(waking.now(), Relaxed))
+            .on_thread_park(move || sleeping.end())
+            .build()?;
+        let handle = runtime.handle().clone();
+        let name = if number == 0 { "loop" } else { "side-loop" };
+        thread::Builder::new().name(name.into()).spawn(move || {
+            LOOP.with(|it| _ = it.set((number, pool)));
+            runtime.block_on(std::future::pending::<()>());
+        })?;
+        Ok(Self { handle, rounds })
+    }
 }
 
-fn begin_round() {
-    ROUNDS.set(ROUNDS.get().map(|rounds| Rounds { began: Instant::now(), ..rounds }));
-}
+impl Rounds {
+    /// Its clock, in nanoseconds.
+    pub fn now(&self) -> u64 {
+        self.origin.elapsed().as_nanos() as u64
+    }
 
-fn end_round() {
-    let Some(Rounds { began, idle_since, busy_share }) = ROUNDS.get() else { return };
-    let now = Instant::now();
-    let (worked, passed) = (now - began, now - idle_since);
-    let busy_share = (MEMORY.mul_f64(busy_share) + worked).div_duration_f64(MEMORY + passed);
-    ROUNDS.set(Some(Rounds { began, idle_since: now, busy_share }));
+    /// The share of its time that it worked, up to the end of its last round.
+    pub fn last_busy_share(&self) -> f64 {
+        f64::from_bits(self.busy_share.load(Relaxed))
+    }
+
+    /// The same up to `now`, and the length of the round under way.
+    pub fn load(&self, now: u64) -> (f64, Duration) {
+        let (began, ended) = (self.began.load(Relaxed), self.ended.load(Relaxed));
+        let since = |then| Duration::from_nanos(now.saturating_sub(then));
+        let worked = if began > ended { since(began) } else { Duration::ZERO };
+        let remembered = MEMORY.as_secs_f64() * self.last_busy_share();
+        ((remembered + worked.as_secs_f64()) / (MEMORY + since(ended)).as_secs_f64(), worked)
+    }
+
+    fn end(&self) {
+        let now = self.now();
+        self.busy_share.store(self.load(now).0.to_bits(), Relaxed);
+        self.ended.store(now, Relaxed);
+    }
 }

@@ -117,7 +117,7 @@ impl Drop for Task {
 pub struct SystemHost {
     background: Option<Runtime>,
     /// Without them, every task runs on its caller's runtime.
-    runtimes: Option<Runtimes>,
+    runtimes: Option<Arc<Runtimes>>,
 }
 
 impl SystemHost {
@@ -134,7 +134,7 @@ impl SystemHost {
         Ok(Self::on(Some(event_loop::start()?)))
     }
 
-    fn on(runtimes: Option<Runtimes>) -> Arc<dyn Host> {
+    fn on(runtimes: Option<Arc<Runtimes>>) -> Arc<dyn Host> {
         let mut builder = Builder::new_current_thread();
         builder
             .max_blocking_threads(Self::BACKGROUND_THREADS_MAX)
@@ -169,21 +169,23 @@ impl Host for SystemHost {
 
     fn spawn_on_loop(&self, task: BoxFuture<'static, ()>) {
         match &self.runtimes {
-            Some(runtimes) => runtimes.event_loop.spawn(task),
+            Some(runtimes) => runtimes.loops[0].handle.spawn(task),
             None => tokio::spawn(task),
         };
     }
 
     fn spawn_near_loop(&self, busy_share_max: f64, task: BoxFuture<'static, ()>) {
         match &self.runtimes {
-            Some(runtimes) => near_loop::spawn(task, Terms::always(busy_share_max), runtimes),
+            Some(runtimes) => {
+                near_loop::spawn(task, Terms::Below(busy_share_max), runtimes.clone())
+            }
             None => self.spawn(task),
         }
     }
 
     fn spawn_near_loop_on_request(&self, task: BoxFuture<'static, ()>) {
         match &self.runtimes {
-            Some(runtimes) => near_loop::spawn(task, Terms::ON_REQUEST, runtimes),
+            Some(runtimes) => near_loop::spawn(task, Terms::OnRequest, runtimes.clone()),
             None => self.spawn(task),
         }
     }

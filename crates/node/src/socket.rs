@@ -4,27 +4,29 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use fencepost_bucket::is_on_loop;
+use fencepost_bucket::loop_number;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 /// Only after TLS and a request is it known that a connection belongs on the loop. If the pool went
-/// on watching it, each packet would wake two threads. So at its first use on the loop, it registers
-/// with the loop's runtime. That forgets its wakers, so one task must do all of its reads and writes.
+/// on watching it, each packet would wake two threads. So when a loop uses it, it registers
+/// with that loop's runtime. That forgets its wakers, so one task must do all of its reads and writes.
 pub struct Socket {
     /// `None` if the move has failed.
     stream: Option<TcpStream>,
-    has_moved: bool,
+    /// The loop that watches it, unless the pool does.
+    watcher: Option<usize>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), has_moved: false }
+        Self { stream: Some(stream), watcher: None }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(stream) = self.stream.take_if(|_| !self.has_moved && is_on_loop()) {
-            self.has_moved = true;
+        let here = loop_number();
+        if let Some(stream) = self.stream.take_if(|_| here.is_some() && here != self.watcher) {
+            self.watcher = here;
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())

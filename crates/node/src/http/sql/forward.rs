@@ -109,7 +109,7 @@ impl Passable for Outgoing<'_> {
         let is_beyond_recall = matches!(errand, Errand::Resume(None));
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
         match self.sql.network.post(SQL_ROUTE, to, question, patience).await {
-            Ok(answer) => unpack(&answer).unwrap_or(Forwarded::Silent),
+            Ok(answer) => unpack(&answer).await.unwrap_or(Forwarded::Silent),
             Err(Unanswered::NotSent(_)) => Forwarded::NotSent,
             Err(Unanswered::Sent(_)) => Forwarded::Silent,
         }
@@ -204,7 +204,7 @@ impl Sql {
 
     /// Runs a call that another node has passed on. It goes no further.
     pub async fn answer_peer(self: Arc<Self>, question: Bytes) -> Bytes {
-        let relayed = match unpack::<Question>(&question) {
+        let relayed = match unpack::<Question>(&question).await {
             Ok(question) => {
                 set_near_loop(question.call.body.len() <= LOOP_BYTES_MAX);
                 yield_loop().await;
