@@ -29,10 +29,10 @@ const ROUND_MAX: Duration = Duration::from_millis(3);
 /// No commit waits for a side loop, so its rounds may be longer.
 const SIDE_ROUND_MAX: Duration = Duration::from_millis(6);
 /// Tasks move away from a loop that is busier than this, and to one that is less busy than that.
-const MOVE_FROM_SHARE: f64 = 0.7;
-const MOVE_TO_SHARE: f64 = 0.5;
+const MOVE_FROM_SHARE: f64 = 0.8;
+const MOVE_TO_SHARE: f64 = 0.65;
 /// Until enough have moved, the pool runs the tasks of a loop that is this busy.
-const SPILL_SHARE: f64 = 0.9;
+const SPILL_SHARE: f64 = 0.95;
 /// The time between two moves in a node, which lets the shares show their effect.
 const MOVE_GAP: Duration = Duration::from_millis(4);
 
