@@ -141,7 +141,7 @@ impl Staging {
         let vacant = vacant(free);
         ensure!(
             vacant.len() == lacking,
-            "with the index, the database would pass a volume's 2 GiB"
+            "with the index, the database would pass a volume's 32 GiB"
         );
         Ok(vacant)
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
 use fencepost_cluster::{Cores, Delay, Latency};
-use fencepost_core::limits::PAGES_MAX;
+use fencepost_core::limits::NARROW_PAGES_MAX;
 
 use crate::ledger::Wanted;
 use crate::traffic::{Census, Content, HOT_PAGES_FACTOR, PAGES_USUAL, Part, Sale};
@@ -127,6 +127,9 @@ pub enum Scenario {
     /// shops, listings, and a consumer of all rows that stays away for --behind.
     #[value(hide = true)]
     ManyShops,
+    /// One shop of 12 GiB x scale is imported, takes 300 x --rate sales a second, and is exported,
+    /// forked, backed up and recovered.
+    LargeShop,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -263,7 +266,7 @@ impl StartAt {
 #[command(next_help_heading = "Other traffic")]
 pub(crate) struct Variations {
     /// An ordinary volume's working set. A hot volume's is 32 times as large.
-    #[arg(long, env = "FENCEPOST_BENCH_PAGES", default_value_t = PAGES_USUAL, value_parser = clap::value_parser!(u32).range(i64::from(Sale::PAGES_MIN)..=i64::from(PAGES_MAX / HOT_PAGES_FACTOR)))]
+    #[arg(long, env = "FENCEPOST_BENCH_PAGES", default_value_t = PAGES_USUAL, value_parser = clap::value_parser!(u32).range(i64::from(Sale::PAGES_MIN)..=i64::from(NARROW_PAGES_MAX / HOT_PAGES_FACTOR)))]
     pub pages: u32,
     /// How many volumes are hot. [default: 50 x scale, at least 1]
     #[arg(long, env = "FENCEPOST_BENCH_HOT_VOLUMES")]
@@ -479,7 +482,7 @@ impl Options {
 
     /// The size of the one large volume of a scenario.
     pub(crate) fn large_pages(&self) -> u32 {
-        ((f64::from(PAGES_MAX) * self.scale()) as u32).min(PAGES_MAX)
+        ((f64::from(NARROW_PAGES_MAX) * self.scale()) as u32).min(NARROW_PAGES_MAX)
     }
 }
 

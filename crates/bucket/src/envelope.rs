@@ -14,7 +14,10 @@ use bytes::Bytes;
 use fencepost_core::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use crate::format::{FORMAT_VERSION, raise_written_format, require_format, written_format};
+pub use crate::format::{
+    FORMAT_VERSION, check_page_count, pages_max, raise_written_format, require_format,
+    written_format,
+};
 
 const HEADER_BYTES: usize = 6;
 /// The made-up format of the upgrade test has this after the header.

@@ -12,7 +12,8 @@
 
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
-use fencepost_core::{Error, Result};
+use fencepost_core::limits::{NARROW_PAGES_MAX, PAGES_MAX};
+use fencepost_core::{Error, Result, too_many_pages};
 
 /// The newest version that this release reads and writes.
 pub const FORMAT_VERSION: u16 = 6 + cfg!(feature = "next-release") as u16;
@@ -32,6 +33,25 @@ pub fn raise_written_format(version: u16) {
     // Every read comes here, and a write would make the threads fight over the cache line.
     if version > written_format() {
         WRITTEN.fetch_max(version, Relaxed);
+    }
+}
+
+/// The pages that a volume may have now.
+pub fn pages_max() -> u32 {
+    if written_format() < 6 { NARROW_PAGES_MAX } else { PAGES_MAX }
+}
+
+/// Refuses a size past that, and says what would lift the limit.
+pub fn check_page_count(page_count: u32) -> Result<()> {
+    if page_count <= pages_max() {
+        Ok(())
+    } else if page_count > PAGES_MAX {
+        Err(too_many_pages())
+    } else {
+        Err(Error::TooLarge(format!(
+            "a volume has at most {NARROW_PAGES_MAX} pages (2 GiB) while the cluster writes stored \
+             format 5; for 32 GiB, upgrade all nodes, and run `fencepost upgrade --finish`"
+        )))
     }
 }
 

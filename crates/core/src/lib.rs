@@ -45,4 +45,4 @@ pub use receipt::Receipt;
 pub use share::Share;
 pub use stretch::Stretch;
 pub use update::{Change, Have, Update};
-pub use writes::{Patch, WriteRef, WriteRun, Writes, check_patches, check_writes};
+pub use writes::{Patch, WriteRef, WriteRun, Writes, check_patches, check_writes, too_many_pages};

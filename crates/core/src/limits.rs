@@ -4,12 +4,10 @@ use std::time::Duration;
 
 /// The size of every page.
 pub const PAGE_BYTES: usize = 4096;
-/// Pages in a volume: 2 GiB.
-///
-/// Stored format 6 has room for [`FORMAT_PAGES_MAX`], which would let a busy shop sell for longer.
-/// The limit stays until memory follows the pages in use, and a larger commit is refused before the
-/// upgrade to that format is finished. `journal/wide-writes.md` lists what that takes.
-pub const PAGES_MAX: u32 = 524_288;
+/// Pages in a volume: 32 GiB.
+pub const PAGES_MAX: u32 = 1 << 23;
+/// The same in stored format 5, and all that clients before release 0.7 can address: 2 GiB.
+pub const NARROW_PAGES_MAX: u32 = 1 << 19;
 /// The pages that stored commits and segments can address: 1 TiB.
 pub const FORMAT_PAGES_MAX: u32 = 1 << 28;
 /// Characters in a volume's name.
@@ -31,8 +29,10 @@ pub const READ_PAGES_MAX: usize = 512;
 pub const SCAN_BYTES_MAX: usize = 16 << 20;
 /// The pages, read and written, of a commit that the index can vouch for. The same holds for it.
 pub const INDEXED_PAGES_MAX: usize = 1024;
-/// Entries in a commit's list of reads: every page twice, as a client need not drop repeats.
-pub const READS_MAX: usize = 2 * PAGES_MAX as usize;
+/// Single pages in a commit's list of reads, repeats included.
+pub const READS_MAX: usize = 1 << 20;
+/// Runs of pages in that list.
+pub const READ_RUNS_MAX: usize = 1 << 16;
 /// Cursors in one request to follow.
 pub const FOLLOWED_MAX: usize = 1 << 20;
 /// Cursors in one request that saves them. Until stored format 6, a consumer has no more in all.

@@ -88,7 +88,7 @@ impl Proposal {
             return Err(Error::TooLarge(format!("a note is at most {NOTE_BYTES_MAX} bytes")));
         }
         let page_count = self.page_count_after(0);
-        if page_count.max(self.changes.end()) > PAGES_MAX {
+        if self.end() > PAGES_MAX {
             return Err(too_many_pages());
         }
         // Its pin names its LSN.
@@ -102,6 +102,11 @@ impl Proposal {
             )));
         }
         Ok(())
+    }
+
+    /// One past the highest page that it writes, or that its size includes.
+    pub fn end(&self) -> u32 {
+        self.page_count_after(0).max(self.changes.end())
     }
 
     /// Whether any commit after the base is a conflict.

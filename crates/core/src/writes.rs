@@ -512,6 +512,7 @@ fn check_next(previous: Option<Patch>, write: Patch, pages_max: PageNo) -> Resul
     Ok(())
 }
 
-pub(crate) fn too_many_pages() -> Error {
-    Error::TooLarge(format!("a volume has at most {PAGES_MAX} pages, numbered from 0"))
+/// The refusal of a page past the limit of a volume.
+pub fn too_many_pages() -> Error {
+    Error::TooLarge(format!("a volume has at most {PAGES_MAX} pages (32 GiB), numbered from 0"))
 }

@@ -169,6 +169,7 @@ impl Engine {
             commits_per_s: report.load.commits_per_s,
             uncompacted_bytes: report.load.uncompacted_bytes,
             hottest: report.load.hottest.clone(),
+            fullest: report.fullest.0.clone(),
         }
     }
 }

@@ -58,6 +58,7 @@ pub struct History {
     queue: Arc<FetchQueue>,
     parents: Option<Arc<dyn Parents>>,
     inherited: Arc<read::Inherited>,
+    layouts: Arc<read::Layouts>,
     tuning: Tuning,
 }
 
@@ -74,6 +75,7 @@ impl History {
             queue: FetchQueue::new(cache_bytes),
             parents: None,
             inherited: Arc::new(fetch::memo(read::INHERITED_PAGES)),
+            layouts: Arc::new(fetch::memo(read::LAYOUTS)),
             tuning: Tuning::default(),
         }
     }

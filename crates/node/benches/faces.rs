@@ -99,7 +99,7 @@ async fn transact(mut rpc: FencepostClient<Channel>, per_s: f64) {
     let commit = proto::CommitRequest {
         volume: volume.into(),
         id: "0123456789012345678901".into(),
-        reads: Some(proto::Reads { pages }),
+        reads: Some(proto::Reads { pages, runs: Vec::new() }),
         writes: engine::sale().into_iter().map(Into::into).collect(),
         ..Default::default()
     };

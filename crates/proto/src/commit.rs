@@ -1,6 +1,10 @@
 //! Commits on the wire.
 
+use std::ops::Range;
+
 use fencepost_core as core;
+use fencepost_core::PageNo;
+use fencepost_core::limits::{NARROW_PAGES_MAX, PAGES_MAX, READ_RUNS_MAX};
 use fencepost_core::{Attributes, Result, Tenure};
 use fencepost_core::{Base, Changes, CommitId, Error, Lsn, PAGE_BYTES, PageSet, Proposal, Resize};
 
@@ -67,14 +71,23 @@ impl From<Tip> for core::Tip {
 
 impl From<&PageSet> for Reads {
     fn from(pages: &PageSet) -> Self {
-        Self { pages: pages.iter().collect() }
+        let within = |run: &Range<PageNo>| run.start.max(NARROW_PAGES_MAX)..run.end;
+        let mut runs: PageSet = pages.runs().iter().map(within).collect();
+        if runs.runs().len() > READ_RUNS_MAX {
+            // To list pages that were not read can only cause a conflict.
+            runs = std::iter::once(runs.runs()[0].start..runs.end()).collect();
+        }
+        let pages = pages.iter().take_while(|page| *page < NARROW_PAGES_MAX).collect();
+        Self { pages, runs: crate::page_runs(&runs) }
     }
 }
 
 impl From<Reads> for PageSet {
     fn from(reads: Reads) -> Self {
-        // Every number past the limit means the same. This bounds the set, however it is scattered.
-        reads.pages.into_iter().map(|page| page.min(core::limits::PAGES_MAX + 1)).collect()
+        // Every number past the limit means the same.
+        let within = |start: u32, end: u32| start.min(PAGES_MAX + 1)..end.min(PAGES_MAX + 2);
+        let pages = reads.pages.into_iter().map(|page| within(page, page.saturating_add(1)));
+        pages.chain(reads.runs.iter().map(|run| within(run.start, run.end))).collect()
     }
 }
 
@@ -93,7 +106,11 @@ impl CommitRequest {
 
     /// The same with the proposal's own buffer of writes.
     pub fn packed(proposal: &Proposal) -> Self {
-        let Changes::Inline(writes) = &proposal.changes else { return Self::listed(proposal) };
+        // A node of release 0.6 would call a wide buffer malformed, where it should name its limit.
+        let is_narrow = proposal.changes.end() <= NARROW_PAGES_MAX;
+        let (Changes::Inline(writes), true) = (&proposal.changes, is_narrow) else {
+            return Self::listed(proposal);
+        };
         Self { packed_writes: writes.clone().into(), ..Self::without_writes(proposal) }
     }
 

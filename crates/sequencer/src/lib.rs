@@ -21,6 +21,7 @@ mod plan;
 mod relays;
 mod scan;
 mod sequencer;
+mod sizes;
 mod turns;
 mod volume;
 mod volumes;

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use fencepost_core::{Head, Lsn, VolumeName};
 use rustc_hash::FxHashMap;
 
-use crate::volume::Volume;
+use crate::{sizes::Sizes, volume::Volume};
 
 /// What a usual name takes on the heap.
 const NAME_BYTES: usize = 64;
@@ -23,13 +23,17 @@ pub(crate) struct Volumes {
     heads: BTreeMap<VolumeName, Head>,
     /// How many of those that rest are not deleted.
     resting: usize,
+    /// As of the last sweep.
+    pub sizes: Sizes,
 }
 
 impl Volumes {
     pub fn compacted_at(heads: impl Iterator<Item = (VolumeName, Head)>) -> Self {
         let heads = BTreeMap::from_iter(heads);
         let resting = heads.values().filter(|head| head.exists()).count();
-        Self { awake: FxHashMap::default(), heads, resting }
+        let mut sizes = Sizes::default();
+        heads.iter().for_each(|(name, head)| sizes.note(name, head.page_count));
+        Self { awake: FxHashMap::default(), heads, resting, sizes }
     }
 
     /// Wakes the volume, or makes it.
@@ -80,6 +84,7 @@ impl Volumes {
     pub fn sweep(&mut self, mut visit: impl FnMut(&VolumeName, &mut Volume)) -> usize {
         let mut made = 0;
         self.awake.retain(|name, volume| {
+            self.sizes.note(name, volume.tip().page_count);
             let is_idle = volume.is_idle();
             if !is_idle {
                 made += usize::from(volume.head().exists());

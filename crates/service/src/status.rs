@@ -60,4 +60,7 @@ pub struct LaneStatus {
     pub uncompacted_bytes: usize,
     /// Its busiest volumes, with their commits a second.
     pub hottest: Vec<(VolumeName, f64)>,
+    /// Its largest volumes, with their pages. A report has those of all lanes together.
+    #[serde(skip)]
+    pub fullest: Vec<(VolumeName, u32)>,
 }

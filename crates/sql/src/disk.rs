@@ -6,7 +6,7 @@
 
 use std::{ffi::c_int, pin::pin};
 
-use fencepost_core::limits::PAGES_MAX;
+use fencepost_bucket::envelope::check_page_count;
 use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Writes};
 use fencepost_dbfile::file::{File, Reporting};
 use fencepost_dbfile::header::{self, Format, SCHEMA_COOKIE};
@@ -358,9 +358,8 @@ impl File for Disk {
                            so run it after BEGIN IMMEDIATE";
             return Err(Failure::new("SQLITE_READONLY", Error::Invalid, message));
         }
-        if page >= PAGES_MAX {
-            return Err(Failure::too_large(format!("a volume has at most {PAGES_MAX} pages")));
-        }
+        check_page_count(page.saturating_add(1))
+            .map_err(|it| Failure::too_large(it.to_string()))?;
         self.draft.write(page, Page::copy_from_slice(data));
         if self.draft.pages().len() > CHANGED_PAGES_MAX {
             let mib = (CHANGED_PAGES_MAX * PAGE_BYTES) >> 20;

@@ -149,12 +149,9 @@ pub struct Report {
     /// Whether the lane rations just now. `load` may be a second old.
     pub is_rationing: bool,
     /// The shards that answer everything with their damage.
-    #[serde(skip_serializing_if = "is_empty")]
     pub damaged: Added<Vec<Shard>>,
-}
-
-fn is_empty(shards: &Added<Vec<Shard>>) -> bool {
-    shards.0.is_empty()
+    /// Its largest volumes with their pages, the largest first.
+    pub fullest: Added<Vec<(VolumeName, u32)>>,
 }
 
 impl Report {

@@ -111,6 +111,7 @@ fn report() -> Arc<Report> {
         load,
         is_rationing: false,
         damaged: Default::default(),
+        fullest: Default::default(),
     })
 }
 

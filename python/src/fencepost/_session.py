@@ -100,7 +100,7 @@ def _run(
     patience: Patience,
 ) -> tuple[Callable[[], T], int]:
     """Returns what gives or raises the function's result, and the LSN at which it holds."""
-    answer = session.ask(pb.Call(begin=pb.Begin(volume=volume, pages=pages)))
+    answer = session.ask(pb.Call(begin=pb.Begin(volume=volume, pages=pages, wide=True)))
     turn_s = _TURN_MIN_S / 2
     while True:
         transaction = session.transaction(answer, pages)

@@ -10,7 +10,7 @@ from ._rows import ORIGINS, Origin, Row, SchemaChange, rows_of, schema_of
 from .v1 import fencepost_pb2 as pb
 
 PAGE_BYTES = 4096
-PAGES_MAX = 524_288
+PAGES_MAX = 8_388_608
 # Keeps one message under gRPC's usual limit of 4 MiB.
 MESSAGE_PAGES_MAX = 512
 

@@ -4,6 +4,7 @@ mod chores;
 mod failover;
 mod history;
 mod idle;
+mod large_shop;
 mod late;
 mod lose_log;
 mod many_shops;
@@ -74,6 +75,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         Scenario::Idle => idle::run(options, &mut report).await?,
         Scenario::History => return history::run(options, &mut report).await.map(|()| report),
         Scenario::ManyShops => return many_shops::run(options, &mut report).await.map(|()| report),
+        Scenario::LargeShop => return large_shop::run(options, &mut report).await.map(|()| report),
         Scenario::Transfer => return transfer::run(options, &mut report).await.map(|()| report),
     };
     run.measured.report(&mut report);

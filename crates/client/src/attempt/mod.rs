@@ -5,7 +5,7 @@ mod saved;
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use fencepost_cache::{self as cache, Held};
-use fencepost_core::limits::{PAGES_MAX, READ_PAGES_MAX, REQUEST_TIME_MAX};
+use fencepost_core::limits::{READ_PAGES_MAX, REQUEST_TIME_MAX};
 use fencepost_core::{BuiltOn, ChainRole, Proposal};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -160,8 +160,15 @@ impl Client {
             let (name, have) = (volume.as_str().into(), held.map(have));
             let number = waiter.map_or(0, NonZeroU64::get);
             let (asked_for, chainable) = (pages.to_vec(), !uses_cache && turn.is_none());
-            let begin =
-                Begin { volume: name, pages: asked_for, turn_ms, have, waiter: number, chainable };
+            let begin = Begin {
+                volume: name,
+                pages: asked_for,
+                turn_ms,
+                have,
+                waiter: number,
+                chainable,
+                wide: true,
+            };
             let asked = Instant::now();
             let by = if waiter.is_some() { asked + ANSWER_TIME_MAX } else { deadline.start_by() };
             let previewed = waiter.and(held).map(|held| Previewed::new(self, volume, held));
@@ -334,9 +341,7 @@ impl Attempt {
         let (retry, waiting_retry) = self.plan(retry);
         let Self { place, ticket, mut pages, .. } = self;
         let next = place.next(retry);
-        // Each page is sent by itself, and no number past the limit says more than the first.
-        let listed = reads.iter().take_while(|page| *page <= PAGES_MAX).collect();
-        let kind = finish::Kind::Confirm(proto::Reads { pages: listed });
+        let kind = finish::Kind::Confirm(proto::Reads::from(&reads));
         // A confirmation saves nothing, so it cannot be in doubt.
         let reply = place
             .finish(ticket, kind, None, &next, place.deadline().answer_by())

@@ -5,45 +5,43 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Lsn, PageNo, PageSet};
+use fencepost_core::{Commit, Lsn, PageNo};
+use rustc_hash::FxHashMap;
 
 use super::budget::{Budget, Charge};
-use super::by_page;
+use super::{by_page, is_sweeping};
+
+/// Eviction cannot free these, so with more pages the count starts again.
+const PAGES_MAX: usize = 1 << 19;
 
 pub struct Ages {
     charge: Charge,
-    /// Every commit after this one has been seen.
+    /// Any page may have changed up to this commit.
     since: Lsn,
-    /// By page, how many commits after `since` it last changed. Pages past the end have not.
-    changed: Vec<u32>,
+    /// For the pages that have changed later, how many commits after `since` they last did.
+    changed: FxHashMap<PageNo, u32>,
 }
 
 impl Ages {
     pub fn new(budget: Arc<Budget>, since: Lsn) -> Self {
-        Self { charge: Charge::new(budget), since, changed: Vec::new() }
+        Self { charge: Charge::new(budget), since, changed: FxHashMap::default() }
     }
 
     /// Takes in the next commit.
     pub fn advance(&mut self, commit: &Commit) {
-        let count = u32::try_from(commit.lsn().since(self.since)).unwrap_or(u32::MAX);
-        let uncarried = commit.changes.uncarried().into_iter().flat_map(PageSet::runs);
-        let written = by_page(commit).map(|(page, _)| page..page + 1);
-        for run in written.chain(uncarried.cloned()).chain([commit.cut()]).filter(|r| !r.is_empty())
-        {
-            if self.changed.len() < run.end as usize {
-                self.changed.resize(run.end as usize, 0);
-                self.charge.set(self.changed.capacity() * size_of::<u32>(), 0);
+        match u32::try_from(commit.lsn().since(self.since)) {
+            Ok(count) if !is_sweeping(commit) && self.changed.len() < PAGES_MAX => {
+                by_page(commit).for_each(|(page, _)| _ = self.changed.insert(page, count));
             }
-            self.changed[run.start as usize..run.end as usize].fill(count);
+            _ => (self.since, self.changed) = (commit.lsn(), FxHashMap::default()),
         }
+        self.charge.set(self.changed.capacity() * (1 + size_of::<(PageNo, u32)>()), 0);
     }
 
     /// An LSN, as early as is known, at which the pages were as they are at `at`. The last commit
     /// taken in must be at or after `at`.
     pub fn unchanged_since(&self, pages: &[PageNo], at: Lsn) -> Lsn {
-        match pages.iter().filter_map(|page| self.changed.get(*page as usize)).max() {
-            Some(&u32::MAX) => at,
-            latest => at.min(Lsn(self.since.0 + latest.map_or(0, |count| u64::from(*count)))),
-        }
+        let latest = pages.iter().filter_map(|page| self.changed.get(page)).max();
+        at.min(Lsn(self.since.0 + latest.map_or(0, |count| u64::from(*count))))
     }
 }

@@ -83,6 +83,11 @@ impl Images {
         self.pages.is_empty()
     }
 
+    /// The numbers of its pages, in no order.
+    pub fn numbers(&self) -> impl Iterator<Item = PageNo> {
+        self.pages.keys().copied()
+    }
+
     /// The page at the head.
     pub fn get(&self, page: PageNo) -> Option<Page> {
         Some(self.pages.get(&page)?.content.clone())

@@ -24,9 +24,11 @@ mod tests;
 use std::{ops::Range, sync::Arc};
 
 use fencepost_core::{Commit, Head, Page, PageNo, WriteRun};
+use rustc_hash::FxHashSet;
 
 pub use ages::Ages;
 pub use budget::{Budget, Charge};
+use hashes::GROUP_PAGES;
 pub use images::{Images, Queue};
 pub use index::{Index, Owner};
 pub use stored::{Listing, Stored, hash};
@@ -52,6 +54,16 @@ impl Cache {
     /// Whether it has pages in memory, or has written any to disk.
     pub fn is_used(&self) -> bool {
         !self.images.is_empty() || !self.stored.is_unused()
+    }
+
+    /// Divides the volume into steps of so many pages, and gives the start of each that has any cached.
+    pub fn used_steps(&self, step_pages: u32) -> Vec<PageNo> {
+        assert!(step_pages.is_multiple_of(GROUP_PAGES), "a group must lie within one step");
+        let pages = self.images.numbers().chain(self.stored.groups());
+        let steps = FxHashSet::from_iter(pages.map(|page| page - page % step_pages));
+        let mut starts = Vec::from_iter(steps);
+        starts.sort_unstable();
+        starts
     }
 
     /// Those of `pages` that are neither in memory nor on disk.

@@ -65,15 +65,14 @@ impl Recipe {
 /// Hashes and patches, as a checkpoint keeps them.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Listing {
-    /// From page 0 on.
-    hashes: Vec<u64>,
+    hashes: Hashes,
     patches: Vec<(PageNo, bytes::Bytes)>,
 }
 
 impl Listing {
     /// Notes an image that was written for a page that was listed without one.
     pub fn add(&mut self, page: PageNo, hash: u64) {
-        self.hashes[page as usize] = hash;
+        self.hashes.set(page, hash);
     }
 }
 
@@ -91,7 +90,6 @@ pub struct Stored {
 impl Stored {
     pub fn new(budget: Arc<Budget>, Listing { hashes, patches }: Listing) -> Self {
         let (charge, lists) = (Charge::new(budget), FxHashMap::default());
-        let hashes = Hashes::of(&hashes);
         let mut this = Self { charge, hashes, patches: lists, patch_bytes: 0, longest_bytes: 0 };
         for (page, patches) in patches {
             this.append(page, |list| list.extend_from_slice(&patches));
@@ -112,6 +110,11 @@ impl Stored {
     /// Whether no page has ever been written.
     pub fn is_unused(&self) -> bool {
         self.hashes.is_empty()
+    }
+
+    /// A page from each group of [`GROUP_PAGES`](super::GROUP_PAGES) that has room on disk.
+    pub fn groups(&self) -> impl Iterator<Item = PageNo> {
+        self.hashes.groups()
     }
 
     fn hash_of(&self, page: PageNo) -> u64 {
@@ -187,11 +190,10 @@ impl Stored {
         pages
     }
 
-    /// Adds `pages` to a listing that ends where they start.
+    /// Adds `pages` to a listing that does not have them yet.
     pub fn list_into(&self, pages: Range<PageNo>, listing: &mut Listing) {
-        assert_eq!(listing.hashes.len(), pages.start as usize, "pages are listed in order");
-        for page in pages {
-            listing.hashes.push(self.hash_of(page));
+        for page in self.hashes.written(pages) {
+            listing.hashes.set(page, self.hash_of(page));
             let patches = self.patches.get(&page).map(|list| (page, list.clone().into()));
             listing.patches.extend(patches);
         }

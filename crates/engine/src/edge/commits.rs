@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
+use fencepost_bucket::envelope::check_page_count;
 use fencepost_core::{Changes, Error, Lsn, Proposal, Result, Shard, VolumeName, Write, Writes};
 use fencepost_edge::{Call, Reply};
 use fencepost_sequencer::{Answer, Question};
@@ -12,6 +13,13 @@ use super::Transactions;
 use crate::deadline::{in_time, out_of_time, unexpected};
 use crate::lanes::UPLOAD_NOTICE_GAP;
 use crate::transport::{Order, ToLane};
+
+/// Checks a proposal, also against the stored format. A sequencer of release 0.6 could not even decode
+/// a write past its limit.
+pub(super) fn storable(proposal: Proposal) -> Result<Proposal> {
+    check_page_count(proposal.end())?;
+    proposal.checked()
+}
 
 impl Transactions {
     pub async fn commit(self: &Arc<Self>, proposal: Proposal, deadline: Instant) -> Result<Lsn> {
@@ -81,7 +89,7 @@ impl Transactions {
         proposal: Proposal,
         deadline: Instant,
     ) -> Result<Arc<Proposal>> {
-        let mut proposal = proposal.checked()?;
+        let mut proposal = storable(proposal)?;
         if self.must_upload(&proposal)
             && let Changes::Inline(writes) = &proposal.changes
         {

@@ -322,7 +322,7 @@ impl Transaction for Attempt {
         let unuploaded = (must_upload && retry.is_none()).then(|| Box::new(proposal.clone()));
         let proposal = match must_upload {
             true => Box::pin(self.node.prepare(proposal, deadline)).await?,
-            false => Arc::new(proposal.checked()?),
+            false => Arc::new(super::commits::storable(proposal)?),
         };
         let built_on = std::mem::take(&mut self.built_on);
         let commit = Call::Commit { proposal: proposal.clone(), retry, ran_for, built_on };

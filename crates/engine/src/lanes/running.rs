@@ -234,6 +234,7 @@ impl Running {
             load: core.load.clone(),
             is_rationing: core.sequencer.is_rationing(),
             damaged: Added(core.sequencer.damaged_shards().collect()),
+            fullest: Added(core.sequencer.fullest()),
         })
     }
 }

@@ -55,7 +55,7 @@ impl Drop for Reserved<'_> {
 pub struct DiskCache {
     env: Arc<Env>,
     disk: Arc<dyn Disk>,
-    limit_bytes: u64,
+    pub limit_bytes: u64,
     /// The hashes of scattered pages can fill their share of it before the disk is full.
     memory: Arc<Budget>,
     usage: Mutex<Usage>,

@@ -181,7 +181,8 @@ impl Pages {
     async fn checkpoint(&self, disk: &DiskCache, replica: &Replica, is_paced: bool) -> Option<()> {
         let (from, restarts) = replica.begin_checkpoint()?;
         let (mut listing, mut pace) = (Listing::default(), Instant::now());
-        for start in (0..from.page_count).step_by(STEP_PAGES as usize) {
+        let starts = replica.with_cache(|cache, _| cache.used_steps(STEP_PAGES))?;
+        for start in starts.into_iter().take_while(|start| *start < from.page_count) {
             let pages = start..from.page_count.min(start + STEP_PAGES);
             let (head, unstored, new) = replica.with_cache(|cache, window| {
                 cache.stored.list_into(pages.clone(), &mut listing);

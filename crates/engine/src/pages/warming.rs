@@ -4,7 +4,8 @@
 //! another while the volume's other writers wait. A chunk costs little more than one page.
 //!
 //! A volume is *wanted* whole once its misses have cost what fetching it would, or its writers queue.
-//! Until then a miss fetches only its own pages.
+//! Until then a miss fetches only its own pages. So it always does if the caches cannot hold the volume,
+//! since a pass would only replace the pages in use with others.
 //!
 //! A *pass* over the volume then has its chunks loaded in the background. A miss joins the load of
 //! its chunk, or has it loaded first. The pass then goes on around it.
@@ -108,6 +109,13 @@ impl Pages {
         head.page_count <= self.env.config.tuning.small_pages
     }
 
+    /// Whether memory and the disk together could hold all of a volume.
+    fn fits(&self, head: Head) -> bool {
+        let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.limit_bytes);
+        let room_bytes = self.replicas.budget.limit_bytes as u64 + disk_bytes;
+        u64::from(head.page_count) * PAGE_BYTES as u64 <= room_bytes
+    }
+
     /// Whether a volume is modest enough to be warmed by its first scan or by two misses at once, and
     /// to be copied from a sibling.
     pub(super) fn has_few_chunks(&self, head: Head) -> bool {
@@ -116,9 +124,8 @@ impl Pages {
 
     /// Starts a pass if the volume is wanted and may lack pages.
     pub fn start_pass(self: &Arc<Self>, replica: &Arc<Replica>) {
-        let Some(head) = replica.head_with_gaps().filter(|head| !self.is_small(*head)) else {
-            return;
-        };
+        let is_for_a_pass = |head: &Head| !self.is_small(*head) && self.fits(*head);
+        let Some(head) = replica.head_with_gaps().filter(is_for_a_pass) else { return };
         let volume = self.volume(replica);
         let warmth = &mut *volume.warmth.lock();
         let rests = warmth.rests_until.is_some_and(|until| Instant::now() < until);
@@ -181,9 +188,9 @@ impl Pages {
         pages: &[PageNo],
         is_scan: bool,
     ) -> Result<()> {
-        let Some((_, mut chunks)) = self.chunks_lacking(replica, pages) else { return Ok(()) };
+        let Some((head, mut chunks)) = self.chunks_lacking(replica, pages) else { return Ok(()) };
         let is_wanted = self.volume(replica).warmth.lock().is_wanted;
-        if !(is_wanted && self.has_room_to_warm()) {
+        if !(is_wanted && self.fits(head) && self.has_room_to_warm()) {
             chunks.retain(|chunk| self.is_coming(replica, *chunk));
         }
         let need = if is_scan { Need::ReadAhead } else { Need::Miss };

@@ -47,7 +47,7 @@ impl Bounded for Call {
 
 impl Bounded for ToLane {
     /// A proposal that reads every second page of a full volume, and writes the others.
-    const BYTES_MAX: usize = 8 << 20;
+    const BYTES_MAX: usize = 64 << 20;
 
     fn is_within_limits(&self) -> bool {
         match self {

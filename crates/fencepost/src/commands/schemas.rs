@@ -23,7 +23,7 @@ const AT_ONCE: usize = 8;
 const BATCH_PAGES: usize = 256;
 /// Running nodes may merge the segments that a pass reads from.
 const PASSES_MAX: usize = 8;
-/// The volumes that may lie in temporary files at once, each of up to 2 GiB.
+/// The volumes that may lie in temporary files at once.
 static COPIES: Semaphore = Semaphore::const_new(4);
 
 /// For each volume that has any: its indexes that are not shared, and with `reads_records` the flaws in

@@ -178,7 +178,7 @@ fn describe(report: &Report) -> anyhow::Result<String> {
     let parts = [
         Vec::from_iter(summary.into_iter().chain(logs).map(|line| printable(&line))).join("\n"),
         lanes(report),
-        hottest(report),
+        hottest(report) + &fullest(report),
         lag("Subscribers on this node", &report.subscribers),
         lag("Named consumers", &report.consumers),
     ];
@@ -217,6 +217,18 @@ fn hottest(report: &Report) -> String {
     let rows =
         volumes.iter().take(ROWS_MAX).map(|(name, rate)| [name.to_string(), format!("{rate:.1}")]);
     table(["HOTTEST VOLUME", "COMMITS/S"], rows)
+}
+
+/// Nothing while no volume is large.
+fn fullest(report: &Report) -> String {
+    if report.fullest_volumes.is_empty() {
+        return String::new();
+    }
+    let rows = report.fullest_volumes.iter().map(|it| {
+        let percent = format!("{}%", (100.0 * it.fill).floor());
+        [it.volume.to_string(), bytesize::ByteSize(it.bytes).to_string(), percent]
+    });
+    format!("\n\n{}", table(["FULLEST VOLUME", "SIZE", "OF THE LIMIT"], rows))
 }
 
 fn lag(title: &str, lag: &Lag) -> String {

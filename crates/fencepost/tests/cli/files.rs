@@ -18,7 +18,7 @@ async fn a_file_that_cannot_be_a_volume_is_refused() {
     let shell = Shell::new().await;
     shell
         .fails("echo hello > odd; fencepost import v odd", "not a multiple of the page size, 4096");
-    shell.fails("truncate -s 2097156K huge; fencepost import v huge", "2 GiB");
+    shell.fails("truncate -s 33554436K huge; fencepost import v huge", "32 GiB");
     shell.fails("fencepost import v missing", "cannot read missing");
     shell.fails("fencepost import v .", "directory");
     shell.fails("true | fencepost import v -", "nothing came");

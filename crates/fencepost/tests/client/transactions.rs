@@ -259,8 +259,8 @@ async fn bad_input_is_refused_and_changes_nothing() {
     assert_eq!(code("v", |tx| tx.write(0, "short")).await, "invalid");
     assert_eq!(code("v", |tx| tx.patch(0, 4095, b"ab")).await, "invalid");
     assert_eq!(code("v", |tx| tx.patch(0, 1 << 16, b"ab")).await, "invalid");
-    assert_eq!(code("v", |tx| tx.write(524_288, filled(1))).await, "too_large");
-    assert_eq!(code("v", |tx| tx.resize(524_289)).await, "too_large");
+    assert_eq!(code("v", |tx| tx.write(8_388_608, filled(1))).await, "too_large");
+    assert_eq!(code("v", |tx| tx.resize(8_388_609)).await, "too_large");
     let commit = || Commit::new("v", Lsn(0)).unwrap();
     assert_eq!(client.commit(commit().write(0, "short")).await.unwrap_err().code(), "invalid");
     assert_eq!(

@@ -61,13 +61,13 @@ async fn resizing_changes_the_pages_between_the_sizes(site: Site) {
 
 async fn writes_change_bytes_and_grow_the_volume(site: Site) {
     site.fill("v", 0, 0, 1).await;
-    let writes = [patch(524_287, 4095, "z"), patch(0, 4, "cd"), patch(0, 2, "ab")];
+    let writes = [patch(8_388_607, 4095, "z"), patch(0, 4, "cd"), patch(0, 2, "ab")];
     assert_eq!(site.commit(1, "v", json!({"base": 1, "writes": writes})).await.lsn(), 2);
     let mut expected = pages(&[1, 0, 0]);
     expected[2..6].copy_from_slice(b"abcd");
     expected[3 * 4096 - 1] = b'z';
-    assert_eq!(site.get(2, "v/pages?page=0,70&page=524287").await.bytes(), expected);
-    assert_eq!(site.get(2, "v").await.json()["page_count"], 524_288);
+    assert_eq!(site.get(2, "v/pages?page=0,70&page=8388607").await.bytes(), expected);
+    assert_eq!(site.get(2, "v").await.json()["page_count"], 8_388_608);
 }
 
 async fn an_id_applies_once_through_any_node(site: Site) {
@@ -147,9 +147,9 @@ async fn a_bad_commit_changes_nothing(site: Site) {
     }
     for (body, limit) in [
         (with("note", json!("n".repeat(1025))), "1024"),
-        (with("page_count", json!(524_289)), "524288"),
-        (write(whole(524_288, 1)), "524288"),
-        (write(json!({"page": 1u64 << 32, "data": base64([0; 4096])})), "524288"),
+        (with("page_count", json!(8_388_609)), "8388608"),
+        (write(whole(8_388_608, 1)), "8388608"),
+        (write(json!({"page": 1u64 << 32, "data": base64([0; 4096])})), "8388608"),
     ] {
         let refusal = site.commit(1, "v", body).await.refused(413, "too_large");
         assert!(refusal["message"].as_str().unwrap().contains(limit), "{refusal}");

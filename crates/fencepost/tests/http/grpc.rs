@@ -99,7 +99,7 @@ impl Session {
         while let Answer::Attempt(attempt) = answer {
             let data = vec![attempt.pages[0][0].wrapping_add(1)].into();
             let writes = vec![proto::Write { page: 0, offset: Some(0), data }];
-            let reads = Some(proto::Reads { pages: (0..64).collect() });
+            let reads = Some(proto::Reads { pages: (0..64).collect(), runs: Vec::new() });
             let sale =
                 proto::CommitRequest { tip: attempt.tip, reads, writes, ..commit(attempt.base) };
             tokio::time::sleep(self.pause).await;

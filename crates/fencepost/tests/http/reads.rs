@@ -51,7 +51,7 @@ async fn what_is_not_there_is_named(site: Site) {
     {
         assert_eq!(site.get(2, &format!("v{route}")).await.refused(404, "no_such_lsn")["head"], 1);
     }
-    for route in ["2", "0?lsn=0", "524288", "99999999999"] {
+    for route in ["2", "0?lsn=0", "8388608", "99999999999"] {
         site.get(1, &format!("v/pages/{route}")).await.refused(404, "no_such_page");
     }
 }

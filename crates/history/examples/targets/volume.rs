@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fencepost_bucket::SystemHost;
-use fencepost_core::limits::{PAGES_MAX, READ_PAGES_MAX};
+use fencepost_core::limits::{NARROW_PAGES_MAX, READ_PAGES_MAX};
 use fencepost_core::{Changes, ContentHasher, Lsn, PAGE_BYTES, PageNo, Result, Tenure, Write};
 use fencepost_history::{Priority, ShardHistory};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use crate::rig::{Cost, MIB, Rig};
 use crate::till::{Till, content};
 
-const VOLUME_MIB: f64 = PAGES_MAX as f64 * PAGE_BYTES as f64 / MIB;
+const VOLUME_MIB: f64 = NARROW_PAGES_MAX as f64 * PAGE_BYTES as f64 / MIB;
 const FLUSH_COMMITS: u64 = 2000;
 const COMMITS_PER_S: f64 = 1000.0;
 const COLD_READS: usize = 1000;
@@ -27,7 +27,7 @@ pub struct Options {
 }
 
 pub async fn run(rig: &Rig, options: &Options) -> Result<()> {
-    let mut till = Till::new("warehouse".parse()?, PAGES_MAX, 1);
+    let mut till = Till::new("warehouse".parse()?, NARROW_PAGES_MAX, 1);
     let (node, volume, mut state) = (rig.node(None), till.volume.clone(), ShardHistory::default());
     let mut cost = Cost::default();
     let bulk =
@@ -63,7 +63,7 @@ pub async fn run(rig: &Rig, options: &Options) -> Result<()> {
 
 fn file() -> impl futures::Stream<Item = Result<Vec<Write>>> {
     let mut random = SmallRng::seed_from_u64(2);
-    stream::iter((0..PAGES_MAX).step_by(256).map(move |first| {
+    stream::iter((0..NARROW_PAGES_MAX).step_by(256).map(move |first| {
         let write = |page| Write::whole(page, content(PAGE_BYTES, &mut random));
         Ok((first..first + 256).map(write).collect())
     }))
@@ -72,7 +72,7 @@ fn file() -> impl futures::Stream<Item = Result<Vec<Write>>> {
 /// Reads the head state on a cold node, one request after another.
 async fn export(rig: &Rig, state: &ShardHistory, till: &Till) -> Result<ContentHasher> {
     let (node, mut cost, mut hasher) = (rig.node(None), Cost::default(), ContentHasher::default());
-    for numbers in Vec::from_iter(0..PAGES_MAX).chunks(READ_PAGES_MAX) {
+    for numbers in Vec::from_iter(0..NARROW_PAGES_MAX).chunks(READ_PAGES_MAX) {
         let read = async {
             let pages =
                 node.pages(state, &till.volume, till.head.lsn, numbers, Priority::CatchUp).await?;
@@ -96,7 +96,7 @@ async fn cold_reads(rig: &Rig, state: &ShardHistory, till: &mut Till) -> Result<
         let page: PageNo = if number.is_multiple_of(2) {
             till.page()
         } else {
-            till.random.random_range(0..PAGES_MAX)
+            till.random.random_range(0..NARROW_PAGES_MAX)
         };
         let (node, state, volume) =
             (rig.node_on(host.clone(), None), state.clone(), till.volume.clone());

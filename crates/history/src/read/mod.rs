@@ -14,7 +14,7 @@ mod uploaded;
 pub use batch::Wanted;
 pub use forks::{INHERITED_PAGES, Inherited, Parents, is_damage_of_a_parent};
 pub use scans::Scans;
-pub use uploaded::{Visit, upload_stretches};
+pub use uploaded::{LAYOUTS, Layouts, Visit, upload_stretches};
 
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@ use fencepost_core::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Reader, Visit, forks::beside};
-use crate::format::{Layout, Row, Section, needed};
+use crate::format::{Row, Section, needed};
 use crate::{History, Pin, Priority, ShardHistory};
 
 /// The pages of a large read that are looked up together.
@@ -88,7 +88,7 @@ impl History {
                     }
                 }
                 Changes::Bulk(bulk) => {
-                    let layout = Layout::of(volume, bulk)?;
+                    let layout = self.layout(volume, bulk)?;
                     for &(page, position) in sorted.iter().filter(|(p, _)| bulk.pages.contains(*p))
                     {
                         chains[position].push(Row::uploaded(&layout, page, commit.lsn()));

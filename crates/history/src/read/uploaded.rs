@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Bulk, Commit, Lsn, PageNo, PageSet, Result, VolumeName, Write};
+use fencepost_core::{
+    Bulk, Commit, Lsn, PageNo, PageSet, Result, Shard, Tenure, VolumeName, Write,
+};
 use itertools::Itertools;
 
 use super::Reader;
@@ -24,16 +26,42 @@ pub fn uploads_of<'r>(rows: impl IntoIterator<Item = &'r Row>) -> Vec<Extent> {
 
 /// An upload's pages, in stretches of `blocks` blocks. A block's writes take at most 300 KiB,
 /// while a number of pages says little of their size.
-pub fn upload_stretches(volume: &VolumeName, bulk: &Bulk, blocks: usize) -> Vec<Vec<PageNo>> {
+pub fn upload_stretches(
+    volume: &VolumeName,
+    bulk: &Bulk,
+    blocks: usize,
+) -> impl Iterator<Item = Vec<PageNo>> + use<> {
     // The read of a stretch reports a layout that is wrong.
-    let Ok(layout) = Layout::of(volume, bulk) else { return vec![bulk.pages.iter().collect()] };
-    let by_block =
-        bulk.pages.iter().chunk_by(|page| Row::uploaded(&layout, *page, Lsn::EMPTY).upload());
-    let stretches = by_block.into_iter().map(|(_, pages)| Vec::from_iter(pages)).chunks(blocks);
-    stretches.into_iter().map(Itertools::concat).collect()
+    let layout = Layout::of(volume, bulk).ok();
+    let mut pages = Vec::from(bulk.pages.runs()).into_iter().flatten().peekable();
+    std::iter::from_fn(move || {
+        let block_of = |page: &PageNo| layout.as_ref().map(|layout| layout.block_of(*page).0);
+        let mut stretch = Vec::new();
+        for _ in 0..blocks {
+            let block = pages.peek().map(block_of);
+            stretch.extend(pages.peeking_take_while(|page| Some(block_of(page)) == block));
+        }
+        (!stretch.is_empty()).then_some(stretch)
+    })
 }
 
+/// A node keeps the layouts of this many large uploads, each of up to 5 MiB. A feed reads an upload a
+/// stretch at a time, so to decode its layout for each would take time by the square of its size.
+pub const LAYOUTS: usize = 8;
+/// A shorter layout is as quickly decoded again.
+const KEPT_LAYOUT_BYTES_MIN: usize = 4 << 10;
+/// By the upload's shard, tenure and nonce.
+pub type Layouts = crate::fetch::Memo<(Shard, Tenure, u64), Arc<Layout>>;
+
 impl History {
+    pub(super) fn layout(&self, volume: &VolumeName, bulk: &Bulk) -> Result<Arc<Layout>> {
+        let decode = || Layout::of(volume, bulk).map(Arc::new);
+        if bulk.layout.len() < KEPT_LAYOUT_BYTES_MIN {
+            return decode();
+        }
+        self.layouts.get_or_insert_with(&(volume.shard(), bulk.tenure, bulk.nonce), decode)
+    }
+
     /// An upload's writes to `pages`, by page and offset. See [`upload_stretches`] for their size.
     pub async fn bulk_writes(
         &self,
@@ -41,7 +69,7 @@ impl History {
         bulk: &Bulk,
         pages: &PageSet,
     ) -> Result<Vec<Write>> {
-        let layout = Layout::of(volume, bulk)?;
+        let layout = self.layout(volume, bulk)?;
         let below_end = pages.iter().take_while(|page| *page < bulk.pages.end());
         let written = below_end.filter(|page| bulk.pages.contains(*page));
         let rows: Vec<_> = written.map(|page| Row::uploaded(&layout, page, Lsn::EMPTY)).collect();

@@ -44,6 +44,8 @@ const PROOF_TIME_MAX: Duration = Duration::from_secs(4);
 /// A feed without rows, or one with them.
 type Items = Either<MapOk<Feed, fn(FeedItem) -> Item>, Box<Merge>>;
 
+type Plan = Box<dyn Iterator<Item = Planned> + Send>;
+
 enum Planned {
     Ready(Step),
     /// A part with the numbers of the pages whose bytes it needs.
@@ -78,7 +80,7 @@ pub struct Delivery {
     /// The next steps of the feed's last item.
     planned: VecDeque<Planned>,
     /// The rest of them, which are made only when needed, as they list every page of their commits.
-    unplanned: Box<dyn Iterator<Item = Planned> + Send>,
+    unplanned: Plan,
     /// The last item's commits. Those that are whole need no plan, up to the first that is not.
     commits: Option<(VolumeName, VecDeque<Arc<Commit>>)>,
     look_ahead: LookAhead,
@@ -293,7 +295,7 @@ impl Delivery {
         let (detail, mut commits) = (self.detail, commits.into_iter().peekable());
         let next = move || {
             if needs_pages && let Some(run) = ShiftedRun::take(&mut commits) {
-                return Some(vec![Planned::Shifted(volume.clone(), run)]);
+                return Some(Box::new(iter::once(Planned::Shifted(volume.clone(), run))) as Plan);
             }
             Some(plan_commit(volume.clone(), commits.next()?, detail))
         };
@@ -338,30 +340,38 @@ fn carries(changes: &Changes, detail: Detail) -> bool {
     changes.uncarried().is_none() && changes.inline().all(suits)
 }
 
-fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Vec<Planned> {
+/// The steps of a large commit are made as they are taken.
+fn plan_commit(volume: VolumeName, commit: Arc<Commit>, detail: Detail) -> Plan {
     if let Some(part) = Part::whole(&volume, &commit, detail) {
-        return vec![Planned::Ready(Step::Part(part))];
+        return Box::new(iter::once(Planned::Ready(Step::Part(part))));
     }
     let whole = Part { volume, commit, content: Content::Inline, rows: None, more: false };
     let changes = &whole.commit.changes;
     if carries(changes, detail) {
-        return split(whole).collect();
+        return Box::new(split(whole));
     }
     let mut chunks = match (detail, changes.bulk()) {
-        (Detail::Changes, Some(bulk)) => upload_stretches(&whole.volume, bulk, BLOCKS_AT_ONCE),
-        (Detail::Numbers, _) => chunks(changes.pages(), NUMBERS_AT_ONCE).collect(),
-        _ => chunks(changes.pages(), PAGES_AT_ONCE).collect(),
+        (Detail::Changes, Some(bulk)) => {
+            Either::Left(upload_stretches(&whole.volume, bulk, BLOCKS_AT_ONCE))
+        }
+        (Detail::Numbers, _) => Either::Right(chunks(changes.pages(), NUMBERS_AT_ONCE)),
+        _ => Either::Right(chunks(changes.pages(), PAGES_AT_ONCE)),
+    };
+    let mut take = move || match &mut chunks {
+        Either::Left(stretches) => stretches.next(),
+        Either::Right(chunks) => chunks.next(),
     };
     // A commit without pages has a part too.
-    chunks.resize(chunks.len().max(1), Vec::new());
-    let count = chunks.len();
-    let parts = chunks.into_iter().zip(1..).map(move |(pages, number)| match detail {
-        Detail::Numbers => {
-            Planned::Ready(Step::Part(whole.with(Content::Numbers(pages), number < count)))
-        }
-        _ => Planned::Unloaded(whole.with(Content::Inline, number < count), pages),
-    });
-    parts.collect()
+    let mut next = Some(take().unwrap_or_default());
+    Box::new(iter::from_fn(move || {
+        let pages = mem::replace(&mut next, take())?;
+        Some(match detail {
+            Detail::Numbers => {
+                Planned::Ready(Step::Part(whole.with(Content::Numbers(pages), next.is_some())))
+            }
+            _ => Planned::Unloaded(whole.with(Content::Inline, next.is_some()), pages),
+        })
+    }))
 }
 
 /// Waits until a heartbeat is due, and sees to it that the volume can still be served.

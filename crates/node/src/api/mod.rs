@@ -18,6 +18,7 @@ mod woken;
 use std::{sync::Arc, time::Duration};
 
 use fencepost_access::Pass;
+use fencepost_bucket::envelope::check_page_count;
 use fencepost_consumers::Consumers;
 use fencepost_core::limits::READ_PAGES_MAX;
 use fencepost_core::{
@@ -332,6 +333,7 @@ impl Caller {
         writes: BoxStream<'static, Result<Vec<Write>>>,
     ) -> Result<Lsn> {
         self.grant().may_commit(&proposal)?;
+        check_page_count(proposal.end())?;
         let sketch = imports::sketch_for(&proposal, checked_with);
         let bytes = UPLOAD_BYTES + sketch.as_ref().map_or(0, |sketch| sketch.bytes_max());
         let (proposal, hold) = (proposal.checked()?, Arc::new(self.client().transfer(bytes)?));

@@ -7,7 +7,8 @@ use std::{collections::HashMap, sync::LazyLock};
 
 use fencepost_consumers::CURSORS_MAX;
 use fencepost_core::limits::{
-    FOLLOWED_MAX, NAME_PART_BYTES_MAX, NOTE_BYTES_MAX, READ_PAGES_MAX, READS_MAX, REQUEST_BYTES_MAX,
+    FOLLOWED_MAX, NAME_PART_BYTES_MAX, NOTE_BYTES_MAX, READ_PAGES_MAX, READ_RUNS_MAX, READS_MAX,
+    REQUEST_BYTES_MAX,
 };
 use fencepost_core::{Error, Result};
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
@@ -29,6 +30,7 @@ const LIMITS: &[(&str, usize)] = &[
     ("Write.data", REQUEST_BYTES_MAX),
     ("CommitRequest.packed_writes", REQUEST_BYTES_MAX),
     ("Reads.pages", READS_MAX),
+    ("Reads.runs", READ_RUNS_MAX),
     ("FollowRequest.cursors", FOLLOWED_MAX),
     ("SaveCursorsRequest.cursors", CURSORS_MAX),
     ("HeartbeatRequest.cursors", CURSORS_MAX),

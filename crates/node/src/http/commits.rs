@@ -105,9 +105,10 @@ pub async fn commit(
         base: base.lsn.0,
         tip: base.tip.map(Into::into),
         base_checksum: proto::checksum_bytes(checksum),
-        reads: body
-            .reads
-            .map(|pages| proto::Reads { pages: pages.into_iter().map(page).collect() }),
+        reads: body.reads.map(|pages| proto::Reads {
+            pages: pages.into_iter().map(page).collect(),
+            runs: Vec::new(),
+        }),
         writes: body.writes.into_iter().flatten().map(write).collect(),
         page_count: body.page_count.map(page),
         note: body.note.unwrap_or_default(),

@@ -1,4 +1,4 @@
-//! Prometheus metrics. No label names a volume, as there may be very many.
+//! Prometheus metrics. Labels name only the few fullest volumes, as there may be very many.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,7 +9,7 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge}
 use prometheus_client::metrics::{histogram::Histogram, info::Info};
 use prometheus_client::{encoding::text::encode, registry::Registry};
 
-use super::Lag;
+use super::{Fill, Lag};
 
 /// Finest around the time of one put.
 const BOUNDS_S: [f64; 19] = [
@@ -20,6 +20,7 @@ const BOUNDS_S: [f64; 19] = [
 const FAULTS: [&str; 4] = ["damaged", "outcome_unknown", "overloaded", "unavailable"];
 const ROUTES: [&str; 4] = ["direct", "relay", "inbox", "none"];
 
+type Ratio = Gauge<f64, std::sync::atomic::AtomicU64>;
 type Label = [(&'static str, String); 1];
 
 /// A kind of call that is timed.
@@ -129,6 +130,7 @@ impl Meters {
         sheet.add_log_buckets(readings);
         sheet.add_node(readings);
         sheet.add_lanes(&readings.cluster);
+        sheet.add_fill(&Fill::of_own(&readings.cluster));
         sheet.add_commit_waits(&readings.cluster);
         sheet.add_lag(readings);
         fencepost_sql::meters::register(&mut sheet.0);
@@ -203,6 +205,16 @@ impl Sheet {
         add("lane_uncompacted_bytes", "Memory in commits yet to be compacted", |l| {
             l.uncompacted_bytes
         });
+    }
+
+    fn add_fill(&mut self, fullest: &[Fill]) {
+        let (each, most) = (Family::<Label, Ratio>::default(), Ratio::default());
+        for Fill { volume, fill, .. } in fullest {
+            each.get_or_create(&[("volume", volume.to_string())]).set(*fill);
+        }
+        most.set(fullest.first().map_or(0.0, |first| first.fill));
+        self.0.register("volume_fill_ratio", "A large volume's share of its limit", each);
+        self.0.register("volume_fill_ratio_max", "That of the fullest in this node's lanes", most);
     }
 
     fn add_commit_waits(&mut self, Status { commit_waits: waits, .. }: &Status) {

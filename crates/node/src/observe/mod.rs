@@ -3,6 +3,7 @@
 //! `api` tells the [`Observer`] what it does, at the cost of a few counters. Lag needs fresh heads,
 //! so it is measured only while somebody is looking.
 
+mod fill;
 mod lag;
 mod metrics;
 mod readiness;
@@ -20,6 +21,7 @@ use fencepost_core::Result;
 use fencepost_service::Service;
 use tokio::time::{Instant, MissedTickBehavior};
 
+pub use fill::Fill;
 pub(crate) use metrics::Operation;
 pub use report::{Behind, Lag, LogBucket, Report, Sample};
 pub(crate) use subscribers::Watch;
@@ -125,10 +127,13 @@ impl Observer {
             self.subscriber_lag.get(REPORT_LAG_AGE_MAX),
             self.consumer_lag.get(REPORT_LAG_AGE_MAX)
         );
+        let cluster = self.service.status();
         Report {
+            fullest_volumes: Fill::of(&cluster.lanes),
+            volume_bytes_max: fill::bytes_of(fencepost_bucket::envelope::pages_max()),
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_s: self.started.elapsed().as_secs(),
-            cluster: self.service.status(),
+            cluster,
             errors: self.meters.errors(),
             subscribers: Lag::dated(subscribers),
             consumers: Lag::dated(consumers),
@@ -173,8 +178,11 @@ async fn sample(
 ) {
     let mut ticks = tokio::time::interval_at(Instant::now() + timeline::STEP, timeline::STEP);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut warnings = fill::Warnings::new();
     loop {
         ticks.tick().await;
-        timeline.close_step(&service.status(), &store, meters.faults());
+        let status = service.status();
+        warnings.look_at(&status);
+        timeline.close_step(&status, &store, meters.faults());
     }
 }

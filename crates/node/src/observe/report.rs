@@ -17,6 +17,12 @@ pub struct Report {
     /// Members and lanes.
     #[serde(flatten)]
     pub cluster: Status,
+    /// The cluster's largest volumes, from 256 MiB on.
+    #[serde(default)]
+    pub fullest_volumes: Vec<super::Fill>,
+    /// The size that a volume may have now.
+    #[serde(default)]
+    pub volume_bytes_max: u64,
     /// Errors that it has sent to clients, by code.
     pub errors: BTreeMap<String, u64>,
     /// The feeds open on this node.

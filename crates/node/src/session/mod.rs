@@ -9,6 +9,7 @@
 
 mod attempts;
 pub mod calls;
+mod narrow;
 mod running;
 mod unsent;
 mod updates;
@@ -66,6 +67,8 @@ pub struct Session {
     unsent: Unsent,
     previews: Previews,
     previewed: mpsc::Receiver<(u64, proto::Update)>,
+    /// Whether its client addresses pages past 2 GiB. See [`narrow`].
+    is_wide: bool,
     begun: u64,
     begun_told: u64,
     /// Each start holds a clone until the node has admitted it. It does not count as reached before,
@@ -89,6 +92,7 @@ impl Session {
             unsent: Unsent::new(caller.client().buffer(0)),
             previews,
             previewed,
+            is_wide: false,
             begun: 0,
             begun_told: 0,
             unadmitted: Arc::default(),
@@ -192,7 +196,8 @@ impl Session {
                         work::commit(&self.caller, open, (proposal, built_on), retry, call.began)?
                     }
                     finish::Kind::Confirm(reads) => {
-                        work::confirm(self.caller.clone(), open, (reads.into(), built_on), retry)
+                        let reads = if self.is_wide { reads.into() } else { narrow::widen(reads) };
+                        work::confirm(self.caller.clone(), open, (reads, built_on), retry)
                     }
                 }
             }
@@ -207,6 +212,7 @@ impl Session {
 
     fn begin(&mut self, call: Admitted, request: proto::Begin) -> Result<()> {
         self.attempts.expect(call.number)?;
+        self.is_wide |= request.wide;
         let volume = request.volume.parse()?;
         let wanted = Wanted::new(request.turn_ms, request.pages, request.have)?;
         let waiter = request.waiter.try_into().ok();
@@ -225,7 +231,11 @@ impl Session {
 
     /// Answers with an attempt and its first pages.
     fn offer(&mut self, call: Admitted, attempt: Attempt, wanted: Wanted) {
-        if wanted.updates.is_none()
+        if !self.is_wide
+            && let Err(error) = narrow::check(attempt.page_count())
+        {
+            self.conclude(call, Err(error));
+        } else if wanted.updates.is_none()
             && let Some(pages) = self.caller.read_now(&attempt, &wanted.pages)
         {
             self.conclude(call, Ok(work::offered(attempt, pages, None)));

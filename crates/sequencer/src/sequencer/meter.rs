@@ -9,6 +9,8 @@ use crate::{Load, Request, load::ShardCounts};
 
 /// How many of its busiest volumes a lane names.
 const HOTTEST: usize = 5;
+/// The same for its largest.
+const FULLEST: usize = 10;
 
 impl Sequencer {
     /// Counts frames from a node, whatever is in them.
@@ -52,6 +54,15 @@ impl Sequencer {
         counts.messages += replies.len();
         counts.reply_bytes += replies.iter().map(|(_, reply)| reply.size_bytes()).sum::<usize>();
         Some(counts)
+    }
+
+    /// Its largest volumes with their pages, as of the last [measurement](Self::measure).
+    pub fn fullest(&self) -> Vec<(VolumeName, u32)> {
+        let each = self.shards.values().flat_map(|it| it.volumes.sizes.descending().take(FULLEST));
+        let mut fullest = Vec::from_iter(each);
+        fullest.sort_by_key(|(_, pages)| Reverse(*pages));
+        fullest.truncate(FULLEST);
+        fullest
     }
 
     /// The load over the time since the last call, which also sets the gap between puts.

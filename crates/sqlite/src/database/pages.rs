@@ -104,7 +104,7 @@ impl File for Database {
             return Err(self.fail(lens::other_page_size()));
         }
         if page >= PAGES_MAX {
-            let message = format!("a volume has at most {PAGES_MAX} pages, which is 2 GiB");
+            let message = format!("a volume has at most {PAGES_MAX} pages, which is 32 GiB");
             return Err(self.fail(Fault::new(sys::SQLITE_FULL, message)));
         }
         if matches!(self.phase, Phase::Unlocked | Phase::Reading) && !self.is_held_back {

@@ -17,8 +17,21 @@ pub struct Piece {
     pub whole: bool,
 }
 
-/// An upload's blocks, each with the number of the page after its last.
-pub struct Layout(Vec<(PageNo, Extent, bool)>);
+/// An upload's blocks. A full volume has a quarter of a million.
+pub struct Layout {
+    first_part: ObjectId,
+    blocks: Vec<Placed>,
+}
+
+#[derive(Clone, Copy)]
+struct Placed {
+    /// The number of the page after its last.
+    end: PageNo,
+    part: u32,
+    offset: u32,
+    len: u32,
+    whole: bool,
+}
 
 /// Refuses an upload whose layout does not cover its pages.
 pub fn check_upload(volume: &VolumeName, bulk: &Bulk) -> Result<()> {
@@ -45,35 +58,40 @@ impl Layout {
             let mut extent = Extent::start_of(part(number));
             for Piece { pages, len, whole } in pieces {
                 (end, extent) = (end.saturating_add(pages), extent.next(len));
-                blocks.push((end, extent, whole));
+                blocks.push(Placed { end, part: number, offset: extent.offset, len, whole });
             }
         }
-        if end == bulk.pages.end() { Ok(Self(blocks)) } else { Err(damaged()) }
+        if end == bulk.pages.end() {
+            Ok(Self { first_part: part(0), blocks })
+        } else {
+            Err(damaged())
+        }
+    }
+
+    fn extent(&self, &Placed { part, offset, len, .. }: &Placed) -> Extent {
+        Extent { object: ObjectId { role: Role::Upload(part), ..self.first_part }, offset, len }
     }
 
     /// The block with the writes to `page`, which must be one of the upload's pages, and whether all
     /// its writes are whole pages.
     pub fn block_of(&self, page: PageNo) -> (Extent, bool) {
-        let (_, block, whole) = self.0[self.0.partition_point(|(end, ..)| *end <= page)];
-        (block, whole)
+        let block = &self.blocks[self.blocks.partition_point(|block| block.end <= page)];
+        (self.extent(block), block.whole)
     }
 
     /// The upload's blocks from `first` on.
     pub fn blocks_from(&self, first: Extent) -> impl Iterator<Item = Extent> {
-        let start = self.0.partition_point(|(_, extent, _)| *extent < first);
-        self.0[start..].iter().map(|(_, extent, _)| *extent)
+        let start = self.blocks.partition_point(|block| self.extent(block) < first);
+        self.blocks[start..].iter().map(|block| self.extent(block))
     }
 
     /// All its blocks.
     pub fn into_blocks(self) -> impl Iterator<Item = Extent> {
-        self.0.into_iter().map(|(_, extent, _)| extent)
+        (0..self.blocks.len()).map(move |at| self.extent(&self.blocks[at]))
     }
 
     /// The upload's objects.
     pub fn parts(&self) -> impl Iterator<Item = ObjectId> {
-        self.0
-            .iter()
-            .filter(|(_, extent, _)| extent.offset == 0)
-            .map(|(_, extent, _)| extent.object)
+        self.blocks.iter().filter(|it| it.offset == 0).map(|block| self.extent(block).object)
     }
 }

@@ -199,10 +199,12 @@ class PageRun(_message.Message):
     def __init__(self, start: _Optional[int] = ..., end: _Optional[int] = ...) -> None: ...
 
 class Reads(_message.Message):
-    __slots__ = ("pages",)
+    __slots__ = ("pages", "runs")
     PAGES_FIELD_NUMBER: _ClassVar[int]
+    RUNS_FIELD_NUMBER: _ClassVar[int]
     pages: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, pages: _Optional[_Iterable[int]] = ...) -> None: ...
+    runs: _containers.RepeatedCompositeFieldContainer[PageRun]
+    def __init__(self, pages: _Optional[_Iterable[int]] = ..., runs: _Optional[_Iterable[_Union[PageRun, _Mapping]]] = ...) -> None: ...
 
 class Tip(_message.Message):
     __slots__ = ("moves", "epoch", "turn", "position")
@@ -291,20 +293,22 @@ class Call(_message.Message):
     def __init__(self, number: _Optional[int] = ..., head: _Optional[_Union[HeadRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., attempt_read: _Optional[_Union[AttemptRead, _Mapping]] = ..., finish: _Optional[_Union[Finish, _Mapping]] = ..., abandon: _Optional[int] = ..., sync: _Optional[_Union[SyncRequest, _Mapping]] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("volume", "pages", "turn_ms", "have", "waiter", "chainable")
+    __slots__ = ("volume", "pages", "turn_ms", "have", "waiter", "chainable", "wide")
     VOLUME_FIELD_NUMBER: _ClassVar[int]
     PAGES_FIELD_NUMBER: _ClassVar[int]
     TURN_MS_FIELD_NUMBER: _ClassVar[int]
     HAVE_FIELD_NUMBER: _ClassVar[int]
     WAITER_FIELD_NUMBER: _ClassVar[int]
     CHAINABLE_FIELD_NUMBER: _ClassVar[int]
+    WIDE_FIELD_NUMBER: _ClassVar[int]
     volume: str
     pages: _containers.RepeatedScalarFieldContainer[int]
     turn_ms: int
     have: Have
     waiter: int
     chainable: bool
-    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ..., waiter: _Optional[int] = ..., chainable: bool = ...) -> None: ...
+    wide: bool
+    def __init__(self, volume: _Optional[str] = ..., pages: _Optional[_Iterable[int]] = ..., turn_ms: _Optional[int] = ..., have: _Optional[_Union[Have, _Mapping]] = ..., waiter: _Optional[int] = ..., chainable: bool = ..., wide: bool = ...) -> None: ...
 
 class AttemptRead(_message.Message):
     __slots__ = ("attempt", "pages")

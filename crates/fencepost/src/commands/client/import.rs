@@ -23,7 +23,7 @@ const CHUNK_BYTES: u64 = 1 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     volume: VolumeName,
-    /// A whole number of 4,096-byte pages, 2 GiB at most. `-` is standard input.
+    /// A whole number of 4,096-byte pages, 32 GiB at most. `-` is standard input.
     file: PathBuf,
 }
 
@@ -122,7 +122,7 @@ impl Source {
     fn page_count(&self, path: &Path) -> Result<u32> {
         let name = if path == "-" { "standard input".into() } else { path.to_string_lossy() };
         let size = self.as_opened.len();
-        ensure!(size <= VOLUME_BYTES_MAX, "{name} is larger than a volume's limit of 2 GiB");
+        ensure!(size <= VOLUME_BYTES_MAX, "{name} is larger than a volume's limit of 32 GiB");
         sqlite_file::check(self.place.as_deref(), &self.start, size)?;
         self.check_unchanged().with_context(|| format!("cannot read {name}"))?;
         ensure!(
