@@ -205,4 +205,21 @@ mod tests {
             assert!(matches!(write, Err(Error::Invalid(_))), "{offset:?}");
         }
     }
+
+    #[test]
+    fn a_scan_of_a_large_volume_is_a_short_list_that_lacks_no_page() {
+        let whole: PageSet = std::iter::once(0..PAGES_MAX).collect();
+        let scattered: PageSet = (0..PAGES_MAX).step_by(16).collect();
+        assert_eq!(PageSet::from(Reads::from(&whole)), whole);
+        for read in [whole, scattered] {
+            let sent = Reads::from(&read);
+            assert!(
+                sent.pages.len() <= core::limits::READS_MAX && sent.runs.len() <= READ_RUNS_MAX
+            );
+            // A node of release 0.6 sees only these.
+            assert!(sent.pages.contains(&(NARROW_PAGES_MAX - 16)));
+            let listed = PageSet::from(sent);
+            assert_eq!(listed.union(&read), listed);
+        }
+    }
 }

@@ -4,11 +4,13 @@
 //! another while the volume's other writers wait. A chunk costs little more than one page.
 //!
 //! A volume is *wanted* whole once its misses have cost what fetching it would, or its writers queue.
-//! Until then a miss fetches only its own pages. So it always does if the caches cannot hold the volume,
-//! since a pass would only replace the pages in use with others.
+//! Until then a miss fetches only its own pages.
 //!
 //! A *pass* over the volume then has its chunks loaded in the background. A miss joins the load of
 //! its chunk, or has it loaded first. The pass then goes on around it.
+//!
+//! A volume that the caches cannot hold gets no pass, which would fill them with its past. Its misses
+//! bring their chunks only while memory is plentiful.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -30,6 +32,8 @@ const COPIES_PER_MISS: u32 = 8;
 const FEW_CHUNKS: u32 = 4;
 /// A pass ends when no client has used its volume for this many seconds.
 const IDLE_SECONDS_MAX: u32 = 10;
+/// A volume that does not fit leaves the rest of memory to those that do.
+const PLENTY_BELOW: f64 = 0.5;
 /// After a pass that failed or ran out of room, the next waits this long.
 const REST: Duration = Duration::from_secs(5);
 
@@ -190,7 +194,8 @@ impl Pages {
     ) -> Result<()> {
         let Some((head, mut chunks)) = self.chunks_lacking(replica, pages) else { return Ok(()) };
         let is_wanted = self.volume(replica).warmth.lock().is_wanted;
-        if !(is_wanted && self.fits(head) && self.has_room_to_warm()) {
+        let is_affordable = self.fits(head) || self.replicas.budget.fill() < PLENTY_BELOW;
+        if !(is_wanted && is_affordable && self.has_room_to_warm()) {
             chunks.retain(|chunk| self.is_coming(replica, *chunk));
         }
         let need = if is_scan { Need::ReadAhead } else { Need::Miss };

@@ -183,6 +183,27 @@ fn writers_that_queue_warm_a_whole_volume_and_so_does_the_next_upload() {
 }
 
 #[test]
+fn a_volume_that_the_caches_cannot_hold_leaves_room_for_others() {
+    const MEMORY_PAGES: usize = 200;
+    script(
+        || one_node(MEMORY_PAGES, 0),
+        async |clients| {
+            load(&clients).await;
+            let held = || clients.cluster.node(0).engine.status().page_cache_bytes / IMAGE_BYTES;
+            crowd(&clients).await;
+            sleep(ms(3000)).await;
+            assert!(held() < 16, "a pass has brought {} pages", held());
+            assert!(bucket_reads(&clients, 0..16).await <= 2, "a miss brings its chunk at first");
+            for chunk in 1..25 {
+                crowd(&clients).await;
+                read(&clients, 0, &shop(), 16 * chunk..16 * chunk + 1).await;
+            }
+            assert!(held() < MEMORY_PAGES * 3 / 4, "misses have brought {} pages", held());
+        },
+    );
+}
+
+#[test]
 fn clients_that_read_a_cold_volume_together_share_each_chunk() {
     script(
         || one_node(4000, 0),
