@@ -10,7 +10,7 @@
 //! its chunk, or has it loaded first. The pass then goes on around it.
 //!
 //! A volume that the caches cannot hold gets no pass, which would fill them with its past. Its misses
-//! bring their chunks only while memory is plentiful.
+//! bring their chunks only while the caches are half empty.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -32,8 +32,6 @@ const COPIES_PER_MISS: u32 = 8;
 const FEW_CHUNKS: u32 = 4;
 /// A pass ends when no client has used its volume for this many seconds.
 const IDLE_SECONDS_MAX: u32 = 10;
-/// A volume that does not fit leaves the rest of memory to those that do.
-const PLENTY_BELOW: f64 = 0.5;
 /// After a pass that failed or ran out of room, the next waits this long.
 const REST: Duration = Duration::from_secs(5);
 
@@ -115,9 +113,16 @@ impl Pages {
 
     /// Whether memory and the disk together could hold all of a volume.
     fn fits(&self, head: Head) -> bool {
+        u64::from(head.page_count) * PAGE_BYTES as u64 <= self.room_bytes()
+    }
+
+    fn is_half_empty(&self) -> bool {
+        self.replicas.budget.used_bytes() as u64 + self.disk_bytes() < self.room_bytes() / 2
+    }
+
+    fn room_bytes(&self) -> u64 {
         let disk_bytes = self.disk.as_ref().map_or(0, |disk| disk.limit_bytes);
-        let room_bytes = self.replicas.budget.limit_bytes as u64 + disk_bytes;
-        u64::from(head.page_count) * PAGE_BYTES as u64 <= room_bytes
+        self.replicas.budget.limit_bytes as u64 + disk_bytes
     }
 
     /// Whether a volume is modest enough to be warmed by its first scan or by two misses at once, and
@@ -194,7 +199,7 @@ impl Pages {
     ) -> Result<()> {
         let Some((head, mut chunks)) = self.chunks_lacking(replica, pages) else { return Ok(()) };
         let is_wanted = self.volume(replica).warmth.lock().is_wanted;
-        let is_affordable = self.fits(head) || self.replicas.budget.fill() < PLENTY_BELOW;
+        let is_affordable = self.fits(head) || self.is_half_empty();
         if !(is_wanted && is_affordable && self.has_room_to_warm()) {
             chunks.retain(|chunk| self.is_coming(replica, *chunk));
         }
