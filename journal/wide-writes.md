@@ -14,12 +14,4 @@ A commit's buffer packs each write's address into 31 bits, in memory, on links a
 
 The short form for links has steps between addresses as varints, so widening those to 64 bits changes no byte of a narrow commit. The cost in CPU has not been measured.
 
-## The limit stays
-
-The format now has room for 1 TiB, and history reads such pages back (`pages_up_to_the_last_that_the_format_has_read_back`). `Proposal::check`, `Changes::of` and uploads still refuse any page past 2 GiB, so nothing writes a wide buffer yet.
-
-Before `PAGES_MAX` rises:
-
-- A commit past 2 GiB must call `require_format(6, ..)`, at its node and at its sequencer. Every node then speaks protocol 7 too.
-- A client that cannot address such a volume must be refused. One of 0.6 takes a wide buffer for a malformed one.
-- Memory must follow the pages in use. Today a replica's ages, lists of reads, an import's check and warming all grow with the volume's size.
+The limit itself rose later, to [32 GiB](large-shops.md).
