@@ -53,6 +53,8 @@ tests:
         values: 0+60x60
       - series: 'fencepost_backup_failing{job="fencepost",instance="a"}'
         values: 1x60
+      - series: 'fencepost_volume_fill_ratio_max{job="fencepost",instance="a"}'
+        values: 0.8x60
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -77,6 +79,7 @@ tests:
           - {labels: '{alertname="FencepostLogBucketAway",severity="critical"}', value: 1}
           - {labels: '{alertname="FencepostBackupBehind",severity="critical"}', value: 1}
           - {labels: '{alertname="FencepostBackupFailing",severity="critical"}', value: 1}
+          - {labels: '{alertname="FencepostVolumeFilling",severity="warning"}', value: 1}
   - name: calm
     interval: 1m
     input_series:
@@ -128,6 +131,8 @@ tests:
         values: 7x60
       - series: 'fencepost_backup_failing{job="fencepost",instance="a"}'
         values: 0x60
+      - series: 'fencepost_volume_fill_ratio_max{job="fencepost",instance="a"}'
+        values: 0.79x60
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[30m])
         eval_time: 30m

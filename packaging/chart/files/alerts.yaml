@@ -114,3 +114,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The backup is failing. Its log has the cause.
+      - alert: FencepostVolumeFilling
+        expr: fencepost_volume_fill_ratio_max >= 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: A volume is near its limit, at which its sales fail. The status page names it.
