@@ -46,7 +46,7 @@ def test_the_last_pages_serve_every_interface_and_the_next_is_refused(
     with closing(fencepost.connect("shop", cluster.urls[1:])) as db:
         with db:
             db.execute(SALE.format("d"))
-        with pytest.raises(sqlite3.OperationalError, match="full|32 GiB"), db:
+        with pytest.raises(sqlite3.OperationalError, match=r"full|32 GiB"), db:
             db.execute(SALE.format("e"))
         assert db.execute(RECEIPTS).fetchall() == [("abcd",)]
     with pytest.raises(AssertionError, match=r"at most 8388608 pages \(32 GiB\)"):
