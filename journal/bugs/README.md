@@ -688,6 +688,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [`log-buckets` advised destroying the only copies of a log](advice-to-destroy-the-only-log.md)
 - [One bucket passed for two log buckets](one-log-bucket-under-two-endpoints.md)
 - [A node took the wrong server for a wiped log bucket](wrong-endpoint-taken-for-a-wipe.md)
+- [`revert` changed later sales, and `--then` gave partial totals](revert-changes-later-sales.md)
 
 ## A check that let things pass
 

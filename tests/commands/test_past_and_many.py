@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 from contextlib import closing
 
 import libsql
@@ -160,6 +161,9 @@ def test_a_second_query_gives_the_chains_totals_or_nothing(cluster, commands, vo
     assert ask("SELECT count(*) n FROM results", "SELECT * FROM t WHERE 0") == (0, "n\n0\n")
     code, printed = ask("SELECT sum(m) FROM results")
     assert code == 1 and "results(volume, item, n)" in printed and "no such column: m" in printed
+    assert ask('SELECT sum("m") FROM results')[0] == ask("")[0] == 1
+    assert ask("SELECT sum(volume) FROM results", "SELECT n volume FROM t")[0] == 1
+    assert commands.run("sql", f"{volume}-0", "SELECT 1", "--then", total)[0] == 1
     assert ask("DELETE FROM results")[0] == ask("SELECT 1; SELECT 2")[0] == 1
 
     cluster.run("sql", f"{volume}-new", "CREATE TABLE other(n)")
@@ -177,3 +181,19 @@ def test_csv_keeps_any_text_and_tells_null_from_empty(cluster, commands, volume)
     assert commands.run("sql", volume, "--csv", "SELECT * FROM t") == (0, heading + line)
     many = commands.run("sql", "--prefix", volume, "--csv", "SELECT * FROM t")
     assert many == (0, f"volume,{heading}{volume},{line}")
+
+
+def test_a_token_for_only_some_shops_gives_no_total_and_reverts_nothing(guarded, binary):
+    def run(token, *args):
+        command = [binary, *args, "--node", guarded.urls[0], "--token", token]
+        return subprocess.run(command, env=guarded.env, capture_output=True, text=True)
+
+    wide, narrow = (
+        guarded.run("token", "--write", "--prefix", it).strip() for it in ("shop-", "shop-1")
+    )
+    for shop in ("shop-1", "shop-2"):
+        run(wide, "sql", shop, "CREATE TABLE t AS SELECT 1 n")
+    total = ["sql", "--prefix=shop-", "SELECT n FROM t", "--then=SELECT sum(n) n FROM results"]
+    assert run(wide, *total).stdout.split() == ["n", "2"]
+    for command in (total, ["revert", "--prefix=shop-", "--note=push"]):
+        assert "only some of the volumes" in run(narrow, *command).stderr

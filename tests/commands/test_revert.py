@@ -3,6 +3,7 @@
 import json
 import random
 import sqlite3
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -76,7 +77,7 @@ def test_copies_that_run_together_undo_each_commit_once_and_the_newest_first(sho
         runs = list(pool.map(lambda _: shop.revert(), range(4)))
     assert [(code, left) for code, _, left in runs] == [(0, [])] * 4
     assert shop.sql("SELECT price FROM item") == [100, 200, 300, 400]
-    assert cluster.run("log", shop.commands.volume).count("revert of push") == 3
+    assert cluster.run("log", shop.commands.volume).count("revert of LSN") == 3
 
 
 def test_since_and_table_narrow_it(shop):
@@ -136,18 +137,85 @@ def test_nor_does_a_constraint_that_replaces(shop):
 
 
 @pytest.mark.parametrize("later", [0, 1])
-def test_a_total_that_a_trigger_keeps_stays_right(shop, later):
-    # With one later change, the undo's trigger gives the total just the value that the push did.
+def test_a_total_that_a_trigger_keeps_is_put_back_once_or_listed(shop, later):
     shop.sql(
-        ITEMS
-        + "CREATE TABLE a_total(id INTEGER PRIMARY KEY, n); INSERT INTO a_total VALUES (1, 100);"
+        ITEMS + "CREATE TABLE total(id INTEGER PRIMARY KEY, n); INSERT INTO total VALUES (1, 100);"
         "CREATE TRIGGER up AFTER UPDATE OF count ON item BEGIN "
-        "UPDATE a_total SET n = n + new.count - old.count; END;"
+        "UPDATE total SET n = n + new.count - old.count; END;"
     )
     shop.push("UPDATE item SET count = count + 5 WHERE sku = 1")
     shop.sql(f"UPDATE item SET count = count + {5 * later} WHERE sku = 2")
-    assert shop.revert()[0] == 0
-    assert shop.sql("SELECT n, (SELECT sum(count) FROM item) FROM a_total") == [100 + 5 * later] * 2
+    assert shop.revert()[2] == [("total", 1, "changed", "n")] * later
+    assert shop.sql("SELECT n FROM total") == [[100], [110]][later]
+    shop.sql("UPDATE item SET count = count + 1 WHERE sku = 3")
+    assert shop.sql("SELECT n FROM total") == [[101], [111]][later]
+
+
+def test_no_trigger_and_no_action_of_a_key_touches_a_later_sale(shop):
+    shop.sql(
+        "CREATE TABLE item(sku PRIMARY KEY, code UNIQUE); INSERT INTO item VALUES ('old', 1);"
+        "CREATE TABLE sale(id, sku, code REFERENCES item(code) ON UPDATE SET NULL);"
+        "CREATE TRIGGER t AFTER DELETE ON item BEGIN DELETE FROM sale WHERE sku = old.sku; END;"
+    )
+    schema = shop.sql("SELECT sql FROM sqlite_schema")
+    shop.push("INSERT INTO item VALUES ('new', 2); UPDATE item SET code = 3 WHERE sku = 'old'")
+    shop.sql("INSERT INTO sale VALUES (1, 'new', NULL), (2, 'old', 3)")
+    assert shop.revert()[2] == [("item", "old", "referred", "code")]
+    assert shop.sql("SELECT concat(sku, code) FROM sale") == ["new", "old3"]
+    assert shop.sql("SELECT sql FROM sqlite_schema") == schema
+
+
+def test_a_later_change_is_kept_although_it_gives_the_same_value(shop):
+    shop.sql(ITEMS)
+    shop.push("UPDATE item SET count = 0 WHERE sku IN (1, 4); INSERT INTO item VALUES (5, 5, 5)")
+    shop.sql("UPDATE item SET count = 7 WHERE sku = 1; DELETE FROM item WHERE sku >= 4")
+    shop.sql("UPDATE item SET count = 0 WHERE sku = 1")
+    shop.sql("INSERT INTO item(price, count) VALUES (44, 0), (5, 5)")
+    later = shop.sql("SELECT * FROM item")
+    rehearsed = shop.revert("--dry-run")
+    assert rehearsed == shop.revert() and len(rehearsed[2]) == 3
+    assert shop.sql("SELECT * FROM item") == later
+
+
+def test_two_changes_of_one_column_are_undone_in_turn(shop):
+    shop.sql(ITEMS)
+    shop.push("UPDATE item SET price = 1", note="first")
+    shop.push("UPDATE item SET price = 2", note="second")
+    assert shop.revert(note="second")[2] == shop.revert(note="first")[2] == []
+    assert shop.sql("SELECT price FROM item") == [100, 200, 300, 400]
+
+
+def test_lines_do_not_go_into_the_order_that_has_taken_their_orders_id(shop):
+    shop.sql(
+        "CREATE TABLE orders(id INTEGER PRIMARY KEY, who); INSERT INTO orders VALUES (1, 'Ann');"
+        "CREATE TABLE line(item PRIMARY KEY, orders); INSERT INTO line VALUES ('tea', 1)"
+    )
+    shop.push("DELETE FROM orders; DELETE FROM line")
+    shop.sql("INSERT INTO orders(who) VALUES ('Bob')")
+    assert "wrong rows" in shop.refusal()
+
+
+def test_a_key_that_differs_only_in_case_comes_back(shop):
+    shop.sql("CREATE TABLE t(k PRIMARY KEY COLLATE NOCASE); INSERT INTO t VALUES ('fig')")
+    shop.push("UPDATE t SET k = upper(k)")
+    assert shop.revert()[2] == []
+    assert shop.sql("SELECT k FROM t") == ["fig"]
+
+
+def test_a_name_that_has_gone_to_another_column_is_refused(shop):
+    shop.sql(ITEMS)
+    shop.push("UPDATE item SET price = count")
+    shop.sql("ALTER TABLE item RENAME price TO old; ALTER TABLE item RENAME count TO price")
+    assert "renamed or dropped" in shop.refusal()
+
+
+def test_a_commit_that_may_have_expired_is_not_taken_for_none(start_cluster, binary):
+    cluster = start_cluster(1)
+    cluster.run("sql", "shop", "BEGIN; SELECT fencepost_note('push'); CREATE TABLE t(a); COMMIT")
+    cluster.run("sql", "shop", "INSERT INTO t VALUES (1)")
+    cluster.run("erase", "shop", "--without-vacuum")
+    revert = [binary, "revert", "--volume=shop", "--note=push", "--node", cluster.urls[0]]
+    assert "have expired" in subprocess.run(revert, capture_output=True, text=True).stdout
 
 
 def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
@@ -163,6 +231,8 @@ def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
     assert "virtual table by_hand" in shop.refusal()
     assert shop.revert("--table=item")[0] == 0
     assert shop.sql("SELECT name FROM f('tea')") == ["later tea"]
+    shop.push("DELETE FROM f", note="direct")
+    assert shop.revert(note="direct")[2] == [("f_content", 2, "virtual")]
 
 
 def test_a_rowid_that_has_gone_to_another_row_is_not_trusted(shop):

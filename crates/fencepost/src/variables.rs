@@ -6,7 +6,7 @@ use clap::{ArgAction, Command};
 
 /// A script whose own variable is unset leaves these empty. Without them a command would change more
 /// than was meant, or take another state, or drop a protection. So their parsers get to refuse that.
-const SAFEGUARDS: [&str; 25] = [
+const SAFEGUARDS: [&str; 26] = [
     "AFTER",
     "BASE",
     "CA_FILE",
@@ -26,6 +26,7 @@ const SAFEGUARDS: [&str; 25] = [
     "REVERT_NOTE",
     "REVERT_SINCE",
     "REVERT_TABLE",
+    "SQL_THEN",
     "STORE_DIR",
     "TARGET_CA_FILE",
     "TIME",

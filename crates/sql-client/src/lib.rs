@@ -8,8 +8,8 @@ mod text;
 
 use std::time::Duration;
 
-use fencepost_client::Options;
 use fencepost_client::Token;
+use fencepost_client::{Client, ErrorKind, Options, limits::NAME_CHARS_MAX};
 use reqwest::{Certificate, header::AUTHORIZATION};
 
 pub use self::stream::{Nodes, Stream, Tries, may_pass, of_a_read};
@@ -34,6 +34,19 @@ pub fn error_code(error: &anyhow::Error) -> &str {
         error.downcast_ref::<fencepost_client::Error>().map(|error| error.kind().code());
     let of_http = error.downcast_ref::<Refusal>().map(|refusal| refusal.code.as_str());
     of_client.or(of_http).unwrap_or("invalid")
+}
+
+/// Fails unless the token covers the whole prefix. A listing leaves out in silence what it does not.
+pub async fn check_token(client: &Client, prefix: &str) -> anyhow::Result<()> {
+    let mut any = format!("{prefix}{:016x}", rand::random::<u64>());
+    any.truncate(NAME_CHARS_MAX);
+    match client.latest(&any).await {
+        Err(error) if matches!(error.kind(), ErrorKind::Forbidden(_)) => {
+            let message = format!("the token covers only some of the volumes under {prefix:?}");
+            Err(Refusal { code: "forbidden".into(), message }.into())
+        }
+        asked => Ok(asked.map(drop)?),
+    }
 }
 
 /// A client for the HTTP face, with the token and the certificates.

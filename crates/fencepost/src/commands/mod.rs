@@ -97,7 +97,7 @@ pub enum Command {
     Migrate(migrate::Args),
     /// Undoes the commits that have a note, in many volumes, and keeps later changes.
     ///
-    /// It goes by column: one that no longer has the commit's value is left, and listed. Each commit
+    /// It goes by column: one that a later commit has changed is left, and listed. Each commit
     /// is undone once, however often the command runs. One that changed the schema is refused.
     ///
     /// With --json, each line has `volume` and either `state` or `left`, and the last has the totals.

@@ -55,7 +55,9 @@ pub fn run(Args { note, since, table, chain, connect }: Args) -> Result<()> {
         let is_nowhere = progress.count("none") == count;
         let finished = progress.finish("reverted");
         if left > 0 && !connect.json {
-            remark(format_args!("Not everything was put back: see the {left} lines with `left`."));
+            remark(format_args!(
+                "Not everything was put back: see each line with `left`, {left} in all."
+            ));
         }
         revert.listing().check().and(finished)?;
         if is_nowhere {
@@ -71,7 +73,7 @@ fn print(progress: &mut Progress, volume: &VolumeName, Left { table, key, column
         Cause::Changed => ("changed", "changed since"),
         Cause::Deleted => ("deleted", "deleted since"),
         Cause::Referred => ("referred", "another row refers to it"),
-        Cause::Trigger => ("trigger", "set by a trigger"),
+        Cause::Virtual => ("virtual", "no trigger has put it back"),
     };
     let line =
         json!({"volume": volume, "left": name, "table": table, "key": key, "columns": columns});

@@ -92,41 +92,41 @@ impl<'a> Group<'a> {
         self.statement(sql)
     }
 
-    /// Gives the rows their state, unless they have it.
+    /// Gives the rows their state, unless a foreign key would act on that.
     pub fn update(&self, schema: &Schema) -> Stmt {
-        let (table, matches) = (quoted(self.table()), self.matches("t"));
+        let (table, matches) = (quoted(self.table()), self.matches("parent"));
         let or_abort = schema.or_abort(self.table());
         let set = join(self.columns().map(|(name, value)| format!("{name} = {value}")), ", ");
-        let same = self.columns().map(|(name, value)| is_same(&format!("t.{name}"), &value));
-        let same = format!("0 NOT IN ({})", join(same, ", "));
+        let is_set =
+            |it: &str| self.columns().any(|(name, _)| name.eq_ignore_ascii_case(&quoted(it)));
+        let conditions =
+            [vec![matches], schema.unreferred(self.table(), is_set)].concat().join(" AND ");
         self.statement(|rows| {
-            format!("UPDATE {or_abort} {table} AS t SET {set} FROM {rows} WHERE {matches} AND NOT {same}")
+            format!("UPDATE {or_abort} {table} AS parent SET {set} FROM {rows} WHERE {conditions}")
         })
     }
 
-    /// Inserts the rows that are missing.
     pub fn insert(&self, schema: &Schema) -> Stmt {
-        let (table, matches) = (quoted(self.table()), self.matches("t"));
-        let or_abort = schema.or_abort(self.table());
+        let (table, or_abort) = (quoted(self.table()), schema.or_abort(self.table()));
         let rowid = self.keys().filter(|_| has_loose_key(self.0[0].row));
         let (names, values): (Vec<_>, Vec<_>) = rowid.chain(self.columns()).unzip();
         let (names, values) = (names.join(", "), values.join(", "));
         self.statement(|rows| {
-            format!(
-                "INSERT {or_abort} INTO {table}({names}) SELECT {values} FROM {rows} \
-                 WHERE NOT EXISTS (SELECT 1 FROM {table} AS t WHERE {matches})"
-            )
+            format!("INSERT {or_abort} INTO {table}({names}) SELECT {values} FROM {rows}")
         })
     }
 
-    /// Deletes the rows to which no other refers, so that no foreign key cascades.
+    /// Deletes the rows to which no other refers, so that no foreign key acts.
     pub fn delete(&self, schema: &Schema) -> Stmt {
-        let (names, values): (Vec<_>, Vec<_>) = self.keys().unzip();
-        let (table, names, values) = (quoted(self.table()), names.join(", "), values.join(", "));
-        let unreferred = join(schema.unreferred(self.table()).map(|it| format!(" AND {it}")), "");
+        let table = quoted(self.table());
+        let names = |of: &str| join(self.keys().map(|(name, _)| format!("{of}.{name}")), ", ");
+        let (key, found, matches) = (names("parent"), names("t"), self.matches("t"));
+        let unreferred = schema.unreferred(self.table(), |_| true);
+        let unreferred = join(unreferred.iter().map(|it| format!(" AND {it}")), "");
         self.statement(|rows| {
             format!(
-                "DELETE FROM {table} AS parent WHERE ({names}) IN (SELECT {values} FROM {rows}){unreferred}"
+                "DELETE FROM {table} AS parent WHERE ({key}) IN \
+                 (SELECT {found} FROM {rows} JOIN {table} AS t ON {matches}){unreferred}"
             )
         })
     }
@@ -144,8 +144,10 @@ impl<'a> Group<'a> {
         names.zip((2 + row.key.values.len()..).map(|number| format!("v.column{number}")))
     }
 
+    /// The first comparison can use the key's index, and the second tells `tea` from `TEA`.
     fn matches(&self, table: &str) -> String {
-        join(self.keys().map(|(name, value)| format!("{table}.{name} = {value}")), " AND ")
+        let equal = |(name, value)| format!("{table}.{name} = {value}");
+        join(self.keys().map(equal).map(|it| format!("{it} AND {it} COLLATE BINARY")), " AND ")
     }
 
     /// `sql` gets the list of rows, which is named `v`.

@@ -6,11 +6,13 @@
 //! | module | job |
 //! |---|---|
 //! | `search` | Finds the commits in a volume's log, and reads their rows. |
+//! | `later` | What later commits have done to those rows. |
 //! | `schema` | What the volume's triggers, keys and columns mean for an undo. |
 //! | `change` | Groups the rows, and writes the SQL that compares them and changes them back. |
 //! | `undo` | One commit's transaction. |
 
 mod change;
+mod later;
 mod schema;
 mod search;
 mod undo;
@@ -18,15 +20,12 @@ mod undo;
 use std::{cell::RefCell, num::NonZeroUsize, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use fencepost_client::{Client, Lsn, Record, Timestamp, VolumeName, limits::NOTE_BYTES_MAX};
-use fencepost_sql_client::{Nodes, Stream};
+use fencepost_client::{Client, Lsn, Record, Timestamp, VolumeName};
+use fencepost_sql_client::{Nodes, Stream, check_token};
 use futures::{FutureExt, StreamExt, stream};
 
-use self::search::Found;
+use self::{later::Later, search::Found};
 use crate::{Counts, Listing, Volumes, rehearsal};
-
-/// An undo's note is this, and then the note of its commit.
-const NOTE_START: &str = "revert of ";
 
 /// Which commits to undo, and where.
 pub struct RevertSettings {
@@ -77,10 +76,10 @@ pub enum Cause {
     Changed,
     /// A later commit has deleted the row.
     Deleted,
-    /// The commit inserted the row, and another's foreign key now refers to it.
+    /// Another row's foreign key now refers to it.
     Referred,
-    /// It was put back, and a trigger then changed it.
-    Trigger,
+    /// It is in a full-text table, and no trigger has put it back.
+    Virtual,
 }
 
 /// The volumes in which commits are to be undone.
@@ -102,6 +101,9 @@ impl<'a> Revert<'a> {
     ) -> Result<Self> {
         ensure!(!settings.note.is_empty(), "the note is empty, as that of every ordinary sale is");
         let listing = settings.volumes.list(client).await?;
+        if let Some(prefix) = settings.volumes.prefix() {
+            check_token(client, prefix).await?;
+        }
         Ok(Self { client, nodes, settings, listing, similar: RefCell::default() })
     }
 
@@ -153,15 +155,20 @@ impl<'a> Revert<'a> {
             let commit = self.read(volume, head).await;
             commits.push(commit.with_context(|| format!("LSN {}", head.lsn))?);
         }
-        let mut note = format!("{NOTE_START}{}", self.settings.note);
-        note.truncate(note.floor_char_boundary(NOTE_BYTES_MAX));
         let undo_all = async |target: VolumeName, fork_lsn: Option<Lsn>| {
             done.replace(Reverted { earlier, ..Reverted::default() });
-            let mut stream = Stream::new(self.nodes.clone(), target);
+            let mut stream = Stream::new(self.nodes.clone(), target.clone());
             for commit in &commits {
                 // Every dry run uses the same name for its fork, and so needs ids of its own.
                 let id = search::id_of_undo(fork_lsn.unwrap_or(commit.head.lsn), &commit.head);
-                let undone = undo::run(&mut stream, commit, (&id, &note)).await;
+                let note = search::note_of_undo(commit.head.lsn, &self.settings.note);
+                let undone = async {
+                    let mut later = Later::new(self.client, volume, commit);
+                    later.catch_up().await?;
+                    fork_lsn.inspect(|start| later.move_to(&target, *start));
+                    undo::run(&mut stream, (commit, &mut later), (&id, &note)).await
+                };
+                let undone = undone.await;
                 let undone = undone.with_context(|| format!("LSN {}", commit.head.lsn))?;
                 let mut done = done.borrow_mut();
                 match undone {

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use fencepost_dbfile::words::{quoted, tokens, unquoted};
+use fencepost_dbfile::words::{quoted, starts_with, tokens, unquoted};
 use fencepost_sql::hrana::{Stmt, StmtResult, Value};
 
 /// Their results make a [`Schema`].
 const QUERIES: [&str; 5] = [
-    "SELECT type, lower(tbl_name), sql FROM sqlite_schema WHERE sql NOT NULL",
+    "SELECT type, name, lower(tbl_name), sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid",
     "SELECT lower(name) FROM pragma_table_list WHERE type = 'shadow'",
     "SELECT lower(t.name), lower(c.name) FROM sqlite_schema t, pragma_table_xinfo(t.name) c
      WHERE t.type = 'table' AND t.rootpage > 0 AND c.hidden > 0",
@@ -18,18 +18,30 @@ const QUERIES: [&str; 5] = [
     "PRAGMA schema_version",
 ];
 
-type Edges = BTreeMap<String, BTreeSet<String>>;
+struct Trigger {
+    name: String,
+    table: String,
+    sql: String,
+    /// The tables that it writes.
+    writes: Vec<String>,
+}
+
+#[derive(Default)]
+struct ForeignKey {
+    parent_columns: Vec<String>,
+    /// On the rows `parent` and `child`.
+    conditions: Vec<String>,
+}
 
 /// Names are kept in lower case.
 #[derive(Default)]
 pub struct Schema {
     pub version: Option<i64>,
-    /// For each table, those that its triggers write.
-    writes: Edges,
-    /// For each table, those whose foreign keys refer to it.
-    children: Edges,
-    /// By parent, child and number, a foreign key's conditions on `parent` and `child`.
-    keys: BTreeMap<(String, String, String), Vec<String>>,
+    /// In the order in which they were made, on which the order of their firing depends.
+    triggers: Vec<Trigger>,
+    /// By parent, child and number.
+    keys: BTreeMap<(String, String, String), ForeignKey>,
+    virtual_tables: BTreeSet<String>,
     shadow_tables: BTreeSet<String>,
     generated: BTreeSet<(String, String)>,
     /// The tables whose constraints have a rule of their own, which may delete another row.
@@ -43,9 +55,11 @@ impl Schema {
 
     pub fn new(results: &[StmtResult]) -> Self {
         let mut this = Self { version: crate::shop::integer(results.get(4)), ..Self::default() };
-        for [kind, table, sql] in texts(&results[0]) {
+        for [kind, name, table, sql] in texts(&results[0]) {
             if kind == "trigger" {
-                this.writes.entry(table).or_default().extend(written_by(&sql));
+                this.triggers.push(Trigger { name, table, writes: written_by(&sql), sql });
+            } else if starts_with(&sql, &["CREATE", "VIRTUAL"]) {
+                this.virtual_tables.insert(table);
             } else if tokens(&sql).any(|word| word.eq_ignore_ascii_case("CONFLICT")) {
                 this.resolving.insert(table);
             }
@@ -53,9 +67,9 @@ impl Schema {
         this.shadow_tables.extend(texts(&results[1]).map(|[name]| name));
         this.generated.extend(texts(&results[2]).map(|[table, column]| (table, column)));
         for [parent, child, number, from, to] in texts(&results[3]) {
-            this.children.entry(parent.clone()).or_default().insert(child.clone());
-            let condition = format!("parent.{} = child.{}", quoted(&to), quoted(&from));
-            this.keys.entry((parent, child, number)).or_default().push(condition);
+            let key = this.keys.entry((parent, child, number)).or_default();
+            key.conditions.push(format!("parent.{} = child.{}", quoted(&to), quoted(&from)));
+            key.parent_columns.push(to);
         }
         this
     }
@@ -68,7 +82,7 @@ impl Schema {
             return Ok(false);
         }
         let owner = table.rsplit_once('_').map_or(&*table, |(owner, _)| owner);
-        if !self.is_written_by_another(owner) {
+        if !self.triggers.iter().any(|it| it.writes.iter().any(|it| it == owner)) {
             bail!(
                 "it changed the virtual table {owner}, which no trigger fills; name the other \
                  tables with --table"
@@ -77,15 +91,30 @@ impl Schema {
         Ok(true)
     }
 
-    /// Whether another table's trigger writes this one.
-    pub fn is_written_by_another(&self, table: &str) -> bool {
-        let table = table.to_ascii_lowercase();
-        self.writes.iter().any(|(by, written)| *by != table && written.contains(&table))
+    /// Statements to run before and after writing these tables, so that the undo changes no other row.
+    /// Only triggers that fill virtual tables, or write nothing, stay in force.
+    pub fn pause_triggers(&self, tables: &BTreeSet<String>) -> Result<[Vec<Stmt>; 2]> {
+        let is_virtual = |table: &String| self.virtual_tables.contains(table);
+        let stays = |it: &&Trigger| it.writes.iter().all(is_virtual);
+        let all = Vec::from_iter(self.triggers.iter().filter(|it| tables.contains(&it.table)));
+        if all.iter().all(stays) {
+            return Ok(Default::default());
+        }
+        let (kept, paused): (Vec<_>, Vec<_>) = all.iter().copied().partition(stays);
+        if let Some(both) = paused.iter().find(|it| it.writes.iter().any(is_virtual)) {
+            bail!(
+                "the trigger {} writes both a virtual table and another; split it in two",
+                both.name
+            );
+        }
+        let drop = |it: &&Trigger| Stmt::new(format!("DROP TRIGGER {}", quoted(&it.name)), false);
+        let create = all.iter().map(|it| Stmt::new(&it.sql, false));
+        Ok([paused.iter().map(drop).collect(), kept.iter().map(drop).chain(create).collect()])
     }
 
     pub fn refers_to_itself(&self, table: &str) -> bool {
         let table = table.to_ascii_lowercase();
-        self.children.get(&table).is_some_and(|children| children.contains(&table))
+        self.keys.keys().any(|(parent, child, _)| *parent == table && *child == table)
     }
 
     pub fn is_generated(&self, table: &str, column: &str) -> bool {
@@ -97,37 +126,31 @@ impl Schema {
         if self.resolving.contains(&table.to_ascii_lowercase()) { "OR ABORT" } else { "" }
     }
 
-    /// Conditions which say that no row refers to the row `parent` of this table.
-    pub fn unreferred(&self, table: &str) -> impl Iterator<Item = String> {
+    /// Conditions which say that no row refers to the row `parent` of this table, by a column that
+    /// `is_changed`.
+    pub fn unreferred(&self, table: &str, is_changed: impl Fn(&str) -> bool) -> Vec<String> {
         let table = table.to_ascii_lowercase();
-        let keys = self.keys.iter().filter(move |((parent, ..), _)| *parent == table);
-        keys.map(|((_, child, _), conditions)| {
-            let (child, conditions) = (quoted(child), conditions.join(" AND "));
+        let keys = self.keys.iter().filter(|((parent, ..), key)| {
+            *parent == table && key.parent_columns.iter().any(|it| is_changed(it))
+        });
+        let condition = |((_, child, _), key): (&(_, String, _), &ForeignKey)| {
+            let (child, conditions) = (quoted(child), key.conditions.join(" AND "));
             format!("NOT EXISTS (SELECT 1 FROM {child} AS child WHERE {conditions})")
-        })
+        };
+        keys.map(condition).collect()
     }
 
-    /// Tables sort by this after those whose triggers write them. So what a trigger has put back is
-    /// not changed a second time.
-    pub fn place_by_triggers(&self, table: &str) -> impl Ord + use<> {
-        std::cmp::Reverse(reach(&self.writes, table))
-    }
-
-    /// Tables sort by this before those that they refer to.
-    pub fn place_by_keys(&self, table: &str) -> usize {
-        reach(&self.children, table)
-    }
-}
-
-/// How many tables can be reached from this one. Outside a cycle, that falls along every edge.
-fn reach(edges: &Edges, table: &str) -> usize {
-    let (mut reached, mut next) = (BTreeSet::new(), vec![table.to_ascii_lowercase()]);
-    while let Some(table) = next.pop() {
-        if reached.insert(table.clone()) {
-            next.extend(edges.get(&table).into_iter().flatten().cloned());
+    /// How many tables refer to this one, also through others. Outside a cycle, a child has fewer
+    /// than its parent.
+    pub fn descendants(&self, table: &str) -> usize {
+        let (mut reached, mut next) = (BTreeSet::new(), vec![table.to_ascii_lowercase()]);
+        while let Some(table) = next.pop() {
+            if reached.insert(table.clone()) {
+                next.extend(self.keys.keys().filter(|it| it.0 == table).map(|it| it.1.clone()));
+            }
         }
+        reached.len()
     }
-    reached.len()
 }
 
 /// The tables that a trigger's statements write.

@@ -1,6 +1,7 @@
 //! Finds the commits to undo in a volume's log, and reads their rows.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use fencepost_client::limits::NOTE_BYTES_MAX;
 use fencepost_client::{At, ErrorKind, Event, Follow, Head, Lsn, Origin, Row, VolumeName};
 use fencepost_sql::hrana::{Stmt, Value};
 use fencepost_sql_client::{Stream, error_code};
@@ -9,9 +10,12 @@ use super::Revert;
 use crate::rows::{self, RECORD};
 
 const LOG_COMMITS: u32 = 1000;
-/// An undo is one request, which holds each row's values and must end in 5 s.
+/// One request holds the values that a commit changed, and must end in 5 s.
 const VALUES_MAX: usize = 200_000;
-const BYTES_MAX: usize = 64 << 20;
+const VALUE_BYTES_MAX: usize = 5 << 20;
+/// The command holds the whole rows.
+const ROW_BYTES_MAX: usize = 256 << 20;
+const NOTE_START: &str = "revert of LSN ";
 
 /// The commits that have the note.
 #[derive(Default)]
@@ -34,6 +38,17 @@ pub fn id_of_undo(base: Lsn, commit: &Head) -> String {
     format!("{base}-revert{}", commit.checksum)
 }
 
+pub fn note_of_undo(commit: Lsn, its_note: &str) -> String {
+    let mut note = format!("{NOTE_START}{commit}: {its_note}");
+    note.truncate(note.floor_char_boundary(NOTE_BYTES_MAX));
+    note
+}
+
+/// The commit that one with this note has undone.
+pub fn undone_by(note: &str) -> Option<Lsn> {
+    note.strip_prefix(NOTE_START)?.split_once(':')?.0.parse().ok().map(Lsn)
+}
+
 impl Revert<'_> {
     pub(super) async fn search(&self, volume: &VolumeName) -> Result<Found> {
         let (client, name) = (self.client, volume.as_str());
@@ -46,13 +61,13 @@ impl Revert<'_> {
                 Err(error) => return Err(error.into()),
             },
         };
-        let mut noted = Vec::new();
+        let (mut noted, mut expired) = (Vec::new(), None);
         while after < head {
             let commits = match client.log(name, after, LOG_COMMITS).await {
                 Ok(commits) => commits,
                 Err(error) => match *error.kind() {
                     ErrorKind::Expired { oldest } if oldest > after => {
-                        after = oldest;
+                        (after, expired) = (oldest, Some(oldest));
                         continue;
                     }
                     _ => return Err(error.into()),
@@ -68,6 +83,13 @@ impl Revert<'_> {
                     self.similar.replace(Some(note));
                 }
             }
+        }
+        if let Some(oldest) = expired.filter(|_| noted.is_empty()) {
+            let time = client.snapshot(name, At::Lsn(oldest)).await?.head().time;
+            bail!(
+                "no commit after {time} has that note, and earlier ones have expired; if it cannot \
+                 be among those, give --since"
+            );
         }
         let mut found = Found::default();
         for commit in noted {
@@ -101,22 +123,29 @@ impl Revert<'_> {
         }
         let follow = Follow::new().volume(volume.as_str(), Some(before));
         let follow = self.settings.tables.iter().fold(follow, |it, table| it.table(table));
-        let (mut rows, mut values, mut bytes) = (Vec::new(), 0, 0);
+        let (mut rows, mut values, mut value_bytes, mut row_bytes) = (Vec::new(), 0, 0, 0);
         let take = |part: Event| {
             ensure!(
                 !matches!(part.rows.origin, Some(Origin::Import | Origin::Restore)),
                 "it replaced the whole database, which `fencepost restore` undoes"
             );
             for row in rows::of_users(part) {
-                values += row.key.values.len() + super::change::changed(&row).count();
-                bytes += row.weight_bytes();
+                let columns = Vec::from_iter(super::change::changed(&row));
+                let sides = row.before.iter().chain(&row.after);
+                let sent = sides.flat_map(|side| columns.iter().map(|&at| &side.values[at]));
+                value_bytes += sent.chain(&row.key.values).map(bytes).sum::<usize>();
+                values += row.key.values.len() + columns.len();
+                row_bytes += row.weight_bytes();
                 rows.push(row);
             }
             ensure!(
-                values <= VALUES_MAX && bytes <= BYTES_MAX,
-                "it changed over {VALUES_MAX} values, or rows of over {} MiB, which is too much for \
-                 one transaction",
-                BYTES_MAX >> 20
+                values <= VALUES_MAX
+                    && value_bytes <= VALUE_BYTES_MAX
+                    && row_bytes <= ROW_BYTES_MAX,
+                "it is too large to undo in one transaction: the limits are {VALUES_MAX} values and \
+                 keys, {} MiB of those, and rows of {} MiB",
+                VALUE_BYTES_MAX >> 20,
+                ROW_BYTES_MAX >> 20
             );
             Ok(())
         };
@@ -147,6 +176,15 @@ impl Revert<'_> {
             _ => None,
         });
         Ok((declared.collect(), crate::shop::integer(results.get(1))))
+    }
+}
+
+fn bytes(value: &fencepost_client::Value) -> usize {
+    use fencepost_client::Value::{Blob, InvalidText, Text};
+    match value {
+        Text(text) => text.len(),
+        Blob(bytes) | InvalidText(bytes) => bytes.len(),
+        _ => 0,
     }
 }
 

@@ -1,18 +1,18 @@
 //! The transaction that undoes one commit.
 //!
-//! It first compares the commit's rows with the table, and only then changes any. A condition in
-//! each statement would not do, since a trigger of an earlier one may give a total the very value
-//! that the commit had given it.
+//! It changes the commit's own rows and no others. So triggers that write other rows are paused, and a
+//! row is left if a foreign key would act. It reads the rows first, which keeps other writers from
+//! them, and only then looks at the last of the later commits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use fencepost_client::{Op, Record, Row};
 use fencepost_sql::hrana::{Stmt, StmtResult, Value};
 use fencepost_sql_client::{Refusal, Stream, error_code, may_pass};
 
 use super::change::{Change, Group, changed, has_loose_key, record};
-use super::{Cause, Left, schema::Schema, search::Commit};
+use super::{Cause, Left, later::Later, schema::Schema, search::Commit};
 use crate::{Counts, step::literal};
 
 /// Rows of one table that refer to each other are deleted down to this depth.
@@ -23,13 +23,13 @@ type Undone = (Counts, Vec<Left>);
 /// Gives `None` if another run has undone the commit.
 pub async fn run(
     stream: &mut Stream,
-    commit: &Commit,
+    (commit, later): (&Commit, &mut Later<'_>),
     names: (&str, &str),
 ) -> Result<Option<Undone>> {
     let (mut tries, mut in_doubt) = (stream.tries(), None);
     loop {
         let mut sent = None;
-        let outcome = attempt(stream, commit, names, &mut sent).await;
+        let outcome = attempt(stream, (commit, later), names, &mut sent).await;
         let error = match outcome {
             Ok(undone) => return Ok(Some(undone)),
             Err(error) => error,
@@ -55,7 +55,7 @@ pub async fn run(
 /// Notes in `sent` what the commit will have done, in case its answer is lost.
 async fn attempt(
     stream: &mut Stream,
-    commit: &Commit,
+    (commit, later): (&Commit, &mut Later<'_>),
     (id, note): (&str, &str),
     sent: &mut Option<Undone>,
 ) -> Result<Undone> {
@@ -73,10 +73,11 @@ async fn attempt(
     let count = with_after.len();
     let found = send(stream, with_after.into_iter().chain(with_before.iter().cloned())).await?;
     let (after, before) = (differences(&found[..count]), differences(&found[count..]));
-    plan.decide(&after, &before);
+    later.catch_up().await?;
+    plan.decide(later, &after)?;
     *sent = Some(plan.report(&before, None));
 
-    let writes = plan.writes();
+    let writes = plan.writes()?;
     let count = writes.len();
     let all = writes.into_iter().chain(with_before).chain([Stmt::new("COMMIT", false)]);
     let found = send(stream, all).await?;
@@ -118,21 +119,28 @@ struct Plan<'a> {
     is_renumbered: bool,
     /// The rows, each with the columns that the commit changed.
     changes: Vec<Change<'a>>,
+    /// The places of those that are a full-text table's own rows, which only its triggers can put back.
+    full_text: BTreeSet<usize>,
     /// By a row's place, the columns to put back.
     due: BTreeMap<usize, Vec<usize>>,
+    /// The places of deleted rows whose keys others have taken.
+    taken: BTreeSet<usize>,
 }
 
 impl<'a> Plan<'a> {
     fn new(commit: &'a Commit, schema: &'a Schema) -> Result<Self> {
-        let mut changes = Vec::new();
+        let (mut changes, mut full_text) = (Vec::new(), BTreeSet::new());
         for (at, row) in commit.rows.iter().enumerate() {
-            if !schema.is_left_to_triggers(&row.table)? {
+            let is_shadow = schema.is_left_to_triggers(&row.table)?;
+            if !is_shadow || row.table.ends_with("_content") {
                 let columns = writable(schema, row, changed(row));
                 changes.push(Change { at, row, state: record(row), columns });
+                full_text.extend(is_shadow.then_some(at));
             }
         }
-        let is_renumbered = schema.version != commit.schema_version;
-        Ok(Self { schema, is_renumbered, changes, due: BTreeMap::new() })
+        let (is_renumbered, (due, taken)) =
+            (schema.version != commit.schema_version, Default::default());
+        Ok(Self { schema, is_renumbered, changes, full_text, due, taken })
     }
 
     /// A row is looked for by its key alone on the side where it did not exist.
@@ -157,19 +165,39 @@ impl<'a> Plan<'a> {
         self.is_renumbered && has_loose_key(row)
     }
 
-    fn decide(&mut self, after: &Differences, before: &Differences) {
-        for Change { at, row, columns, .. } in &self.changes {
-            let due = match (row.op(), after.get(at)) {
-                (Op::Delete, Some(None)) | (Op::Insert | Op::Update, None) => columns.clone(),
-                (Op::Update, Some(Some(differing))) if !self.must_be_whole(row) => {
-                    columns.iter().copied().filter(|it| !differing.contains(it)).collect()
-                }
-                _ => continue,
-            };
-            if !due.is_empty() && (row.op() == Op::Insert || before.contains_key(at)) {
-                self.due.insert(*at, due);
+    /// `after` has how the rows differ from those that the commit left.
+    fn decide(&mut self, later: &Later, after: &Differences) -> Result<()> {
+        let mut emptied = BTreeSet::new();
+        for Change { at, row, state, columns } in &self.changes {
+            if self.full_text.contains(at) {
+                continue;
             }
+            let (touches, differing) = (later.of(row), after.get(at));
+            let is_same = |column: &usize| {
+                !touches.has_column(&state.columns[*column].name)
+                    && differing.is_none_or(|it| it.as_ref().is_some_and(|it| !it.contains(column)))
+            };
+            let is_whole = differing.is_none() && !touches.has_any_column();
+            let due = match row.op() {
+                _ if touches.is_replaced() => Vec::new(),
+                Op::Delete => columns.clone(),
+                Op::Insert if !is_whole => Vec::new(),
+                Op::Update if !is_whole && self.must_be_whole(row) => Vec::new(),
+                _ => columns.iter().copied().filter(is_same).collect(),
+            };
+            if row.op() == Op::Delete {
+                emptied.insert(&row.table);
+                self.taken.extend(due.is_empty().then_some(*at));
+            }
+            self.due.extend((!due.is_empty()).then_some((*at, due)));
         }
+        // An order's lines would go into the order that has its id now.
+        ensure!(
+            self.taken.is_empty() || emptied.len() == 1 || self.due.is_empty(),
+            "it deleted rows of several tables, and later rows have taken some of their keys, so \
+             the others could come to refer to the wrong rows; name the safe tables with --table"
+        );
+        Ok(())
     }
 
     fn groups(&self, op: Op) -> Vec<Group<'a>> {
@@ -182,31 +210,30 @@ impl<'a> Plan<'a> {
         Group::all(self.changes.iter().filter_map(of))
     }
 
-    /// Deletions come first, to free unique values. A row to which another referred until its own
-    /// undo goes later. Last, the tables that triggers write get their values once more.
-    fn writes(&self) -> Vec<Stmt> {
+    /// Deletions come first, to free unique values, and children before their parents. A row to which
+    /// another referred until its own undo goes last.
+    fn writes(&self) -> Result<Vec<Stmt>> {
         let schema = self.schema;
-        let mut inserted = self.groups(Op::Insert);
-        inserted.sort_by_key(|it| schema.place_by_keys(it.table()));
-        let is_parent = |it: &&Group| schema.unreferred(it.table()).next().is_some();
-        let mut all = Vec::from_iter(inserted.iter().map(|it| it.delete(schema)));
-
-        let (updated, deleted) = (self.groups(Op::Update), self.groups(Op::Delete));
-        let mut others = Vec::from_iter(updated.iter().map(|it| (it, false)));
-        others.extend(deleted.iter().map(|it| (it, true)));
-        others.sort_by_key(|(it, _)| schema.place_by_triggers(it.table()));
-        for &(group, was_deleted) in &others {
-            all.push(if was_deleted { group.insert(schema) } else { group.update(schema) });
-        }
+        let [inserted, updated, deleted] = [Op::Insert, Op::Update, Op::Delete].map(|op| {
+            let mut groups = self.groups(op);
+            groups.sort_by_key(|it| schema.descendants(it.table()));
+            groups
+        });
+        let tables = inserted.iter().chain(&updated).chain(&deleted);
+        let tables = tables.map(|it| it.table().to_ascii_lowercase()).collect();
+        let [mut all, resume] = schema.pause_triggers(&tables)?;
+        all.extend(inserted.iter().map(|it| it.delete(schema)));
+        all.extend(updated.iter().map(|it| it.update(schema)));
+        all.extend(deleted.iter().map(|it| it.insert(schema)));
         for round in 0..DELETION_ROUNDS_MAX {
-            let again = inserted.iter().filter(is_parent);
-            let again = again.filter(|it| round == 0 || schema.refers_to_itself(it.table()));
-            all.extend(again.map(|it| it.delete(schema)));
+            let is_due = |it: &&Group| match round {
+                0 => !schema.unreferred(it.table(), |_| true).is_empty(),
+                _ => schema.refers_to_itself(it.table()),
+            };
+            all.extend(inserted.iter().filter(is_due).map(|it| it.delete(schema)));
         }
-        let others = others.into_iter().map(|(group, _)| group);
-        let written = others.filter(|it| schema.is_written_by_another(it.table()));
-        all.extend(written.map(|it| it.update(schema)));
-        all
+        all.extend(resume);
+        Ok(all)
     }
 
     /// What was changed, and what is left, by how the rows differ from those before the commit.
@@ -214,39 +241,45 @@ impl<'a> Plan<'a> {
     fn report(&self, start: &Differences, end: Option<&Differences>) -> Undone {
         let (mut counts, mut left) = (Counts::default(), Vec::new());
         for Change { at, row, state, .. } in &self.changes {
-            let due = self.due.get(at);
+            let (due, difference) = (self.due.get(at), end.unwrap_or(start).get(at));
             let mut leave = |cause, columns: Vec<usize>| {
                 let columns = columns.iter().map(|&at| state.columns[at].name.clone()).collect();
                 left.push(Left { table: row.table.clone(), key: row.key.clone(), columns, cause });
             };
-            let is_due = |column: &usize| due.is_some_and(|due| due.contains(column));
-            match (row.op(), end.unwrap_or(start).get(at), due.is_some()) {
-                (Op::Insert, Some(None), true) => counts.count(Op::Delete),
-                (Op::Insert, _, true) if end.is_none() => counts.count(Op::Delete),
-                (Op::Insert, Some(None), false) => {}
-                (Op::Insert, _, true) => leave(Cause::Referred, Vec::new()),
-                (Op::Insert, _, false) => leave(Cause::Changed, Vec::new()),
-                (op, difference, is_done) => {
-                    if is_done {
-                        counts.count(if op == Op::Delete { Op::Insert } else { op });
+            let is_back = match row.op() {
+                Op::Insert => difference == Some(&None),
+                _ => difference.is_none() && !self.taken.contains(at),
+            };
+            let mut is_done = due.is_some();
+            match (row.op(), difference) {
+                _ if is_back => {}
+                _ if self.full_text.contains(at) => leave(Cause::Virtual, Vec::new()),
+                (Op::Update, Some(Some(differing))) => {
+                    let is_due = |column: &usize| due.is_some_and(|due| due.contains(column));
+                    let (held, later): (Vec<_>, Vec<_>) =
+                        differing.iter().copied().partition(is_due);
+                    if !later.is_empty() {
+                        leave(Cause::Changed, later);
                     }
-                    match difference {
-                        None => {}
-                        Some(None) if !is_done => leave(Cause::Deleted, Vec::new()),
-                        Some(None) if end.is_some() => leave(Cause::Trigger, Vec::new()),
-                        Some(None) => {}
-                        Some(Some(differing)) => {
-                            let (set, later): (Vec<_>, Vec<_>) =
-                                differing.iter().copied().partition(is_due);
-                            if !later.is_empty() {
-                                leave(Cause::Changed, later);
-                            }
-                            if !set.is_empty() && end.is_some() {
-                                leave(Cause::Trigger, set);
-                            }
-                        }
+                    if !held.is_empty() && end.is_some() {
+                        leave(Cause::Referred, held);
+                        is_done = false;
                     }
                 }
+                (Op::Update, _) => leave(Cause::Deleted, Vec::new()),
+                _ if !is_done => leave(Cause::Changed, Vec::new()),
+                (Op::Insert, _) if end.is_some() => {
+                    leave(Cause::Referred, Vec::new());
+                    is_done = false;
+                }
+                _ => {}
+            }
+            if is_done {
+                counts.count(match row.op() {
+                    Op::Insert => Op::Delete,
+                    Op::Update => Op::Update,
+                    Op::Delete => Op::Insert,
+                });
             }
         }
         (counts, left)

@@ -7,7 +7,7 @@ use fencepost::{At, Client, Follow, Head, VolumeName};
 use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
-use fencepost_sql_client::{Splitter, Stream};
+use fencepost_sql_client::{Splitter, Stream, check_token};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use serde_json::json;
 
@@ -30,6 +30,9 @@ pub async fn ask(
 ) -> Result<()> {
     let sql = only_statement(sql, "--prefix")?;
     let mut totals = then.map(|sql| Totals::new(only_statement(sql, "--then")?)).transpose()?;
+    if totals.is_some() {
+        check_token(client, prefix).await?;
+    }
     let (mut volumes, damage) = client.list_partly(prefix).await?;
     if at != At::Head && damage.is_none() {
         volumes.extend(deleted(client, prefix, &volumes).await?);

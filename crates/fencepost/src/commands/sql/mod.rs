@@ -31,7 +31,7 @@ pub struct Args {
     prefix: Option<String>,
     /// With --prefix: a second query, over all volumes' rows in the table `results`. Its first
     /// column is `volume`. If a volume gives no answer, nothing is printed.
-    #[arg(long, env = "FENCEPOST_SQL_THEN", value_name = "QUERY", requires = "prefix")]
+    #[arg(long, env = "FENCEPOST_SQL_THEN", value_name = "QUERY")]
     then: Option<String>,
     /// Prints CSV with a heading. NULL is an empty field, and an empty text is "".
     #[arg(long, env = "FENCEPOST_CSV", conflicts_with = "json", value_parser = BoolishValueParser::new())]
@@ -50,6 +50,7 @@ pub fn run(Args { volume, sql, prefix, then, csv, when, connect }: Args) -> anyh
             let queries = (&*sql, then.as_deref());
             return chain::ask(&connect, client, (prefix, when.at()), queries, printer).await;
         }
+        anyhow::ensure!(then.is_none(), "--then needs --prefix");
         let volume: VolumeName = volume.unwrap_or_default().parse()?;
         let at = match when.at() {
             At::Head => At::Head,

@@ -5,7 +5,7 @@ use fencepost::VolumeName;
 use fencepost_dbfile::words::quoted;
 use fencepost_sql::hrana::{Col, Row, StmtResult, Value};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{Connection, config::DbConfig, params_from_iter};
 
 use super::print::heading;
 
@@ -20,6 +20,8 @@ pub struct Totals {
 impl Totals {
     pub fn new(sql: String) -> Result<Self> {
         let db = Connection::open("")?;
+        // Or a misspelt name in double quotes would be a text, whose sum is 0.
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
         db.execute_batch("PRAGMA journal_mode = OFF; BEGIN")?;
         Ok(Self { db, sql, first: None })
     }
@@ -36,6 +38,11 @@ impl Totals {
                 );
             }
             None => {
+                let mut own = heading(None, result).into_iter();
+                ensure!(
+                    own.all(|name| !name.eq_ignore_ascii_case("volume")),
+                    "in results, `volume` is the volume's name; give your column another with AS"
+                );
                 let columns = Vec::from_iter(names.iter().map(|name| quoted(name))).join(", ");
                 self.db.execute_batch(&format!("CREATE TABLE results({columns})"))?;
                 let mistake = || format!("--then fails on the table results({})", names.join(", "));
