@@ -9,6 +9,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// The most requests in flight to the store from one node.
 pub const CONNECTIONS_MAX: usize = 192;
 pub(crate) const BACKGROUND_MAX: usize = 64;
+/// A listing that is lost keeps its connection for minutes, so some are left to other background work.
+const LISTINGS_MAX: usize = 56;
 /// The caps, in the order of [`Urgency`].
 const CAPS: [usize; 4] = [CONNECTIONS_MAX, 176, 160, BACKGROUND_MAX];
 
@@ -30,11 +32,14 @@ pub(crate) struct Permit<'a> {
     _held: Vec<SemaphorePermit<'a>>,
 }
 
-pub(crate) struct Connections([Semaphore; CAPS.len()]);
+pub(crate) struct Connections {
+    caps: [Semaphore; CAPS.len()],
+    listings: Semaphore,
+}
 
 impl Default for Connections {
     fn default() -> Self {
-        Self(CAPS.map(Semaphore::new))
+        Self { caps: CAPS.map(Semaphore::new), listings: Semaphore::new(LISTINGS_MAX) }
     }
 }
 
@@ -47,6 +52,11 @@ impl Connections {
         Permit { _held: held }
     }
 
+    /// A listing in the background takes this before its connection.
+    pub async fn place_for_listing(&self) -> SemaphorePermit<'_> {
+        self.listings.acquire().await.expect("nothing closes the semaphore")
+    }
+
     /// `None` if it would have to wait.
     pub fn try_acquire(&self, urgency: Urgency) -> Option<Permit<'_>> {
         let held = self.caps(urgency).map(|cap| cap.try_acquire().ok());
@@ -55,6 +65,6 @@ impl Connections {
 
     /// The narrowest first, so that a request that waits holds nothing that a more urgent one needs.
     fn caps(&self, urgency: Urgency) -> impl Iterator<Item = &Semaphore> {
-        self.0[..=urgency as usize].iter().rev()
+        self.caps[..=urgency as usize].iter().rev()
     }
 }

@@ -397,6 +397,7 @@ impl Store {
 
     /// Every object under a folder, given with its final slash, sorted by key.
     pub async fn list(&self, folder: &str) -> Result<Vec<Listed>> {
+        let _place = self.shared.connections.place_for_listing().await;
         self.list_as(folder, self.call(RequestKind::Other, Urgency::Background, LISTING_BYTES))
             .await
     }

@@ -71,6 +71,9 @@ impl Bucket for Scripted {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<Listed>, BucketError> {
+        if folder.starts_with("lost") {
+            return pending().await;
+        }
         self.0.list(folder).await
     }
 
@@ -177,6 +180,21 @@ async fn background_reads_leave_connections_for_a_clients_reads() {
         assert!(began.elapsed() < RANGE_TIME * 2);
     };
     tokio::join!(crowd, live);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_listings_leave_connections_for_other_background_work() {
+    let (store, _) = store(&[]);
+    let listings = join_all((0..200).map(|_| store.list("lost/")));
+    let others = async {
+        sleep(RANGE_TIME).await;
+        store.get_unhurried("key").await.unwrap();
+        store.delete(&["key".into()]).await.unwrap();
+    };
+    tokio::select! {
+        _ = listings => panic!("a lost listing has ended"),
+        done = tokio::time::timeout(RANGE_TIME * 2, others) => done.expect("they wait for the listings"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
