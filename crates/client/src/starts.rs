@@ -46,6 +46,10 @@ const FEW_CALLS: usize = 64;
 /// so does a volume whose starts keep moving beside a flood on another.
 const STANDING: Duration = Duration::from_secs(1);
 
+/// While starts are being refused, busy volumes get one after so many of the others', and so a third of all.
+/// Their starts pass one window at a time, so they cannot catch up at once when the overload ends.
+const QUIET_IN_A_ROW_MAX: usize = 2;
+
 /// How a call of a volume has ended.
 #[derive(Clone, Copy)]
 pub enum Ending {
@@ -68,8 +72,8 @@ pub struct Starts<T> {
     /// The starts that have their places in their volumes' windows: those that got them at once, and
     /// those that had to wait. In one line a busy volume would get one window for each pass through it.
     lines: [Line<T>; 2],
-    /// The second line gets at most every other start.
-    was_busy_last: bool,
+    /// The starts of the first line since the last of the second. That gets at most every other start.
+    quiet_in_a_row: usize,
     offered: u64,
     /// Each shard's unanswered starts. No volume counts for more than [`WINDOW`].
     unanswered: [usize; Shard::COUNT],
@@ -87,6 +91,8 @@ pub struct Starts<T> {
     /// All starts that wait.
     queued: usize,
     bound: Bound,
+    /// When a start was last refused.
+    full_at: Option<Instant>,
 }
 
 const QUIET: usize = 0;
@@ -106,13 +112,13 @@ impl<T> Default for Starts<T> {
     fn default() -> Self {
         let (volumes, opened, lines, ahead, ahead_cut, reached, quickest, bound) =
             Default::default();
-        let (was_busy_last, offered, queued) = Default::default();
+        let (quiet_in_a_row, offered, queued) = (1, 0, 0);
         let (unanswered, ahead_max) = ([0; Shard::COUNT], AHEAD);
         Self {
             volumes,
             opened,
             lines,
-            was_busy_last,
+            quiet_in_a_row,
             offered,
             unanswered,
             calls: [0; Shard::COUNT],
@@ -125,6 +131,7 @@ impl<T> Default for Starts<T> {
             quickest,
             queued,
             bound,
+            full_at: None,
         }
     }
 }
@@ -143,7 +150,9 @@ impl<T> Starts<T> {
         }
         let in_volume = self.volumes.get(name).and_then(|it| it.waiting.keys().next().copied());
         let in_shard = self.lines[QUIET].head(name.shard()).map(|(arrival, _)| arrival);
-        !in_volume.into_iter().chain(in_shard).any(|(since, _)| is_old(since))
+        let is_refused = in_volume.into_iter().chain(in_shard).any(|(since, _)| is_old(since));
+        self.full_at = is_refused.then_some(now).or(self.full_at);
+        !is_refused
     }
 
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
@@ -266,7 +275,7 @@ impl<T> Starts<T> {
                 self.lines[line].pop_if(shard, |first| has_room || is_gone(&first.start))?;
             self.queued -= 1;
             if !is_gone(&start) {
-                self.was_busy_last = line == BUSY;
+                self.quiet_in_a_row = if line == BUSY { 0 } else { self.quiet_in_a_row + 1 };
                 self.send(&volume, since, now);
                 return Some(start);
             }
@@ -275,12 +284,14 @@ impl<T> Starts<T> {
     }
 
     fn next_in_line(&self, now: Instant) -> Option<(usize, Shard)> {
+        let is_full = self.full_at.is_some_and(|at| now < at + STANDING);
         let firsts = [QUIET, BUSY].into_iter().filter_map(|line| {
             let (arrival, shard) = self.lines[line]
                 .heads
                 .iter()
                 .find(|((since, _), shard)| self.has_room_in(*shard, *since, now))?;
-            Some((line == BUSY && self.was_busy_last, arrival, line, *shard))
+            let is_due = line == BUSY && is_full && self.quiet_in_a_row >= QUIET_IN_A_ROW_MAX;
+            Some((!is_due, line == BUSY && self.quiet_in_a_row == 0, arrival, line, *shard))
         });
         firsts.min().map(|(.., line, shard)| (line, shard))
     }

@@ -181,7 +181,7 @@ async fn share_in_overload(busy_volumes: usize) -> f64 {
 async fn in_an_overload_busy_volumes_get_their_share_but_no_more_than_half() {
     let shares = [share_in_overload(2).await, share_in_overload(40).await];
     // Two are offered a quarter of all starts, and forty are offered 87%.
-    assert!((0.24..0.51).contains(&shares[0]) && (0.49..0.51).contains(&shares[1]), "{shares:?}");
+    assert!((0.3..0.51).contains(&shares[0]) && (0.49..0.51).contains(&shares[1]), "{shares:?}");
 }
 
 #[test]
