@@ -35,6 +35,10 @@ const STEP_BYTES: usize = 4 << 20;
 const REJOIN_COMMITS_MAX: u64 = 256;
 /// A cache that has not caught up by then is given up.
 const RECOVERY_TIME_MAX: Duration = Duration::from_secs(30);
+/// When a zone returns, every cache on each of its nodes is behind, and each recovery reads the bucket. So
+/// of those that no client has asked for, one in so many starts in a tick, or at least a few.
+const REFILL_PARTS: usize = 16;
+const REFILLS_MIN: usize = 2;
 
 /// Where one replica stands with the cache that it had before.
 #[derive(Default)]
@@ -131,12 +135,13 @@ impl Pages {
         loop {
             sleep(TICK).await;
             self.forget_dropped_replicas();
-            for replica in self.replicas.in_upkeep() {
-                if replica.has_behind() {
-                    self.recover(&replica);
-                }
-                self.start_pass(&replica);
-            }
+            let replicas = self.replicas.in_upkeep();
+            let mut behind = Vec::from_iter(replicas.iter().filter(|it| it.has_behind()));
+            behind.sort_by_cached_key(|replica| replica.idle_seconds());
+            behind.truncate(REFILLS_MIN.max(behind.len() / REFILL_PARTS));
+            behind.into_iter().for_each(|replica| drop(self.recover(replica)));
+            // A pass would begin with the recovery.
+            replicas.iter().filter(|it| !it.has_behind()).for_each(|it| self.start_pass(it));
         }
     }
 
