@@ -93,6 +93,18 @@ impl Http {
         Ok(self.0.get(url).send().await?.error_for_status()?.json().await?)
     }
 
+    /// The values of some series in a node's metrics, each named as `name{label="value"}`. One that the
+    /// node lacks has counted nothing.
+    pub async fn metrics(&self, node: &str, series: &[String]) -> anyhow::Result<Vec<f64>> {
+        let reply = self.0.get(format!("{node}/metrics")).send().await?.error_for_status()?;
+        let text = reply.text().await?;
+        let value = |series: &String| text.lines().find_map(|line| line.strip_prefix(series));
+        series
+            .iter()
+            .map(|it| Ok(value(it).map_or(Ok(0.0), |value| value.trim().parse())?))
+            .collect()
+    }
+
     /// One page, with its snapshot's LSN.
     pub async fn page(
         &self,

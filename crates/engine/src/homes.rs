@@ -12,21 +12,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use fencepost_bucket::Race;
+use fencepost_bucket::{Race, Store};
 use fencepost_core::{Commit, CommitId, Error, Lsn, Result, VolumeName};
 use fencepost_outcome::inquiry::{Event, Step};
 use fencepost_outcome::{Inquiry, Permit, Verdict};
 use fencepost_sequencer::{Answer, HOME_LAPSE, Question, Request};
 use fencepost_service::{Activity, Home, Homes, Reserved};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::{Instant, sleep};
 
 use crate::deadline::{in_time, unexpected};
-use crate::{
-    env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas, transport::Path,
-};
+use crate::transport::{Call, Path, decode};
+use crate::{env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas};
 
 /// A node that uses a volume asks for its homes this often, which also renews its own place.
 const ASK_GAP: Duration = Duration::from_secs(10);
@@ -40,8 +40,15 @@ const BUSY_SPAN: Duration = Duration::from_secs(5);
 /// A home lets its place lapse when one other node has passed it this many requests since its own
 /// clients' last. So a job that visits every shop does not make its node the home of them all.
 const GUEST_REQUESTS_MAX: u32 = 32;
+/// It also does after this many in a row from other zones, as the shop's tills are then not in its own.
+const FAR_REQUESTS_MAX: u32 = 32;
 /// A ban must outlast the baton of its transaction, which is good for 30 s.
 const BAN_TIME: Duration = Duration::from_secs(3600);
+
+/// A node that has lost only the bucket still holds open transactions, for which their shops wait. So
+/// when its own read of a ban has taken this long, it asks a peer too.
+const BAN_READ_LEAD: Duration = Duration::from_millis(250);
+const BAN_CALL_VERSION: u32 = 7;
 
 pub struct Directory {
     env: Arc<Env>,
@@ -75,12 +82,28 @@ struct Known {
     pace: Pace,
     /// The requests that each other node has passed here since this node's own clients' last.
     guests: BTreeMap<String, u32>,
+    /// The requests from other zones since the last from this node's.
+    far_requests: u32,
     /// If the last answer has given this node's place as the home to another, the guests that know.
     told: Option<BTreeSet<String>>,
     is_used: bool,
 }
 
 impl Known {
+    fn note_own_request(&mut self) {
+        self.guests.clear();
+        self.far_requests = 0;
+    }
+
+    /// Counts a guest's request, and says whether this node should let its place lapse.
+    fn note_guest(&mut self, from: &str, is_far: bool) -> bool {
+        let requests = self.guests.entry(from.into()).or_default();
+        *requests = requests.saturating_add(1);
+        self.far_requests = if is_far { self.far_requests.saturating_add(1) } else { 0 };
+        self.far_requests > FAR_REQUESTS_MAX
+            || self.guests.values().any(|requests| *requests > GUEST_REQUESTS_MAX)
+    }
+
     /// The seats that must be taken for this node to have a home, and a standby if the volume is busy.
     fn seats_wanted(&self) -> usize {
         1 + self.failed.len() + usize::from(self.pace.is_busy(Instant::now()))
@@ -171,6 +194,12 @@ impl Directory {
         Ok(())
     }
 
+    fn is_in_other_zone(&self, address: &str) -> bool {
+        let own = &self.env.config.zone;
+        own.name().is_some()
+            && self.routes.members.lock().zone_of(address).is_some_and(|it| it.is_apart_from(own))
+    }
+
     /// Pings a home that has failed, so that no client's request waits to find out about it.
     fn try_again(&self, entry: Arc<Entry>, home: String) {
         let detector = self.env.detector.clone();
@@ -230,6 +259,14 @@ impl Directory {
         }
     }
 
+    /// Has another node read a ban. A sequencer has the bucket, or it would soon leave its lane.
+    async fn ask_for_ban(&self, id: &CommitId) -> Option<bool> {
+        let links = self.routes.lanes().into_iter().filter_map(|lane| self.routes.link_of(lane));
+        let mut reports = links.filter(|it| it.path == Path::Direct).map(|link| link.report());
+        let report = reports.find(|report| report.versions.allow(BAN_CALL_VERSION))?;
+        decode(&self.env.detector.ask(&report.sequencer, &Call::IsBanned(id.clone())).await?)?
+    }
+
     async fn ban(&self, id: &CommitId) -> Result<()> {
         let (store, key) = (self.env.store.clone(), ban_key(id));
         let text = format!("Banned by {:016x}.\n", store.host().random());
@@ -252,7 +289,7 @@ impl Homes for Directory {
             return None;
         }
         let (entry, me) = (self.entry(volume), &self.env.config.address);
-        entry.known.lock().guests.clear();
+        entry.known.lock().note_own_request();
         let home = loop {
             in_time(self.refresh(volume, &entry)).await.ok()?;
             let home = entry.known.lock().choose(me)?;
@@ -269,15 +306,13 @@ impl Homes for Directory {
     }
 
     async fn host(&self, volume: &VolumeName, from: &str, permit: Permit) -> bool {
-        let entry = self.entry(volume);
+        let (entry, is_far) = (self.entry(volume), self.is_in_other_zone(from));
         {
             let known = &mut *entry.known.lock();
             if known.told.as_mut().is_some_and(|told| told.insert(from.into())) {
                 return false;
             }
-            let requests = known.guests.entry(from.into()).or_default();
-            *requests = requests.saturating_add(1);
-            if known.guests.values().any(|requests| *requests > GUEST_REQUESTS_MAX) {
+            if known.note_guest(from, is_far) {
                 return true;
             }
             known.asked_at.take_if(|_| permit.tenure > known.permit.tenure);
@@ -308,8 +343,8 @@ impl Homes for Directory {
         self.pass_over(volume, address, ASK_GAP);
     }
 
-    async fn suspect(&self, address: &str) {
-        self.env.detector.suspect(address).await;
+    async fn suspect(&self, address: &str, grace: Duration) {
+        self.env.detector.suspect_after(address, grace).await;
     }
 
     async fn give_up(&self, address: &str) {
@@ -389,8 +424,22 @@ impl Homes for Directory {
     }
 
     async fn is_banned(&self, id: &CommitId) -> Result<bool> {
-        Ok(in_time(self.env.store.get(&ban_key(id))).await?.is_some())
+        let own = async {
+            match read_ban(&self.env.store, id).await {
+                Err(error) if error.is_transient() => self.ask_for_ban(id).await.ok_or(error),
+                known => known,
+            }
+        };
+        tokio::select! {
+            biased;
+            known = own => known,
+            Some(is_banned) = sleep(BAN_READ_LEAD).then(|()| self.ask_for_ban(id)) => Ok(is_banned),
+        }
     }
+}
+
+pub async fn read_ban(store: &Store, id: &CommitId) -> Result<bool> {
+    Ok(in_time(store.get(&ban_key(id))).await?.is_some())
 }
 
 fn ban_key(id: &CommitId) -> String {

@@ -9,8 +9,8 @@ use fencepost_service::{Connection, Peer};
 use futures::{StreamExt, future::select};
 use tokio::time::timeout;
 
-use crate::Engine;
 use crate::transport::{Call, Opening, Pipe, Testimony, connect, encode, take};
+use crate::{Engine, homes::read_ban};
 
 /// How long a connection may take to say what it wants, and a tunnel to be set up.
 const HELLO_PATIENCE: Duration = Duration::from_secs(3);
@@ -48,6 +48,7 @@ impl Peer for Engine {
         match take(&question) {
             None => Bytes::new(),
             Some(Call::Ping) => self.env.detector.pong(),
+            Some(Call::IsBanned(id)) => encode(&read_ban(&self.env.store, &id).await.ok()),
             Some(Call::Testify(lane)) => {
                 let link = self.routes.link_of(lane).filter(|link| link.hears_directly());
                 encode(&match link.map(|link| link.report()) {

@@ -12,7 +12,7 @@ use fencepost_outcome::forwarding::{End, Event, Step};
 use fencepost_outcome::{Forwarding, Inquiry, Permit, Verdict};
 use fencepost_service::Homes;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 /// No other node can go on with an open transaction, so a suspected holder gets this much longer.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(1);
@@ -201,12 +201,10 @@ impl<R: Passable> Trip<'_, R> {
     async fn send(&self, to: &str, errand: Errand, until: Instant) -> Forwarded<R::Answer> {
         let homes = self.homes;
         let suspected = async {
-            if !matches!(errand, Errand::Resume(_)) {
-                return homes.give_up(to).await;
+            match errand {
+                Errand::Resume(_) => homes.suspect(to, HOLDER_PATIENCE).await,
+                _ => homes.give_up(to).await,
             }
-            homes.suspect(to).await;
-            sleep(HOLDER_PATIENCE).await;
-            homes.suspect(to).await;
         };
         let reply = tokio::select! {
             biased;

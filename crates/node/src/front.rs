@@ -66,7 +66,13 @@ impl Front {
         // If this fails, the first consumer's request tries again.
         let early = consumers.clone();
         store.host().detach(async move { drop(early.unconfirmed().await) });
-        let observer = Observer::new(service.clone(), store.clone(), consumers, tls.clone());
+        let observer = Observer::new(
+            service.clone(),
+            store.clone(),
+            consumers,
+            tls.clone(),
+            membership.clone(),
+        );
         let starts = Starts::new(store.host().clone(), budgets);
         let node =
             Arc::new(Node::new(service.clone(), observer, budgets, starts.clone(), stopping));

@@ -2,6 +2,7 @@
 //!
 //! A home that is short of CPU changes places with its standby, if that has the pages and more time.
 //! If both are short, a node that has time first takes the standby's place.
+//! So does a node in another zone, if the two share theirs.
 
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use fencepost_core::{
     Lsn,
     attachment::{ASK_GAP_COMMITS, WANTED_COMMITS},
 };
+
+use fencepost_wire::Zone;
 
 use crate::LinkId;
 
@@ -47,16 +50,17 @@ impl Homes {
         seats.map(|seat| seat.link).collect()
     }
 
-    /// Renews the asker's seat, or gives it one if fewer than `wanted` are taken.
-    pub fn claim(
+    /// Renews the asker's seat, or gives it one if fewer than `wanted` are taken. `zone_of` is `None`
+    /// for a node that is no longer linked.
+    pub fn claim<'a>(
         &mut self,
         asker: LinkId,
         wanted: usize,
         late_percent: Option<u8>,
         now: Duration,
-        is_linked: impl Fn(&LinkId) -> bool,
+        zone_of: impl Fn(LinkId) -> Option<&'a Zone>,
     ) -> impl Iterator<Item = LinkId> {
-        self.seats.retain(|seat| is_linked(&seat.link) && now < seat.asked_at + HOME_LAPSE);
+        self.seats.retain(|seat| zone_of(seat.link).is_some() && now < seat.asked_at + HOME_LAPSE);
         let seat = Seat { link: asker, asked_at: now, late_percent, has_given_way: false };
         let cold = Seat { late_percent: None, ..seat };
         match self.seats.iter().position(|seat| seat.link == asker) {
@@ -72,6 +76,9 @@ impl Homes {
             None if late_percent.is_some_and(|own| self.would_be_relieved_by(own, now)) => {
                 (self.seats[1], self.standby_kept_until) = (cold, now + NEW_STANDBY_GAP);
             }
+            None if late_percent.is_some() && self.would_be_outlasted_by(asker, now, zone_of) => {
+                self.seats[1] = cold;
+            }
             None => {}
         }
         self.seats.iter().map(|seat| seat.link)
@@ -85,6 +92,22 @@ impl Homes {
             .take(2)
             .filter(|seat| seat.late_percent >= Some(far_later_than(late_percent)));
         late.count() == 2 && now >= self.standby_kept_until
+    }
+
+    /// Whether the home and its standby share a zone, and this node is in another.
+    fn would_be_outlasted_by<'a>(
+        &self,
+        other: LinkId,
+        now: Duration,
+        zone_of: impl Fn(LinkId) -> Option<&'a Zone>,
+    ) -> bool {
+        let [home, standby, ..] = &self.seats[..] else { return false };
+        let [Some(home), Some(standby), Some(other)] =
+            [home.link, standby.link, other].map(zone_of)
+        else {
+            return false;
+        };
+        standby.is_shared_with(home) && other.is_apart_from(home) && now >= self.standby_kept_until
     }
 
     /// It gives way only when it asks itself, so it is the first to know, and tells its guests.
@@ -122,10 +145,11 @@ mod tests {
 
     #[test]
     fn seats_go_to_the_first_who_ask_and_last_while_they_ask_and_are_linked() {
-        let mut homes = Homes::default();
+        let (mut homes, zone) = (Homes::default(), Zone::default());
         let mut claim = |asker, wanted, second, gone| {
             let now = Duration::from_secs(second);
-            let seats = homes.claim(LinkId(asker), wanted, None, now, |link| link.0 != gone);
+            let seats =
+                homes.claim(LinkId(asker), wanted, None, now, |it| (it.0 != gone).then_some(&zone));
             Vec::from_iter(seats.map(|link| link.0))
         };
         assert_eq!(claim(1, 1, 0, 0), [1]);
@@ -138,9 +162,13 @@ mod tests {
 
     #[test]
     fn a_late_home_gives_way_to_a_warm_standby_with_more_time_and_does_not_soon_return() {
-        let mut homes = Homes::default();
+        let (mut homes, zone) = (Homes::default(), Zone::default());
         let mut home_after = |asker, late_percent| {
-            homes.claim(LinkId(asker), 2, late_percent, Duration::ZERO, |_| true).next().unwrap().0
+            homes
+                .claim(LinkId(asker), 2, late_percent, Duration::ZERO, |_| Some(&zone))
+                .next()
+                .unwrap()
+                .0
         };
         let mut round = |one, two| [home_after(1, one), home_after(2, two)];
         assert_eq!(round(Some(40), None), [1, 1]);

@@ -1,5 +1,7 @@
 //! Decides what becomes of one proposal.
 
+use std::collections::BTreeSet;
+
 use fencepost_core::{Lsn, Proposal, Tenure};
 
 use crate::{scan::Scan, volume::Volume};
@@ -26,13 +28,14 @@ pub(crate) fn is_chained(proposal: &Proposal) -> bool {
     proposal.base.tip.is_some_and(|tip| tip.position > 0)
 }
 
-/// Judges a proposal against the volume's commits up to `upto`.
+/// Judges a proposal against the volume's commits up to `upto`, or only against the `suspects` among them.
 pub(crate) fn judge(
     volume: &Volume,
     tenure: Tenure,
     proposal: &Proposal,
     mut scan: Scan,
     upto: Lsn,
+    suspects: Option<BTreeSet<Lsn>>,
 ) -> Verdict {
     let seen = match proposal.base.tip {
         None if proposal.base.lsn > volume.durable => return Verdict::Ahead,
@@ -53,7 +56,13 @@ pub(crate) fn judge(
         if scan.through < volume.recent.start() {
             return Verdict::NeedsHistory(scan);
         }
-        scan.extend(proposal, volume.recent.between(scan.through, upto), seen.unwrap_or_default());
+        let (recent, seen) = (&volume.recent, seen.unwrap_or_default());
+        match suspects {
+            Some(suspects) => {
+                scan.look_at(proposal, recent, suspects.range(..=upto).copied(), seen)
+            }
+            None => scan.extend(proposal, recent.between(scan.through, upto), seen),
+        }
     }
     // The id comes first: a commit that was saved is not in conflict with what followed it.
     let is_base_lost = seen.is_none()

@@ -16,7 +16,7 @@
 use std::{cell::LazyCell, sync::Arc};
 
 use fencepost_core::limits::{INDEXED_PAGES_MAX, SCAN_BYTES_MAX};
-use fencepost_core::{Changes, Commit, Head, Lsn, PageNo, PageSet, Proposal, Receipt};
+use fencepost_core::{Changes, Commit, Head, Lsn, PageNo, PageSet, Proposal, Receipt, Stretch};
 
 /// What a commit and a write count as towards [`SCAN_BYTES_MAX`], beside their bytes.
 const COMMIT_BYTES: usize = 256;
@@ -108,6 +108,25 @@ impl Scan {
         }
     }
 
+    /// Whether it may go on with [`Scan::look_at`], among commits of so many bytes. They must all be near.
+    pub fn may_skip(&self, bytes: usize) -> bool {
+        self.last.is_none() && bytes < self.near_bytes
+    }
+
+    /// Ends the scan with those of the next commits that [can matter](crate::touches).
+    pub fn look_at(
+        &mut self,
+        proposal: &Proposal,
+        recent: &Stretch,
+        suspects: impl IntoIterator<Item = Lsn>,
+        seen: &[Lsn],
+    ) {
+        for lsn in suspects {
+            (self.through, self.last) = (lsn.previous(), None);
+            self.extend(proposal, recent.between(lsn.previous(), lsn), seen);
+        }
+    }
+
     /// Looks for a copy among the next commits, whose writes are gone. They count as no rivals, so the
     /// search for a copy goes on after them.
     pub fn pass_erased(&mut self, proposal: &Proposal, receipts: &[Receipt]) {
@@ -177,7 +196,7 @@ fn is_indexed(proposal: &Proposal, footprint: &PageSet) -> bool {
 }
 
 /// Unlike [`Commit::weight_bytes`], this is the same on every machine and in every release.
-fn scanned_bytes(commit: &Commit) -> usize {
+pub(crate) fn scanned_bytes(commit: &Commit) -> usize {
     let changes_bytes = match &commit.changes {
         Changes::Inline(writes) => {
             writes.iter().map(|write| WRITE_BYTES + write.span().len()).sum()

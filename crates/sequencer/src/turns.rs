@@ -33,6 +33,9 @@ const WAITERS_CONTENDED: usize = 3;
 /// A reservation that is not renewed for this long is over, so a frozen node holds nobody up for longer.
 const RESERVATION_LAPSE: Duration = Duration::from_millis(500);
 
+/// A starved node has one part in so many of its turn's lapse in which to use the turn, if others wait.
+const STARVED_LAPSE_PARTS: u32 = 6;
+
 struct Reservation {
     id: u64,
     link: LinkId,
@@ -45,10 +48,18 @@ struct Held {
     pages: PageSet,
     lapse: Duration,
     lapses_at: Duration,
+    /// It lapses then too, unless its node has used it.
+    hurried_until: Option<Duration>,
     /// The tip at its grant, which is the base of all its commits.
     base: Lsn,
     /// The commits that the node sent in this turn, in order, up to the first that was refused.
     chain: Vec<Lsn>,
+}
+
+impl Held {
+    fn ends_at(&self) -> Duration {
+        self.hurried_until.map_or(self.lapses_at, |until| until.min(self.lapses_at))
+    }
 }
 
 /// Who waits in the queue.
@@ -115,11 +126,25 @@ impl Turns {
                 pages,
                 lapse,
                 lapses_at,
+                hurried_until: None,
                 base: tip,
                 chain: Vec::new(),
             });
         }
         Some(waiter)
+    }
+
+    /// Has a turn that was just granted to a starved node lapse soon, unless its first commit or renewal
+    /// comes. That node is often stalled as a grant arrives, and all others would wait for it. Its
+    /// lapse doubles with each turn that it loses. A turn on all pages is a client's lock, and keeps its time.
+    pub fn hurry(&mut self, terms: &TurnTerms, now: Duration) {
+        let Some(held) = self.held.iter_mut().find(|held| held.id == terms.id) else { return };
+        let is_wanted = self.queue.iter().any(|(wanted, _)| wanted.overlaps(&held.pages));
+        if is_wanted && held.pages != PageSet::all() {
+            let time =
+                held.lapse / STARVED_LAPSE_PARTS + terms.run.saturating_mul(2).min(held.lapse);
+            held.hurried_until = Some(now + time);
+        }
     }
 
     /// Whether the proposal would change pages on which another writer holds a turn.
@@ -180,6 +205,7 @@ impl Turns {
             && held.chain.len() == place as usize
         {
             held.chain.push(lsn);
+            held.hurried_until = None;
         }
     }
 
@@ -199,7 +225,7 @@ impl Turns {
 
     pub fn renew(&mut self, turn: u64, now: Duration) {
         if let Some(held) = self.held_mut(turn) {
-            held.lapses_at = now + held.lapse;
+            (held.lapses_at, held.hurried_until) = (now + held.lapse, None);
         }
     }
 
@@ -229,12 +255,12 @@ impl Turns {
     /// When the first of the turns that are held will end, unless it is renewed.
     pub fn lapse_at(&self) -> Option<Duration> {
         let reserved_until = self.reservation.as_ref().map(|it| it.lapses_at);
-        self.held.iter().map(|held| held.lapses_at).chain(reserved_until).min()
+        self.held.iter().map(Held::ends_at).chain(reserved_until).min()
     }
 
     pub fn lapse(&mut self, now: Duration) {
         self.reservation.take_if(|it| now >= it.lapses_at);
-        self.held.retain(|held| now < held.lapses_at);
+        self.held.retain(|held| now < held.ends_at());
     }
 
     pub fn forget_link(&mut self, link: LinkId) {

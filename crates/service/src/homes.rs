@@ -41,8 +41,9 @@ pub trait Homes: Send + Sync {
     /// Notes that a home lacks the memory for a request. It is passed over for some seconds.
     fn note_no_room(&self, volume: &VolumeName, address: &str);
 
-    /// Ends when the node's failure detector suspects a peer that owes an answer.
-    async fn suspect(&self, address: &str);
+    /// Ends when the node's failure detector suspects a peer that owes an answer, and has done so for
+    /// `grace`. That may have begun before the call.
+    async fn suspect(&self, address: &str, grace: std::time::Duration);
 
     /// The same, or that peer has lost the store while this node has it.
     async fn give_up(&self, address: &str);

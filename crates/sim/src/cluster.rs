@@ -38,6 +38,16 @@ impl Setup {
     pub fn configured(self, configure: impl Fn(usize, &mut Config) + 'static) -> Self {
         Self { configure: Box::new(configure), ..self }
     }
+
+    /// The same, and each node names its zone.
+    pub fn in_zones(self) -> Self {
+        let before = self.configure;
+        let configure = move |node, config: &mut Config| {
+            config.zone = format!("z{}", crate::world::zone_of(node)).parse().expect("it is valid");
+            before(node, config);
+        };
+        Self { configure: Box::new(configure), ..self }
+    }
 }
 
 struct Machine {

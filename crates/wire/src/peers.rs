@@ -5,11 +5,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fencepost_core::{Lane, Lsn, PageNo, Shard, VolumeName};
+use fencepost_core::{CommitId, Lane, Lsn, PageNo, Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::requests::{Reply, Request};
-use crate::{Epoch, Load, Versions, encoding::Added, segments::ShardHistory};
+use crate::{Epoch, Load, Versions, Zone, encoding::Added, segments::ShardHistory};
 
 /// The first frame of a connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct Hello {
     /// The address of the node that wants the link.
     pub from: String,
     pub path: Path,
+    #[serde(skip_serializing_if = "is_default")]
+    pub zone: Added<Zone>,
 }
 
 /// How a link reaches its sequencer.
@@ -154,6 +156,11 @@ pub struct Report {
     pub fullest: Added<Vec<(VolumeName, u32)>>,
 }
 
+/// Such a field reads the same if it is left out, as long as it is the last.
+fn is_default<T: Default + PartialEq>(field: &Added<T>) -> bool {
+    field.0 == T::default()
+}
+
 impl Report {
     /// The nodes that decide on a takeover.
     pub fn watchers(&self) -> impl Iterator<Item = &String> {
@@ -166,7 +173,19 @@ impl Report {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
     pub digest: u64,
+    /// In the order of their addresses.
     pub list: Vec<Member>,
+    /// Their zones, in the same order. It is empty if none names any.
+    #[serde(skip_serializing_if = "is_default")]
+    pub zones: Added<Vec<Zone>>,
+}
+
+impl Members {
+    /// The zone of the member at this address, as far as it is known.
+    pub fn zone_of(&self, address: &str) -> Option<&Zone> {
+        let place = self.list.binary_search_by_key(&address, |member| &member.address).ok()?;
+        self.zones.0.get(place)
+    }
 }
 
 /// Where one manifest says that a shard is. The claim with the most moves is the true one.
@@ -204,6 +223,8 @@ pub enum Call {
     Pages(VolumeName, Lsn, Vec<PageNo>),
     /// Are you there? Answered at once, by nothing.
     Ping,
+    /// Read from the bucket whether this id is banned. Answered by an `Option<bool>`. From protocol 7 on.
+    IsBanned(CommitId),
 }
 
 /// One node of the cluster.

@@ -116,7 +116,13 @@ fn report() -> Arc<Report> {
 }
 
 fn openings() -> Vec<Opening> {
-    let hello = Hello { versions: VERSIONS, lane: Lane(1), from: "a".into(), path: Path::Tunnel };
+    let hello = Hello {
+        versions: VERSIONS,
+        lane: Lane(1),
+        from: "a".into(),
+        path: Path::Tunnel,
+        zone: Default::default(),
+    };
     vec![
         Opening::Link(hello),
         Opening::Commits(shop(), Lsn(4)),
@@ -133,6 +139,7 @@ fn calls() -> Vec<Call> {
         Call::History("hi".into()),
         Call::Pages(shop(), Lsn(4), vec![1, 7]),
         Call::Ping,
+        Call::IsBanned(id()),
     ]
 }
 
@@ -164,7 +171,7 @@ fn from_lane() -> Vec<FromLane> {
     vec![
         FromLane::Reply(Reply::Pong),
         FromLane::Report(report()),
-        FromLane::Members(Members { digest: 6, list }),
+        FromLane::Members(Members { digest: 6, list, zones: Default::default() }),
         FromLane::Made(Some(vec![shop()])),
         FromLane::Opened(vec![(Lane(1), "a".into())]),
         FromLane::Goodbye(Some("a".into())),

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use fencepost_cluster::{Fault, FaultKind, Link};
+use futures::future::try_join_all;
 
 use super::failover::busiest;
 use super::stampede::bring_subscribers_back;
@@ -20,6 +21,8 @@ const CACHED_SHARE: f64 = 0.75;
 const CACHE_MIB_MIN: f64 = 64.0;
 /// The phase of the cut begins this early, so that it has the sales that the cut finds under way.
 const CUT_LEAD_S: f64 = 1.0;
+/// Whether two nodes share a zone, as their metrics say it.
+const PEER_ZONES: [&str; 2] = ["same", "other"];
 
 /// Each phase's name, with the time at which it began and the bucket's reads until then.
 #[derive(Default)]
@@ -34,8 +37,14 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     let mut load = Load::start(&mut rig, shape).await?;
     let (stores, mut phases) = (load.stores().expect("it has real stores"), Phases::default());
 
+    let (before, began) = (peer_bytes(&rig).await?, clock::now());
     phases.begin("usual", &rig).await?;
     load.watch(&rig, options.seconds).await;
+    let (after, seconds) = (peer_bytes(&rig).await?, clock::seconds(clock::now() - began));
+    for (place, zone) in PEER_ZONES.iter().enumerate() {
+        let mib = (after[place] - before[place]) / f64::from(1 << 20);
+        report.figure(format!("usual_{zone}_zone_mib_per_s"), mib / seconds);
+    }
 
     phases.begin("push", &rig).await?;
     let pushes = load.watch_while(&rig, stores.push_prices(&rig)).await?;
@@ -71,6 +80,13 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     report.put("subscribers_caught_up", caught_up);
     phases.report(&run, lost, report);
     Ok(run)
+}
+
+/// The bytes that nodes have exchanged so far, by [`PEER_ZONES`].
+async fn peer_bytes(rig: &Rig) -> Result<[f64; 2]> {
+    let series = PEER_ZONES.map(|zone| format!("fencepost_peer_bytes_total{{zone=\"{zone}\"}}"));
+    let of_nodes = try_join_all(rig.urls.iter().map(|url| rig.http.metrics(url, &series))).await?;
+    Ok([0, 1].map(|place| of_nodes.iter().map(|values| values[place]).sum()))
 }
 
 /// Leaves a size that `--node-arg` gives alone.

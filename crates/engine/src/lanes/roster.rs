@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_sequencer::{Hub, LinkId};
 use fencepost_service::Member;
+use fencepost_wire::{Zone, encoding::Added};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::transport::{FromLane, Hello, Members, Outbox, PATIENCE_MIN, Path, Presence, Report};
@@ -12,7 +13,7 @@ use crate::transport::{FromLane, Hello, Members, Outbox, PATIENCE_MIN, Path, Pre
 const SILENCE_MAX: Duration = Duration::from_secs(6);
 /// A node must have sent it this recently to be relied on.
 const LIVELY: Duration = Duration::from_millis(1500);
-/// With the standby, a lane has five heirs. A lost third of the hubs has them all one time in 243.
+/// With the standby, a lane has five heirs. Without zones, a lost third of the hubs has them all one time in 243.
 const DEPUTIES: usize = 4;
 const WITNESSES: usize = 3;
 /// The nodes that are asked for their time. One may be slow.
@@ -38,6 +39,10 @@ struct Linked {
 }
 
 impl Linked {
+    fn zone(&self) -> &Zone {
+        &self.hello.zone.0
+    }
+
     fn send(&mut self, message: FromLane) {
         let rider = self.rider.take().filter(|_| !matches!(message, FromLane::Report(_)));
         let messages = rider.map(FromLane::Report).into_iter().chain([message]);
@@ -47,6 +52,8 @@ impl Linked {
 
 #[derive(Default)]
 pub struct Roster {
+    /// The sequencer's.
+    zone: Zone,
     links: BTreeMap<LinkId, Linked>,
     next_link: u64,
     standby: Option<String>,
@@ -54,6 +61,10 @@ pub struct Roster {
 }
 
 impl Roster {
+    pub fn in_zone(zone: Zone) -> Self {
+        Self { zone, ..Self::default() }
+    }
+
     pub fn add(
         &mut self,
         hello: Hello,
@@ -153,22 +164,25 @@ impl Roster {
     }
 
     pub fn members_digest(&self) -> u64 {
-        let hash =
-            |l: &Linked| xxh3_64_with_seed(l.hello.from.as_bytes(), l.presence.sequences.into());
+        let hash = |l: &Linked| {
+            let hash = xxh3_64_with_seed(l.hello.from.as_bytes(), l.presence.sequences.into());
+            l.zone().name().map_or(hash, |zone| xxh3_64_with_seed(zone.as_bytes(), hash))
+        };
         self.links.values().map(hash).fold(0, u64::wrapping_add)
     }
 
     pub fn members(&self) -> Members {
-        let by_address: BTreeMap<_, _> = self
-            .links
-            .values()
-            .map(|linked| (&linked.hello.from, linked.presence.sequences))
-            .collect();
-        let member =
-            |(address, sequences): (&String, _)| Member { address: address.clone(), sequences };
+        let by_address = BTreeMap::from_iter(self.links.values().map(|l| (&l.hello.from, l)));
+        let member = |linked: &&Linked| Member {
+            address: linked.hello.from.clone(),
+            sequences: linked.presence.sequences,
+        };
+        let has_zones = by_address.values().any(|linked| linked.zone().name().is_some());
+        let zones = by_address.values().filter(|_| has_zones).map(|linked| linked.zone().clone());
         Members {
             digest: self.members_digest(),
-            list: by_address.into_iter().map(member).collect(),
+            list: by_address.values().map(member).collect(),
+            zones: Added(zones.collect()),
         }
     }
 
@@ -177,6 +191,7 @@ impl Roster {
         let near = self.lively(now, Path::Direct).chain(self.lively(now, Path::Local));
         let hub = |linked: &Linked| Hub {
             address: linked.hello.from.clone(),
+            zone: linked.zone().clone(),
             late_share: f64::from(linked.presence.late_percent) / 100.0,
         };
         near.filter(|linked| linked.presence.sequences).map(hub).collect()
@@ -192,12 +207,14 @@ impl Roster {
         its.map(|linked| linked.heard_at).max().is_some_and(|at| now > at + PATIENCE_MIN)
     }
 
-    /// Keeps the standby while it can be dialled and no candidate has fewer lanes. Says whether it changed.
+    /// Keeps the standby while it can be dialled and no candidate has fewer lanes. It is in another
+    /// zone if any candidate is. Says whether it changed.
     pub fn choose_standby(&mut self, now: Duration) -> bool {
         let candidates = self.lively(now, Path::Direct).filter(|linked| linked.presence.sequences);
         let rank = |l: &&Linked| {
             (
                 l.is_unreachable,
+                l.zone().is_shared_with(&self.zone),
                 l.presence.lanes,
                 Some(&l.hello.from) != self.standby.as_ref(),
                 l.lot,
@@ -213,8 +230,9 @@ impl Roster {
             self.lively(now, Path::Direct).filter(|l| Some(&l.hello.from) != self.standby());
         let mut others: Vec<_> = others.filter(|linked| !linked.is_unreachable).collect();
         others.sort_unstable_by_key(|linked| (linked.presence.lanes, linked.lot));
+        self.deal_by_zone(&mut others);
         let (mut deputies, mut witnesses) = (Vec::new(), Vec::new());
-        for Linked { hello: Hello { from, .. }, presence, .. } in others {
+        for Linked { hello: Hello { from, .. }, presence, .. } in others.iter().copied() {
             // A node that has dialled again has two links for a while.
             if deputies.contains(from) || witnesses.contains(from) {
             } else if presence.sequences && deputies.len() < DEPUTIES {
@@ -223,7 +241,32 @@ impl Roster {
                 witnesses.push(from.clone());
             }
         }
+        // One witness is in this zone. Its silence tells an heir a lost zone from a full sequencer.
+        let near = others.iter().find(|linked| linked.zone().is_shared_with(&self.zone));
+        if let Some(Linked { hello: Hello { from, .. }, .. }) = near
+            && !deputies.contains(from)
+            && !witnesses.contains(from)
+        {
+            witnesses.truncate(WITNESSES - 1);
+            witnesses.push(from.clone());
+        }
         (deputies, witnesses)
+    }
+
+    /// Lets the other zones take turns, and puts this one last. So the heirs outlast this zone, and of
+    /// three zones none has most of the watchers, with which it could take the lane by itself.
+    fn deal_by_zone(&self, nodes: &mut [&Linked]) {
+        let standby = self.links.values().find(|l| Some(&l.hello.from) == self.standby());
+        let mut dealt = BTreeMap::from_iter(standby.map(|it| ((it.zone().clone(), true), 1)));
+        let mut rounds = BTreeMap::new();
+        for linked in nodes.iter().filter(|linked| linked.zone().name().is_some()) {
+            let before = dealt.entry((linked.zone().clone(), linked.presence.sequences));
+            let round = *before.and_modify(|count| *count += 1).or_insert(1);
+            rounds.insert(linked.lot, round);
+        }
+        nodes.sort_by_cached_key(|linked| {
+            (linked.zone().is_shared_with(&self.zone), rounds.get(&linked.lot).copied())
+        });
     }
 
     /// The nodes to dial now: watchers that have not been, and those that did not answer. A link shows

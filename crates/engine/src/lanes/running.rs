@@ -62,6 +62,7 @@ impl Running {
         sequencer.keep_silent_until(speaks_at);
         env.twins.begins(manifest.lane, manifest.epoch.number);
         let (orders, order_queue) = unbounded_channel();
+        let roster = Roster::in_zone(env.config.zone.clone());
         let this = Arc::new(Self {
             slots: manifest.slots(&env.store, manifest.epoch),
             env,
@@ -70,6 +71,7 @@ impl Running {
             speaks_at,
             core: Mutex::new(Core {
                 sequencer,
+                roster,
                 claims: manifest.placements(),
                 revision: manifest.revision(),
                 ..Core::default()
@@ -116,8 +118,10 @@ impl Running {
                 return self.env.spawn_link(path, pipe.close_with(FromLane::Goodbye(None)));
             }
             let address = matches!(path, Path::Local | Path::Direct).then(|| hello.from.clone());
+            let zone = hello.zone.0.clone();
             let link = core.roster.add(hello, pipe.outbox, core.now, self.env.host.random());
             core.sequencer.link_opened(link, address);
+            core.sequencer.set_zone(link, zone);
             if path != Path::Local {
                 core.sequencer.send_stamps(link);
             }
@@ -198,6 +202,7 @@ impl Running {
             ToLane::Presence(presence) => {
                 core.roster.heard(link, presence, core.now);
                 core.sequencer.set_has_lanes(link, presence.lanes > 0);
+                core.sequencer.set_late_percent(link, presence.late_percent);
             }
             ToLane::Ping => {
                 if let Some(pong) = core.sequencer.ping(link) {

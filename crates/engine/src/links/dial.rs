@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use fencepost_core::Lane;
+use fencepost_wire::encoding::Added;
 use tokio::time::timeout;
 
 use super::Linker;
@@ -28,6 +29,11 @@ pub enum DialError {
 }
 
 impl Linker {
+    pub(super) fn hello(&self, lane: Lane, path: Path) -> Hello {
+        let (from, zone) = (self.env.config.address.clone(), Added(self.env.config.zone.clone()));
+        Hello { versions: Versions::SPOKEN, lane, from, path, zone }
+    }
+
     pub(super) async fn dial(
         &self,
         lane: Lane,
@@ -41,8 +47,7 @@ impl Linker {
                 None => Path::Direct,
                 Some(_) => Path::Tunnel,
             };
-            let from = self.env.config.address.clone();
-            let hello = Hello { versions: Versions::SPOKEN, lane, from, path };
+            let hello = self.hello(lane, path);
             let pipe = if path == Path::Local {
                 let (near, far) = Pipe::pair();
                 self.lanes.attach(hello, far).await;

@@ -14,6 +14,7 @@ const OUTAGE_MIN: Duration = Duration::from_secs(2);
 pub struct Inquiry {
     pub hints: Hints,
     me: String,
+    may_sequence: bool,
     /// Other nodes, drawn from the whole cluster.
     sample: Vec<String>,
     /// When the search began, or learned of the last epoch.
@@ -27,10 +28,11 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn new(hints: Hints, me: String, sample: Vec<String>) -> Self {
+    pub fn new(hints: Hints, me: String, may_sequence: bool, sample: Vec<String>) -> Self {
         Self {
             hints,
             me,
+            may_sequence,
             sample,
             since: Instant::now(),
             unreached: false,
@@ -153,9 +155,16 @@ impl Inquiry {
         self.hints.heirs.iter().position(|heir| *heir == self.me)
     }
 
-    /// Whether this node is the first heir that is there.
+    /// The same, but every other hub comes after the last heir.
+    pub fn place_in_line(&self) -> Option<usize> {
+        let heirs = self.hints.heirs.len();
+        self.rank().or((self.may_sequence && heirs > 0).then_some(heirs))
+    }
+
+    /// Whether no node that is there comes before this one.
     pub fn is_next(&self) -> bool {
-        self.rank().is_some_and(|rank| self.hints.heirs[..rank].iter().all(|h| self.is_absent(h)))
+        let before = self.place_in_line().map(|place| &self.hints.heirs[..place]);
+        before.is_some_and(|heirs| heirs.iter().all(|heir| self.is_absent(heir)))
     }
 
     pub fn is_absent(&self, watcher: &str) -> bool {

@@ -62,7 +62,12 @@ impl Linker {
             linker: self,
             env: &self.env,
             lane,
-            inquiry: Mutex::new(Inquiry::new(hints.clone(), me.clone(), self.sample(lot, nodes))),
+            inquiry: Mutex::new(Inquiry::new(
+                hints.clone(),
+                me.clone(),
+                self.env.may_sequence(),
+                self.sample(lot, nodes),
+            )),
             changed: Notify::new(),
             lead: HEIRS_LEAD + jitter + self.env.detector.own_slack(),
             crowd,

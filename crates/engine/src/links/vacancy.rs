@@ -20,9 +20,7 @@ use super::{Linker, inquiry::Inquiry};
 use crate::lanes::identity_damage;
 use crate::transport::mailbox::{self, Rung};
 use crate::transport::runs::{end_of_run, exists};
-use crate::transport::{
-    Call, Hello, PATIENCE_MAX, Path, Pipe, Testimony, Versions, decode, encode,
-};
+use crate::transport::{Call, PATIENCE_MAX, Path, Pipe, Testimony, decode, encode};
 
 const MANIFEST_GAP: Duration = Duration::from_millis(300);
 /// An heir that has no watermark after the time of so many reads makes an audit.
@@ -83,7 +81,11 @@ impl Search<'_> {
         let has_other_heirs =
             |known: &Inquiry| !known.hints.heirs.is_empty() && known.rank().is_none();
         if has_other_heirs(&self.inquiry.lock()) {
-            self.peers_fail().await;
+            tokio::select! {
+                biased;
+                () = self.peers_fail() => {}
+                () = self.until(|known| known.is_next() && known.is_lost_to_most()) => {}
+            }
         }
         let is_cut_off = |known: &Inquiry| has_other_heirs(known) && self.is_isolated(known);
         // Only a link tells how many members a lane has.
@@ -261,7 +263,8 @@ impl Search<'_> {
                 };
                 let is_slow = most_are_slow
                     || known.sequencer().is_some_and(|at| detector.health(at).was_slow());
-                let due_at = known.since + RANK_LEAD * known.rank().unwrap_or(0) as u32 + slack;
+                let due_at =
+                    known.since + RANK_LEAD * known.place_in_line().unwrap_or(0) as u32 + slack;
                 (due_at, is_in_doubt && (is_slow || known.hints.was_full))
             };
             if Instant::now() < due_at {
@@ -278,8 +281,7 @@ impl Search<'_> {
     /// Rings the sequencer through the bucket, once peers are no help.
     async fn try_inbox(&self, manifest: &Manifest) -> Result<Ringing> {
         self.peers_fail().await;
-        let (from, path) = (self.env.config.address.clone(), Path::Inbox);
-        let hello = Hello { versions: Versions::SPOKEN, lane: self.lane, from, path };
+        let hello = self.linker.hello(self.lane, Path::Inbox);
         let pause = CROWDED_PAUSE * if self.env.may_sequence() { 1 } else { THIN_PAUSES };
         let (env, crowded) = (self.env, Notify::new());
         let ring = mailbox::ring(&env.store, &env.mailboxes, manifest, hello, pause, &crowded);
@@ -297,7 +299,7 @@ impl Search<'_> {
         let mut verdict = pin!(self.look_for_life(manifest, read_after + patience));
         tokio::select! {
             biased;
-            greeted = greet(path, Pipe::over(connection)) => match greeted {
+            greeted = greet(Path::Inbox, Pipe::over(connection)) => match greeted {
                 Ok(opened) => Ok(Ringing::Answered(opened)),
                 Err(DialError::NotThere) => Ok(Ringing::Gone),
                 Err(DialError::Unreachable) => {

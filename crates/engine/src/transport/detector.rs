@@ -141,8 +141,13 @@ impl Health {
     }
 
     pub fn is_silent(&self) -> bool {
-        let silence = self.state.lock().silence(self.now());
-        silence.is_some_and(|silence| silence >= self.patience())
+        self.is_silent_past(Duration::ZERO)
+    }
+
+    /// The same with `grace` on top of its patience, as far as a silence is remembered for so long.
+    fn is_silent_past(&self, grace: Duration) -> bool {
+        let limit = (self.patience() + grace).min(SILENCE_FORGOTTEN - 2 * CALL_LOOK_GAP);
+        self.state.lock().silence(self.now()).is_some_and(|silence| silence >= limit)
     }
 
     fn is_unfit(&self) -> bool {
@@ -264,7 +269,12 @@ impl Detector {
 
     /// Ends when a peer that owes an answer is silent.
     pub async fn suspect(&self, address: &str) {
-        self.watch(address, Health::is_silent).await;
+        self.suspect_after(address, Duration::ZERO).await;
+    }
+
+    /// Ends when it has been for `grace`. Calls that follow each other share that time.
+    pub async fn suspect_after(&self, address: &str, grace: Duration) {
+        self.watch(address, |health| health.is_silent_past(grace)).await;
     }
 
     /// Ends when such a peer is unfit, for work that another can do in its place.
@@ -273,7 +283,7 @@ impl Detector {
     }
 
     /// The answer may need long work, so the peer is pinged to tell.
-    async fn watch(&self, address: &str, has_failed: fn(&Health) -> bool) {
+    async fn watch(&self, address: &str, has_failed: impl Fn(&Health) -> bool) {
         let health = self.health(address);
         loop {
             health.asked();

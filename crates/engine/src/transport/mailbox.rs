@@ -295,7 +295,16 @@ mod tests {
     fn a_greeting_is_read_only_if_a_version_is_shared() {
         let ring = |oldest, newest| {
             let (versions, from) = (Versions { oldest, newest }, "a".into());
-            Ring::new(7, &Hello { versions, lane: Lane::FIRST, from, path: Path::Inbox })
+            Ring::new(
+                7,
+                &Hello {
+                    versions,
+                    lane: Lane::FIRST,
+                    from,
+                    path: Path::Inbox,
+                    zone: Default::default(),
+                },
+            )
         };
         let Versions { oldest, newest } = Versions::SPOKEN;
         for shared in [ring(oldest, newest), ring(oldest - 1, oldest), ring(newest, newest + 1)] {

@@ -107,6 +107,7 @@ async fn shops_in_sql_are_checked_through_a_stampede() {
     let figures = clean_run(&format!("{SMALL} {stampede} {shops}")).await;
     assert_numbers(&figures, "catch_up_s commit_worst_ms");
     assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
+    assert!(figures["usual_other_zone_mib_per_s"].as_f64() > Some(0.0), "{figures}");
 }
 
 #[tokio::test]
@@ -119,6 +120,7 @@ async fn the_worst_day_reports_each_phase_and_checks_its_prices_and_rows() {
     }
     assert_numbers(&figures, "push_s push_failed return_s return_failed price_update_p999_ms");
     assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
+    assert!(figures["usual_other_zone_mib_per_s"].as_f64() > Some(0.0), "{figures}");
     // A sale that was in the lost zone waited for the end of the cut.
     assert!(figures["cut_longest_ms"].as_f64() > Some(1000.0), "{figures}");
 }

@@ -57,6 +57,7 @@ pub struct Readings {
     pub log_buckets: Vec<super::LogBucket>,
     pub log_requests: BTreeMap<String, RequestCounts>,
     pub undeleted: usize,
+    pub peer_bytes: [(&'static str, u64); 3],
     /// In seconds since 1970.
     pub certificate_expiry: Option<i64>,
     pub uptime: Duration,
@@ -126,6 +127,8 @@ impl Meters {
         let by_source = ["decoded", "attached"].into_iter().zip(counts);
         sheet.counters("row_commits", "Commits whose rows feeds needed", "source", by_source);
         sheet.counter("feed_commits", "Commits sent to subscribers", self.feed_commits.get());
+        let help = "Bytes both ways on the connections that this node has made to others";
+        sheet.counters("peer_bytes", help, "zone", readings.peer_bytes);
         sheet.add_store(readings);
         sheet.add_log_buckets(readings);
         sheet.add_node(readings);

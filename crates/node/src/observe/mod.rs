@@ -26,6 +26,7 @@ pub(crate) use metrics::Operation;
 pub use report::{Behind, Lag, LogBucket, Report, Sample};
 pub(crate) use subscribers::Watch;
 
+use crate::peer::Membership;
 use metrics::Meters;
 use readiness::Readiness;
 use subscribers::Subscribers;
@@ -49,6 +50,7 @@ pub(crate) struct Observer {
     service: Arc<dyn Service>,
     store: Store,
     tls: Tls,
+    membership: Arc<Membership>,
     pub readiness: Readiness,
     started: Instant,
     meters: Arc<Meters>,
@@ -62,7 +64,13 @@ pub(crate) struct Observer {
 }
 
 impl Observer {
-    pub fn new(service: Arc<dyn Service>, store: Store, consumers: Consumers, tls: Tls) -> Self {
+    pub fn new(
+        service: Arc<dyn Service>,
+        store: Store,
+        consumers: Consumers,
+        tls: Tls,
+        membership: Arc<Membership>,
+    ) -> Self {
         let (meters, subscribers) = (Arc::new(Meters::default()), Subscribers::default());
         let timer = meters.clone();
         store.observe(move |kind, took| timer.record_store_request(kind, took));
@@ -77,6 +85,7 @@ impl Observer {
         Self {
             readiness: Readiness::new(service.clone(), store.clone()),
             tls,
+            membership,
             _sampler: store.host().start(sampler),
             started: Instant::now(),
             service,
@@ -160,6 +169,7 @@ impl Observer {
                 .into_iter()
                 .map(|(at, it)| (at, it.counts()))
                 .collect(),
+            peer_bytes: self.membership.traffic.bytes(),
             undeleted: self.store.undeleted(),
             certificate_expiry: self.tls.expiry(),
             uptime: self.started.elapsed(),

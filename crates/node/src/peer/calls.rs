@@ -14,6 +14,7 @@ use fencepost_bucket::leave_loop;
 use futures::FutureExt;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
+use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
@@ -42,22 +43,33 @@ pub fn patience(question: &[u8]) -> Duration {
 }
 
 /// One end of such a connection.
-pub struct Line(TokioIo<Upgraded>);
+pub struct Line {
+    socket: TokioIo<Upgraded>,
+    /// Of the questions that this end has asked, and of their answers.
+    bytes: Counter,
+}
 
 impl Line {
     pub fn new(socket: Upgraded) -> Self {
-        Self(TokioIo::new(socket))
+        Self::counted(socket, Counter::default())
+    }
+
+    pub fn counted(socket: Upgraded, bytes: Counter) -> Self {
+        Self { socket: TokioIo::new(socket), bytes }
     }
 
     /// Whether the other side is not known to have closed it since the last answer.
     pub fn is_open(&mut self) -> bool {
-        unconstrained(self.0.read_u8()).now_or_never().is_none()
+        unconstrained(self.socket.read_u8()).now_or_never().is_none()
     }
 
     /// Fails once nothing has arrived for `patience`. The line is then of no more use.
     pub async fn ask(&mut self, question: Bytes, patience: Duration) -> io::Result<Bytes> {
+        self.bytes.inc_by(question.len() as u64);
         timeout(patience, self.send(question)).await??;
-        self.receive(patience).await
+        let answer = self.receive(patience).await?;
+        self.bytes.inc_by(answer.len() as u64);
+        Ok(answer)
     }
 
     /// Answers until the connection ends, which also ends the work on its question. Once the node is
@@ -75,7 +87,7 @@ impl Line {
                 tokio::select! {
                     biased;
                     answer = &mut answer => break answer,
-                    _ = self.0.read_u8() => return Ok(()),
+                    _ = self.socket.read_u8() => return Ok(()),
                     () = sleep(BEAT) => self.write(&[WAITING][..]).await?,
                 }
             };
@@ -91,15 +103,15 @@ impl Line {
     }
 
     async fn write(&mut self, mut bytes: impl Buf) -> io::Result<()> {
-        self.0.write_all_buf(&mut bytes).await?;
-        self.0.flush().await
+        self.socket.write_all_buf(&mut bytes).await?;
+        self.socket.flush().await
     }
 
     /// The other side sends nothing after a message until it has had one, so no byte is left over.
     async fn receive(&mut self, patience: Duration) -> io::Result<Bytes> {
         let mut bytes = BytesMut::with_capacity(FIRST_READ_BYTES);
         loop {
-            if timeout(patience, self.0.read_buf(&mut bytes)).await?? == 0 {
+            if timeout(patience, self.socket.read_buf(&mut bytes)).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             bytes.advance(bytes.iter().take_while(|byte| **byte == WAITING).count());

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use fencepost_access::{Keys, Tls};
 use fencepost_bucket::leave_loop;
 use fencepost_service::{Connection, Network, OTHER_PROTOCOL, Versions};
-use futures::StreamExt;
+use futures::{SinkExt, StreamExt, future::ready};
 use hyper::{body::Incoming, client::conn::http1::SendRequest, upgrade::Upgraded};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
@@ -89,7 +90,8 @@ impl PeerNetwork {
                 // A handshake of TLS is slow.
                 leave_loop().await;
                 let opened = async { timeout(patience, self.open(route, address)).await? };
-                Line::new(Box::pin(opened).await.map_err(Unanswered::NotSent)?)
+                let (socket, bytes) = Box::pin(opened).await.map_err(Unanswered::NotSent)?;
+                Line::counted(socket, bytes)
             }
         };
         let answer = line.ask(question, patience).await.map_err(Unanswered::Sent)?;
@@ -104,8 +106,8 @@ impl PeerNetwork {
     }
 
     /// Makes a connection. If the other node does not know this one yet, looks for its mark and
-    /// dials again.
-    async fn open(&self, route: &str, address: &str) -> io::Result<Upgraded> {
+    /// dials again. It comes with the counter for its bytes.
+    async fn open(&self, route: &str, address: &str) -> io::Result<(Upgraded, Counter)> {
         let mut response = self.ask_to_upgrade(route, address, None).await?;
         if response.status() == INTRODUCTION
             && let Some(Card { mark, .. }) = Card::read(response.headers())
@@ -119,8 +121,10 @@ impl PeerNetwork {
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return Err(self.refusal(address, response).await);
         }
-        Card::read(response.headers()).inspect(|card| self.membership.join(card));
-        hyper::upgrade::on(response).await.map_err(io::Error::other)
+        let card = Card::read(response.headers()).inspect(|card| self.membership.join(card));
+        let zone = card.map(|card| card.zone).unwrap_or_default();
+        let bytes = self.membership.traffic.between(&self.membership.zone, &zone);
+        Ok((hyper::upgrade::on(response).await.map_err(io::Error::other)?, bytes))
     }
 
     async fn ask_to_upgrade(
@@ -185,15 +189,21 @@ impl PeerNetwork {
 impl Network for PeerNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let trust = Trust::dialling(&self.keys, &self.address, address);
-        let socket = self.open(CONNECT_ROUTE, address).await?;
+        let (socket, bytes) = self.open(CONNECT_ROUTE, address).await?;
         let Connection { sink, stream } = frames::connection(socket, trust);
         let (address, mut linked) = (Arc::<str>::from(address), self.linked.lock());
         linked.retain(|it| it.strong_count() > 0);
         linked.push(Arc::downgrade(&address));
-        let stream = stream.inspect(move |_| {
-            let _held = &address;
+        let sent = bytes.clone();
+        let sink = sink.with(move |frame: Bytes| {
+            sent.inc_by(frame.len() as u64);
+            ready(Ok(frame))
         });
-        Ok(Connection { sink, stream: stream.boxed() })
+        let stream = stream.inspect(move |frame| {
+            let _held = &address;
+            bytes.inc_by(frame.len() as u64);
+        });
+        Ok(Connection { sink: Box::pin(sink), stream: stream.boxed() })
     }
 
     async fn call(&self, address: &str, question: Bytes) -> io::Result<Bytes> {

@@ -14,9 +14,12 @@ use std::{sync::Arc, time::Duration};
 use axum::http::{HeaderMap, HeaderValue};
 use fencepost_bucket::{Mark, Store};
 use fencepost_core::{Error, Result};
+use fencepost_service::Zone;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use super::traffic::Traffic;
 
 const CARD_HEADER: &str = "fencepost-peer-card";
 /// A process keeps the oldest groups that it hears of, so all come to have the same.
@@ -38,6 +41,8 @@ pub(super) struct Card {
     pub groups: BTreeSet<Group>,
     /// The other side's mark, if this side has found that in its bucket.
     pub found: Option<MarkId>,
+    #[serde(default)]
+    pub zone: Zone,
 }
 
 impl Card {
@@ -47,7 +52,7 @@ impl Card {
 
     pub fn header(&self) -> (&'static str, HeaderValue) {
         let text = serde_json::to_string(self).expect("a card is plain JSON");
-        (CARD_HEADER, text.try_into().expect("JSON of numbers fits a header"))
+        (CARD_HEADER, text.try_into().expect("JSON of numbers and a zone fits a header"))
     }
 }
 
@@ -55,6 +60,8 @@ impl Card {
 pub struct Membership {
     store: Store,
     mark: MarkId,
+    pub(super) zone: Zone,
+    pub(crate) traffic: Traffic,
     groups: Mutex<BTreeSet<Group>>,
     /// Reads of marks that are under way, or have found them.
     looks: Mutex<HashMap<MarkId, Look>>,
@@ -63,13 +70,19 @@ pub struct Membership {
 impl Membership {
     /// It sends no request. Peers refuse it until [`Membership::enter`] has succeeded.
     pub fn new(store: Store) -> Arc<Self> {
+        Self::in_zone(store, Zone::default())
+    }
+
+    /// The same for a node that may name its zone.
+    pub fn in_zone(store: Store, zone: Zone) -> Arc<Self> {
         let mark = u128::from(store.host().random()) << 64 | u128::from(store.host().random());
-        Self::with_mark(store, mark)
+        Self::with_mark(store, zone, mark)
     }
 
     /// The same, with a mark whose id is given.
-    pub fn with_mark(store: Store, mark: u128) -> Arc<Self> {
-        Arc::new(Self { store, mark, groups: Mutex::default(), looks: Mutex::default() })
+    pub fn with_mark(store: Store, zone: Zone, mark: u128) -> Arc<Self> {
+        let (traffic, groups, looks) = Default::default();
+        Arc::new(Self { store, mark, zone, traffic, groups, looks })
     }
 
     /// Leaves this process's mark in the bucket. It may be repeated.
@@ -95,12 +108,17 @@ impl Membership {
 
     /// The card for a request, or for the reply to a peer.
     pub(super) fn card(&self) -> Card {
-        Card { mark: self.mark, groups: self.groups.lock().clone(), found: None }
+        Card {
+            mark: self.mark,
+            groups: self.groups.lock().clone(),
+            found: None,
+            zone: self.zone.clone(),
+        }
     }
 
     /// The card for the reply to a process that is not known to be a peer.
     pub(super) fn bare_card(&self) -> Card {
-        Card { groups: BTreeSet::new(), ..self.card() }
+        Card { groups: BTreeSet::new(), zone: Zone::default(), ..self.card() }
     }
 
     /// Whether the sender of a request is a peer. False if it has yet to look for our mark.

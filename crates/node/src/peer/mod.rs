@@ -10,6 +10,7 @@ mod frames;
 mod idle;
 mod membership;
 mod saves;
+mod traffic;
 mod trust;
 
 pub use answer::answer;

@@ -6,6 +6,7 @@
 //! - [`hubs`] finds the few hubs that are slower than the others. Lanes leave those.
 //! - [`count`] picks the number of lanes.
 //! - [`spread`] deals the shards out, and moves few.
+//! - [`zones`] keeps the lanes in different zones.
 //!
 //! A plan affects speed and cost alone. Manifests decide whether a move takes place.
 
@@ -13,16 +14,19 @@ mod count;
 mod hubs;
 mod spread;
 mod weights;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fencepost_core::{Lane, Shard};
+use fencepost_wire::Zone;
 
 use crate::Load;
 use count::{LaneCount, is_short, lanes_for};
 use hubs::Suspects;
 use weights::{Aim, Weights};
+use zones::{Balance, Zones};
 
 /// Shards are spread again when one lane has this many times the mean, for so many looks in a row.
 /// A rising load will soon move shards anyway, and needs a higher factor.
@@ -72,6 +76,8 @@ impl LaneLoad {
 pub struct Hub {
     /// Its address.
     pub address: String,
+    /// Its zone.
+    pub zone: Zone,
     /// For what share of the last seconds its tasks could not run.
     pub late_share: f64,
 }
@@ -120,6 +126,7 @@ pub struct Planner {
     /// would otherwise look needless once they had helped. It adds none, as a fault may have been the cause.
     relief_per_load: f64,
     suspects: Suspects,
+    balance: Balance,
     /// The hubs that have taken a shunned one's lane since shards last moved.
     second_homes: Vec<String>,
     /// In how many looks in a row the lanes have been uneven, or too many for the good hubs.
@@ -172,7 +179,10 @@ impl Planner {
         let is_skewed =
             spread::busiest(lanes, &shards) > SKEW_LOAD_MIN.max(skew_at * load / count as f64);
         self.uneven_looks = if is_skewed || lacks_hubs { self.uneven_looks + 1 } else { 0 };
-        let homes = spread::better_homes(lanes, &order, &self.shunned);
+        let zones = Zones::of(hubs);
+        let placing = spread::Placing { hubs: &order, shunned: &self.shunned, zones: &zones };
+        let (homes, evened) = (placing.better_homes(lanes), self.balance.look(&zones, lanes, good));
+        let homes = if homes.is_empty() { evened } else { homes };
         let has_moved_in_vain = misplaced.iter().any(|lane| self.second_homes.contains(&lane.node));
         // A hand-over is quick, where a slow hub takes many seconds to give shards away. One that has
         // been tried holds nothing up.
@@ -203,7 +213,7 @@ impl Planner {
         lanes.sort_by_key(|it| {
             (it.lane != Lane::FIRST && self.is_shunned(&it.node)).then_some(it.load.is_full)
         });
-        let plan = spread::spread(&lanes, &shards, &order, wanted);
+        let plan = spread::spread(&lanes, &shards, &placing, wanted);
         self.uneven_looks = 0;
         if plan.is_some() {
             self.count.shards_moved(wanted == count);
@@ -223,7 +233,7 @@ impl Planner {
 
     fn best_first(&self, hubs: &[Hub]) -> Vec<String> {
         let mut order = Vec::from_iter(hubs);
-        order.sort_by_key(|Hub { address, late_share }| {
+        order.sort_by_key(|Hub { address, late_share, .. }| {
             let late_percent = (late_share * 100.0).round() as u8;
             (self.is_shunned(address), self.suspects.has(address), late_percent, address)
         });

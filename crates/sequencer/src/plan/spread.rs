@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fencepost_core::{Lane, Shard};
 
-use super::{LaneLoad, Plan, weights::ByShard};
+use super::{LaneLoad, Plan, weights::ByShard, zones::Zones};
 
 /// The shards of each lane.
 type Deal = BTreeMap<Lane, Vec<Shard>>;
@@ -29,11 +29,11 @@ pub(super) fn busiest(lanes: &[LaneLoad], loads: &ByShard) -> f64 {
 pub(super) fn spread(
     lanes: &[LaneLoad],
     loads: &ByShard,
-    hubs: &[String],
+    placing: &Placing<'_>,
     wanted: usize,
 ) -> Option<Plan> {
     let kept = &lanes[..wanted.min(lanes.len())];
-    let mut open = new_lanes(kept, hubs, wanted - kept.len());
+    let mut open = placing.new_lanes(kept, wanted - kept.len());
     let mut deal: Deal = open.iter().map(|(lane, _)| (*lane, Vec::new())).collect();
     let enough = loads.iter().sum::<f64>() / wanted as f64 * EVEN_ENOUGH;
     let heaviest_first = |a: &Shard, b: &Shard| loads[b.index()].total_cmp(&loads[a.index()]);
@@ -63,41 +63,61 @@ pub(super) fn spread(
     (!moves.is_empty()).then_some(Plan::Move { open, moves })
 }
 
-/// New homes for all lanes that can have a better one: a hub with fewer other lanes, or else one that is
-/// not shunned. Each change pauses sales, so they all go at once.
-pub(super) fn better_homes(
-    lanes: &[LaneLoad],
-    hubs: &[String],
-    shunned: &[String],
-) -> BTreeMap<Lane, String> {
-    let mut lanes = Vec::from_iter(lanes.iter().filter(|lane| hubs.contains(&lane.node)));
-    // The last of equals goes first, which matters when good hubs are few.
-    lanes.sort_by(|a, b| a.load.late_trips_share.total_cmp(&b.load.late_trips_share));
-    let mut homes = Vec::from_iter(lanes.iter().map(|lane| (lane.lane, &lane.node)));
-    let pass_one = || {
-        let held = |hub: &String| homes.iter().filter(|(_, node)| *node == hub).count();
-        let cost = |hub: &String, arriving| (held(hub) + arriving, shunned.contains(hub));
-        let best = hubs.iter().min_by_key(|hub| cost(hub, 1))?;
-        let worst = (0..homes.len()).max_by_key(|place| cost(homes[*place].1, 0))?;
-        let (lane, node) = homes[worst];
-        (cost(best, 1) < cost(node, 0)).then(|| {
-            homes[worst] = (lane, best);
-            (lane, best.clone())
-        })
-    };
-    BTreeMap::from_iter(std::iter::from_fn(pass_one))
+/// Chooses hubs for lanes.
+pub(super) struct Placing<'a> {
+    /// The best first.
+    pub hubs: &'a [String],
+    pub shunned: &'a [String],
+    pub zones: &'a Zones<'a>,
 }
 
-/// So many unused lanes, each on the first hub that has the fewest.
-fn new_lanes(kept: &[LaneLoad], hubs: &[String], count: usize) -> Vec<(Lane, String)> {
-    let mut counts = lane_counts(kept, hubs);
-    let unused = Lane::all().filter(|lane| kept.iter().all(|used| used.lane != *lane));
-    let place = |lane| {
-        let (hub, count) = counts.iter_mut().min_by_key(|(_, count)| *count)?;
-        *count += 1;
-        Some((lane, hub.to_string()))
-    };
-    unused.take(count).filter_map(place).collect()
+/// Lanes, each with its hub.
+type Homes<'a> = Vec<(Lane, &'a String)>;
+
+impl<'a> Placing<'a> {
+    /// New homes for all lanes that can have a better one: a hub with fewer other lanes, or else one that is
+    /// not shunned. Each change pauses sales, so they all go at once.
+    pub fn better_homes(&self, lanes: &'a [LaneLoad]) -> BTreeMap<Lane, String> {
+        let mut lanes = Vec::from_iter(lanes.iter().filter(|lane| self.hubs.contains(&lane.node)));
+        // The last of equals goes first, which matters when good hubs are few.
+        lanes.sort_by(|a, b| a.load.late_trips_share.total_cmp(&b.load.late_trips_share));
+        let mut homes = Vec::from_iter(lanes.iter().map(|lane| (lane.lane, &lane.node)));
+        let pass_one = || {
+            let worst = (0..homes.len()).max_by_key(|place| self.cost(homes[*place].1, &homes))?;
+            let (lane, node) = homes[worst];
+            let best = self.best(&homes, Some(lane))?;
+            let (held, is_shunned) = self.cost(best, &homes);
+            ((held + 1, is_shunned) < self.cost(node, &homes)).then(|| {
+                homes[worst] = (lane, best);
+                (lane, best.clone())
+            })
+        };
+        BTreeMap::from_iter(std::iter::from_fn(pass_one))
+    }
+
+    /// So many unused lanes, each on the best hub.
+    fn new_lanes(&self, kept: &'a [LaneLoad], count: usize) -> Vec<(Lane, String)> {
+        let mut homes = Vec::from_iter(kept.iter().map(|lane| (lane.lane, &lane.node)));
+        let unused = Lane::all().filter(|lane| kept.iter().all(|used| used.lane != *lane));
+        let place = |lane| {
+            let hub = self.best(&homes, None)?;
+            homes.push((lane, hub));
+            Some((lane, hub.clone()))
+        };
+        unused.take(count).filter_map(place).collect()
+    }
+
+    /// Of the cheapest hubs, the first in a zone with the fewest lanes beside the one that is `moving`.
+    fn best(&self, homes: &Homes<'_>, moving: Option<Lane>) -> Option<&'a String> {
+        let staying = || homes.iter().filter(|(lane, _)| Some(*lane) != moving).map(|it| it.1);
+        self.hubs
+            .iter()
+            .min_by_key(|hub| (self.cost(hub, homes), self.zones.beside(hub, staying())))
+    }
+
+    fn cost(&self, hub: &String, homes: &Homes<'_>) -> (usize, bool) {
+        (homes.iter().filter(|(_, node)| *node == hub).count(), self.shunned.contains(hub))
+    }
 }
 
 /// Swaps a shard of the busiest lane for a lighter one or for none, if that lane has more than
@@ -134,11 +154,6 @@ fn moves(lanes: &[LaneLoad], deal: &Deal) -> BTreeMap<Lane, Vec<(Shard, Lane)>> 
         (lane.lane, Vec::from_iter(dealt.filter(|(shard, _)| own.contains(shard))))
     };
     lanes.iter().map(transfers).filter(|(_, transfers)| !transfers.is_empty()).collect()
-}
-
-fn lane_counts<'a>(lanes: &[LaneLoad], hubs: &'a [String]) -> Vec<(&'a str, usize)> {
-    let count = |hub: &String| lanes.iter().filter(|lane| lane.node == *hub).count();
-    hubs.iter().map(|hub| (hub.as_str(), count(hub))).collect()
 }
 
 fn shards_of(lane: &LaneLoad) -> Vec<Shard> {

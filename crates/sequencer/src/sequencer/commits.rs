@@ -1,8 +1,8 @@
 //! The path of a commit through the sequencer.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use fencepost_core::{Changes, Error, Lsn, Proposal, Resize, Result, VolumeCommit, VolumeName};
+use fencepost_core::{Changes, Error, Lsn, Proposal, Resize, Result, VolumeCommit};
 use fencepost_wire::segments::check_upload;
 
 use super::{Asker, Deferred, Sequencer, Submission};
@@ -29,9 +29,10 @@ impl Sequencer {
         let Submission { asker, only_copy, scan, yields, .. } = submission;
         let proposal = submission.proposal.clone();
         let name = &proposal.volume;
-        if let Err(refusal) = self.spend_on_scan(name, scan.through) {
-            return self.answer(asker, Err(refusal));
-        }
+        let suspects = match self.spend_on_scan(&proposal, &scan) {
+            Ok(suspects) => suspects,
+            Err(refusal) => return self.answer(asker, Err(refusal)),
+        };
         let shard = match self.open_shard(name.shard()) {
             Ok(shard) => shard,
             Err(refusal) => return self.refuse(asker, refusal),
@@ -49,7 +50,7 @@ impl Sequencer {
             Changes::Bulk(bulk) => bulk.tenure,
         };
         let blocked = yields && volume.turns.blocks(&proposal);
-        let verdict = judge(volume, tenure, &proposal, scan, volume.tip().lsn);
+        let verdict = judge(volume, tenure, &proposal, scan, volume.tip().lsn, suspects);
         // A conflict must hold for every copy, also one that arrives after the commits that it was
         // built on. Ending the turn sees to that.
         if let Some(tip) = proposal.base.tip.filter(|_| is_chained(&proposal) && !only_copy)
@@ -104,10 +105,10 @@ impl Sequencer {
         self.defer(asker, slots, answer);
     }
 
-    fn spend_on_scan(&mut self, name: &VolumeName, after: Lsn) -> Result<()> {
-        let in_memory = self.volume_mut(name).filter(|volume| after >= volume.recent.start());
-        let commits = in_memory.map_or(0, |volume| volume.tip().lsn.since(after));
-        self.effort.spend(name, commits)
+    fn spend_on_scan(&mut self, proposal: &Proposal, scan: &Scan) -> Result<Option<BTreeSet<Lsn>>> {
+        let shard = self.shards.get_mut(&proposal.volume.shard());
+        let volume = shard.and_then(|shard| shard.volumes.get_mut(&proposal.volume));
+        volume.map_or(Ok(None), |volume| self.effort.spend(proposal, scan, &volume.recent))
     }
 
     fn accept(&mut self, Submission { asker, proposal, place, .. }: Submission) {
@@ -166,9 +167,11 @@ impl Sequencer {
     }
 
     pub(super) fn confirm(&mut self, asker: Asker, proposal: &Proposal) {
-        if let Err(refusal) = self.spend_on_scan(&proposal.volume, proposal.base.lsn) {
-            return self.answer(asker, Err(refusal));
-        }
+        let scan = Scan::in_memory(proposal);
+        let suspects = match self.spend_on_scan(proposal, &scan) {
+            Ok(suspects) => suspects,
+            Err(refusal) => return self.answer(asker, Err(refusal)),
+        };
         let Ok(shard) = self.open_shard(proposal.volume.shard()) else { return };
         let tenure = shard.tenure;
         let volume = shard.volume(&proposal.volume);
@@ -177,7 +180,7 @@ impl Sequencer {
             None => (volume.durable, 0),
             Some(_) => (volume.tip().lsn, volume.slots_needed),
         };
-        match judge(volume, tenure, proposal, Scan::in_memory(proposal), upto) {
+        match judge(volume, tenure, proposal, scan, upto, suspects) {
             Verdict::Clear => self.defer(asker, slots, Deferred::Fixed(Ok(Answer::Saved(upto)))),
             _ => self.answer(asker, Ok(Answer::Stale)),
         }

@@ -1,6 +1,9 @@
 //! Hands the followers of busy volumes to [relays](crate::relays), and tells them what they await.
 
+use std::collections::BTreeSet;
+
 use fencepost_core::VolumeName;
+use fencepost_wire::Zone;
 
 use super::Sequencer;
 use crate::{FanOut, LinkId, Reply};
@@ -19,6 +22,11 @@ impl Sequencer {
         self.relaying.entry(link).or_default().has_lanes = has_lanes;
     }
 
+    /// Notes the zone of a link's node.
+    pub fn set_zone(&mut self, link: LinkId, zone: Zone) {
+        self.nodes.set_zone(link, zone);
+    }
+
     pub(super) fn assign_relays(&mut self, name: &VolumeName) {
         let is_link_full = self.is_congested();
         let shard = self.shards.get_mut(&name.shard()).expect("the volume was just found in it");
@@ -30,7 +38,13 @@ impl Sequencer {
             let rank = (is_behind, has_lanes, (link.0 ^ lot).wrapping_mul(SCRAMBLE));
             self.addresses.contains_key(&link).then_some(rank)
         };
-        let mut assigned = volume.followers.assign(self.now, self.fan_out, rank);
+        // Each zone has relays of its own, so a commit crosses to it once for each of those. And a
+        // lost zone takes no other zone's relay with it.
+        let (zone_of, mut assigned) = (|link| self.nodes.zone_of(link), Vec::new());
+        for zone in BTreeSet::from_iter(volume.followers.direct().iter().copied().map(zone_of)) {
+            let rank = |link| rank(link).filter(|_| zone_of(link) == zone);
+            assigned.extend(volume.followers.assign(self.now, self.fan_out, rank));
+        }
         // Each turn's grant queues behind the commits of the turn before. Elsewhere one more hop does harm.
         if is_link_full && volume.turns.holders().1 > self.fan_out.followers {
             assigned.extend(volume.followers.gather(self.now, self.fan_out, rank));

@@ -53,6 +53,7 @@ impl Sequencer {
     /// each [`TICK`].
     pub fn tick(&mut self) {
         self.effort = Default::default();
+        self.nodes.tick();
         self.lapse_turns();
         self.release_locates();
         self.expire_parked();

@@ -11,6 +11,11 @@ use super::{Asker, Sequencer, Submission};
 use crate::{Answer, Excerpt, Grant, LinkId, TurnTerms, excerpts, turns::Waiter, volume::Volume};
 
 impl Sequencer {
+    /// Notes for what share of the time the tasks of a link's node cannot run.
+    pub fn set_late_percent(&mut self, link: LinkId, late_percent: u8) {
+        self.nodes.set_late_percent(link, late_percent);
+    }
+
     pub(super) fn enqueue(&mut self, name: &VolumeName, pages: PageSet, waiter: Waiter) {
         let now = self.now;
         let Ok(shard) = self.open_shard(name.shard()) else { return };
@@ -40,7 +45,12 @@ impl Sequencer {
         {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),
-                Waiter::Node { asker, terms, .. } => self.grant(asker, name, terms.excerpt),
+                Waiter::Node { asker, terms, .. } => {
+                    if self.nodes.is_starved(asker.link) {
+                        self.volume_mut(name).expect("it was just found").turns.hurry(&terms, now);
+                    }
+                    self.grant(asker, name, terms.excerpt);
+                }
                 Waiter::Reserver(asker, id) => self.keep(asker, name, id),
             }
         }

@@ -29,6 +29,7 @@ use crate::flow::{admission::Admission, outflow::Outflow, shaper::Shaper};
 use crate::freshness::{Freshness, Serial};
 use crate::load::{LaneCounts, ShardCounts};
 use crate::news::News;
+use crate::nodes::Nodes;
 use crate::pipeline::{Pipeline, Probe, Put};
 use crate::volumes::Volumes;
 use crate::{Answer, LinkId, Question, Reply, Request, scan::Scan, turns::Waiter, volume::Volume};
@@ -96,6 +97,7 @@ pub struct Sequencer {
     freshness: Freshness,
     shards: BTreeMap<Shard, Carried>,
     addresses: BTreeMap<LinkId, String>,
+    nodes: Nodes,
     /// The links that get their own commits back as [`Reply::Stamped`].
     takes_stamps: BTreeSet<LinkId>,
     fan_out: FanOut,
@@ -205,6 +207,7 @@ impl Sequencer {
     /// Forgets a node whose link has closed.
     pub fn link_closed(&mut self, link: LinkId) {
         self.addresses.remove(&link);
+        self.nodes.remove(link);
         self.relaying.remove(&link);
         self.takes_stamps.remove(&link);
         self.outflows.remove(&link);

@@ -53,7 +53,8 @@ impl Sequencer {
     }
 
     /// Each asker gets other ones first, so that no one node's link carries all copies. Nodes that run
-    /// lanes come last, as all of a lane's sales would wait behind those.
+    /// lanes come last, as all of a lane's sales would wait behind those. Before them come those of
+    /// other zones.
     pub(super) fn writers(&mut self, name: &VolumeName, asker: LinkId) -> Answer {
         let Some(volume) = self.volume_mut(name) else { return Answer::Writers(Vec::new()) };
         let writers = volume.writers.clone();
@@ -62,7 +63,10 @@ impl Sequencer {
             |link: &LinkId| self.outflows.get(link).is_some_and(|it| !it.is_silent(self.now));
         let others = writers.into_iter().filter(|link| *link != asker && is_heard(link));
         let mut others = Vec::from_iter(others);
-        others.sort_by_key(|link| self.relaying.get(link).is_some_and(|node| node.has_lanes));
+        others.sort_by_key(|link| {
+            let has_lanes = self.relaying.get(link).is_some_and(|node| node.has_lanes);
+            (has_lanes, self.nodes.zone_of(*link).is_apart_from(self.nodes.zone_of(asker)))
+        });
         let addresses = others.into_iter().filter_map(|link| self.addresses.get(&link).cloned());
         Answer::Writers(addresses.take(WRITERS_NAMED).collect())
     }
@@ -92,8 +96,8 @@ impl Sequencer {
     ) -> Answer {
         let Some(shard) = self.shards.get_mut(&name.shard()) else { return Answer::NotHere };
         let (tenure, volume, addresses) = (shard.tenure, shard.volume(name), &self.addresses);
-        let is_linked = |link: &_| addresses.contains_key(link);
-        let links = volume.homes.claim(asker, seats, late_percent, self.now, is_linked);
+        let zone_of = |link| addresses.contains_key(&link).then(|| self.nodes.zone_of(link));
+        let links = volume.homes.claim(asker, seats, late_percent, self.now, zone_of);
         let homes = links.filter_map(|link| addresses.get(&link).cloned()).collect();
         Answer::Homes(homes, tenure, volume.head())
     }

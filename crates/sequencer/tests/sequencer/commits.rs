@@ -193,3 +193,15 @@ fn a_burst_on_one_base_gets_only_so_much_of_each_tick() {
     rig.store();
     assert!(rig.answers([resent])[0].starts_with("saved"));
 }
+
+#[test]
+fn a_volume_takes_thousands_of_commits_in_a_tick_and_still_finds_conflicts_and_copies() {
+    let mut rig = Rig::new();
+    rig.commit(sale("growth", Lsn(1), 5000));
+    rig.store();
+    let mut send = |id: &str, page| rig.commit(sale(id, Lsn(2), page));
+    let burst = Vec::from_iter((0..4000).map(|page| send(&page.to_string(), page)));
+    let late = [burst[3999], send("rival", 17), send("17", 17), send("17", 4001)];
+    rig.store();
+    assert_eq!(rig.answers(late), ["saved 4002", "conflict", "saved 20", "invalid"]);
+}

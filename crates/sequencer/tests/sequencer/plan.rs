@@ -106,7 +106,11 @@ impl Cluster {
     /// Looks once, and says whether anything changed.
     fn look(&mut self, loads: &[f32]) -> bool {
         self.now += Duration::from_secs(1);
-        let hub = |hub: &String| Hub { address: hub.clone(), late_share: (self.lateness)(hub) };
+        let hub = |hub: &String| Hub {
+            address: hub.clone(),
+            zone: Default::default(),
+            late_share: (self.lateness)(hub),
+        };
         let hubs = Vec::from_iter(self.hubs.iter().map(hub));
         match self.planner.look(self.now, self.aims, &self.loads(loads), &hubs) {
             None => return false,
@@ -358,7 +362,11 @@ fn late_round_trips_shun_a_hub_only_while_its_links_are_busy() {
         cluster.changes(&trade(commits));
         let mut lanes = cluster.loads(&trade(commits));
         lanes[1].load.late_trips_share = 0.4;
-        let hub = |address: &String| Hub { address: address.clone(), late_share: 0.02 };
+        let hub = |address: &String| Hub {
+            address: address.clone(),
+            zone: Default::default(),
+            late_share: 0.02,
+        };
         let hubs = Vec::from_iter(cluster.hubs.iter().map(hub));
         (0..10).for_each(|_| _ = cluster.planner.look(cluster.now, cluster.aims, &lanes, &hubs));
         assert_eq!(cluster.planner.shunned.len(), shunned, "at {commits}");

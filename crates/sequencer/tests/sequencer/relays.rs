@@ -294,3 +294,14 @@ fn a_full_link_carries_a_contended_volumes_commits_once() {
     }
     assert_eq!(crowd.direct().len(), 1);
 }
+
+#[test]
+fn a_follower_has_its_relay_in_its_own_zone() {
+    let mut crowd = Crowd::of(2..=31);
+    for node in 2..=31 {
+        crowd.rig.sequencer.set_zone(LinkId(node), (node % 3).to_string().parse().unwrap());
+    }
+    let relays = crowd.rush();
+    assert!(relays.iter().all(|(follower, relay)| follower % 3 == relay % 3), "{relays:?}");
+    assert_eq!(crowd.direct().len(), 3);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_core::{Head, Lsn, Proposal};
-use fencepost_sequencer::{Excerpt, Request};
+use fencepost_sequencer::{Excerpt, LinkId, Request};
 
 use crate::rig::*;
 
@@ -207,4 +207,24 @@ fn only_so_many_commits_wait_for_a_turn() {
     rig.turn(1, &[0]);
     let sent = Vec::from_iter((0..2049).map(|id| rig.commit(sale(&id.to_string(), Lsn(1), 0))));
     assert_eq!(rig.answers([sent[2047], sent[2048]]), ["waits", "overloaded"]);
+}
+
+#[test]
+fn a_starved_node_must_use_its_turn_at_once_while_others_wait() {
+    for (own, others, renews, expected) in
+        [(30, 2, false, "turn"), (30, 2, true, "waits"), (30, 25, false, "waits")]
+    {
+        let mut rig = Rig::new();
+        for (link, late_percent) in [(1, own), (2, others), (3, others)] {
+            rig.sequencer.set_late_percent(LinkId(link), late_percent);
+        }
+        rig.wait(Duration::ZERO);
+        let [.., next] = [1, 2, 3].map(|id| rig.turn(id, &[0]));
+        rig.request(Request::Release(shop(), 1));
+        if renews {
+            rig.request(Request::Renew(shop(), 2));
+        }
+        rig.pass(LAPSE / 5);
+        assert_eq!(rig.answers([next]), [expected]);
+    }
 }

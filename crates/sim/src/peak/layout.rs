@@ -38,6 +38,15 @@ pub enum Layout {
     Huge,
 }
 
+/// Whether nodes are told their zones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Zones {
+    /// Each has its `--zone`
+    Named,
+    /// None has
+    Unnamed,
+}
+
 /// So many machines with so many cores each.
 #[derive(Clone, Copy)]
 pub struct Group {
@@ -54,6 +63,7 @@ pub struct Machines {
     nodes_on_an_edge: usize,
     store: Group,
     starved_hubs: usize,
+    starved_edges: bool,
     late_links: bool,
     pub scale: f64,
 }
@@ -76,13 +86,17 @@ impl Machines {
             nodes_on_an_edge,
             store,
             starved_hubs: options.starved_hubs,
+            starved_edges: options.starved_edges,
             late_links: options.late_links,
             scale,
         }
     }
 
     pub fn is_starved(&self, node: usize) -> bool {
-        node < self.hubs.count.min(2 * self.starved_hubs) && node.is_multiple_of(2)
+        match node < self.hubs.count {
+            true => node < 2 * self.starved_hubs && node.is_multiple_of(2),
+            false => self.starved_edges && node.is_multiple_of(10),
+        }
     }
 
     pub fn nodes(&self) -> usize {
@@ -106,11 +120,12 @@ impl Machines {
             processor.limit(cores);
             cluster.interfaces.limit(node, Way::Out, Some(link));
             cluster.interfaces.limit(node, Way::In, Some(link));
+            let has_late_link = self.is_starved(node) && self.late_links && node < self.hubs.count;
             if self.late_links {
-                let median = if self.is_starved(node) { STARVED_JITTER } else { JITTER };
+                let median = if has_late_link { STARVED_JITTER } else { JITTER };
                 cluster.interfaces.jitter(node, median);
             }
-            if self.is_starved(node) && !self.late_links {
+            if self.is_starved(node) && !has_late_link {
                 spawn(starve(processor)).forget();
             } else if are_hosts_busy {
                 spawn(stall_at_times(processor)).forget();
@@ -144,9 +159,10 @@ pub fn setup(options: &Options) -> Setup {
     let (machines, min_lanes) = (Machines::of(options), options.min_lanes);
     // A limited interface holds a frame until the clock's next step, which stands for the wire.
     let setup = Setup { network_latency_ms: 0..1, ..Setup::nodes(machines.nodes()) };
-    setup.configured(move |node, config| {
+    let setup = setup.configured(move |node, config| {
         config.sequences = node < machines.hubs.count;
         config.lanes_min = min_lanes.unwrap_or(config.lanes_min);
         (config.disk, config.window_bytes) = (None, WINDOW_BYTES);
-    })
+    });
+    if options.zones == Some(Zones::Named) { setup.in_zones() } else { setup }
 }

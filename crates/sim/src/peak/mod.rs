@@ -14,7 +14,7 @@ use std::{cell::Cell, rc::Rc};
 use clap::builder::RangedU64ValueParser;
 use tracing::Level;
 
-pub use layout::Layout;
+pub use layout::{Layout, Zones};
 pub use report::Report;
 pub use scenario::Scenario;
 
@@ -66,6 +66,12 @@ pub struct Options {
     /// The sales that begin on them are left out
     #[arg(long, env = "FENCEPOST_SIM_STARVED_HUBS", default_value_t = 0)]
     pub starved_hubs: usize,
+    /// One edge in ten is on such a host. The sales that begin on those are left out
+    #[arg(long, env = "FENCEPOST_SIM_STARVED_EDGES")]
+    pub starved_edges: bool,
+    /// In `zone`, lose one of three real zones for 40 s [default: a third of the nodes, drawn at random]
+    #[arg(long, env = "FENCEPOST_SIM_ZONES")]
+    pub zones: Option<Zones>,
     /// Round trips take about 2 ms, and 20 at p99. Starved hubs keep their CPU time, and theirs take 9 and 80
     #[arg(long, env = "FENCEPOST_SIM_LATE_LINKS")]
     pub late_links: bool,

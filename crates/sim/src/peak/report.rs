@@ -78,6 +78,7 @@ pub struct Figures {
     pub moves: u64,
     pub reads_per_s: f64,
     pub writes_per_s: f64,
+    pub bytes_between_zones_per_s: f64,
     pub store_connections: u64,
     pub dials: u64,
     /// The busiest node's bytes and packets a second.
@@ -113,6 +114,7 @@ impl Figures {
             moves: meters.counted(SHARD_MOVED, span),
             reads_per_s: per_s("servers: read"),
             writes_per_s: per_s("servers: write"),
+            bytes_between_zones_per_s: per_s("network: byte between zones"),
             store_connections: meters.counted("servers: connection", span),
             dials: meters.counted("network: dial", span),
             sent: meters.busiest(span, Way::Out),
@@ -202,7 +204,7 @@ const TIMELINE: [Column; 18] = [
     ("dials", |row| row.dials.to_string()),
 ];
 
-const SUMMARY: [Column; 13] = [
+const SUMMARY: [Column; 14] = [
     ("saved a second", |phase| format!("{:.0}", phase.saved_per_s)),
     ("failed", |phase| format!("{} of {}", phase.all.failed(), phase.all.0.len())),
     ("ordinary: p50; p99; % saved", |phase| spread(&phase.ordinary)),
@@ -213,6 +215,7 @@ const SUMMARY: [Column; 13] = [
     ("takeovers; shards moved", |phase| format!("{}; {}", phase.takeovers, phase.moves)),
     ("commits a write", |phase| format!("{:.1}", phase.commits_a_write())),
     ("store reads a second", |phase| format!("{:.0}", phase.reads_per_s)),
+    ("MB/s between zones", |phase| format!("{:.1}", phase.bytes_between_zones_per_s / 1e6)),
     ("busiest out: MB/s; packets/s", |phase| traffic(phase.sent)),
     ("busiest in", |phase| traffic(phase.received)),
     ("busiest CPU, %", |phase| format!("{:.0}", phase.processor * 100.0)),

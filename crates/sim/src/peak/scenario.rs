@@ -6,11 +6,12 @@ use tokio::time::sleep;
 
 use super::layout::Machines;
 use super::{Options, Report, shops::Shops};
-use crate::world::{Capacity, Fate, Request, Servers, Way, Weather, dice, ms, trace};
+use crate::world::{Capacity, Fate, Request, Servers, Way, Weather, dice, ms, trace, zone_of};
 use crate::{Clients, Cluster, Meters, Span};
 
 const RUSH_S: u32 = 20;
 const FAILURE_S: u32 = 12;
+const ZONE_S: u32 = 40;
 const FREEZE_S: u32 = 10;
 const CAP_S: u32 = 30;
 const AWAY_S: u32 = 10;
@@ -125,15 +126,17 @@ impl Stage<'_> {
             }
             Scenario::CutOff | Scenario::PowerLoss => {
                 failed = self.one_in(10);
-                (self.cut_off(&failed, options.scenario == Scenario::PowerLoss).await, 2)
+                (self.cut_off(&failed, options.scenario == Scenario::PowerLoss, FAILURE_S).await, 2)
             }
             Scenario::Partition | Scenario::Zone => {
-                failed = match options.scenario {
-                    Scenario::Zone => self.one_in(3),
-                    _ => self.with_a_standby(self.one_in(10)),
+                let seconds;
+                (failed, seconds) = match options.scenario {
+                    Scenario::Zone if options.zones.is_some() => (self.busiest_zone(), ZONE_S),
+                    Scenario::Zone => (self.one_in(3), FAILURE_S),
+                    _ => (self.with_a_standby(self.one_in(10)), FAILURE_S),
                 };
                 failed.iter().for_each(|node| shops.clients.paths.cut(*node));
-                let during = self.cut_off(&failed, false).await;
+                let during = self.cut_off(&failed, false, seconds).await;
                 shops.clients.paths.mend();
                 (during, if options.scenario == Scenario::Zone { 5 } else { 2 })
             }
@@ -166,6 +169,14 @@ impl Stage<'_> {
         failed
     }
 
+    /// The nodes of the zone with the most lanes, but for the last node, which the meters ask.
+    fn busiest_zone(&self) -> Vec<usize> {
+        let lanes = self.cluster.lanes_seen_by(0);
+        let held = |zone: &usize| lanes.iter().filter(|(hub, _)| zone_of(*hub) == *zone).count();
+        let busiest = lanes.iter().map(|(hub, _)| zone_of(*hub)).max_by_key(held);
+        Vec::from_iter((0..self.machines.nodes() - 1).filter(|it| Some(zone_of(*it)) == busiest))
+    }
+
     /// Puts two sequencers, and the standby of one, in the place of the first hubs that fail.
     fn with_a_standby(&self, mut failed: Vec<usize>) -> Vec<usize> {
         let mut lanes = self.cluster.lanes_seen_by(0);
@@ -180,14 +191,14 @@ impl Stage<'_> {
     }
 
     /// A machine without power resets no connection, so it is cut off too.
-    async fn cut_off(&self, failed: &[usize], loses_power: bool) -> Span {
+    async fn cut_off(&self, failed: &[usize], loses_power: bool, seconds: u32) -> Span {
         let (cluster, cut) = (self.cluster, failed.to_vec());
         let everyone = Vec::from_iter(cluster.numbers());
         cluster.cut(failed, &everyone);
         let lose = move |request: Request<'_>| cut.contains(&request.node).then_some(Fate::Lost);
         let store_cut = cluster.store.intercept(lose);
         failed.iter().filter(|_| loses_power).for_each(|node| cluster.kill(*node));
-        let during = self.pass(FAILURE_S).await;
+        let during = self.pass(seconds).await;
         cluster.mend(failed, &everyone);
         store_cut.cancel();
         failed.iter().for_each(|node| cluster.launch(*node));

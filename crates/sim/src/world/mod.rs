@@ -15,7 +15,7 @@ pub mod trace;
 
 pub use disk::Disk;
 pub use interfaces::{Capacity, Carried, Interfaces, Way};
-pub use network::Wires;
+pub use network::{Wires, zone_of};
 pub use process::Process;
 pub use processor::{Cost, Processor};
 pub use scheduler::{block_on, ms, now, spawn};

@@ -22,6 +22,17 @@ const FRAMING_BYTES: usize = 4;
 /// The HTTP headers of a dial or a call, each way.
 const HEADERS_BYTES: usize = 200;
 
+/// Machines go to the zones in turn, whether or not their nodes are told so.
+pub fn zone_of(node: usize) -> usize {
+    node % 3
+}
+
+fn count_crossing(from: usize, to: usize, bytes: usize) {
+    if zone_of(from) != zone_of(to) {
+        trace::add("network: byte between zones", bytes as u64);
+    }
+}
+
 #[derive(Default)]
 struct State {
     listeners: BTreeMap<String, (Process, Option<Arc<dyn Peer>>)>,
@@ -95,6 +106,7 @@ impl Wires {
     }
 
     async fn cross(&self, from: usize, to: usize, bytes: usize) {
+        count_crossing(from, to, bytes);
         self.interfaces.sender(Some(from), Some(to)).deliver(bytes).await;
         sleep(self.delay()).await;
         self.open(from, to).await;
@@ -114,6 +126,7 @@ impl Wires {
                 while let Some((passage, latency, frame)) = sent.next().await {
                     passage.wait(latency).await;
                     wires.open(from.node, to.node).await;
+                    count_crossing(from.node, to.node, frame.len());
                     if deliver.unbounded_send(frame).is_err() {
                         break;
                     }

@@ -5,7 +5,6 @@ use fencepost_sim::{Setup, trial};
 use tokio::time::sleep;
 
 #[test]
-#[should_panic(expected = "the known miss")]
 fn a_lane_that_loses_all_five_heirs_is_soon_taken() {
     let time_without_lane = |(seed, place): (u64, usize)| {
         let setup = Setup::nodes(20).configured(|node, config| config.sequences = node < 7);
@@ -27,5 +26,5 @@ fn a_lane_that_loses_all_five_heirs_is_soon_taken() {
     };
     let cases = (0..4).flat_map(|seed| (1..7).map(move |place| (seed, place)));
     let times = Vec::from_iter(cases.map(time_without_lane));
-    assert!(times.iter().all(|time| *time < ms(3000)), "the known miss: {times:?}");
+    assert!(times.iter().all(|time| *time < ms(3000)), "{times:?}");
 }

@@ -170,3 +170,10 @@ fn every_scenario_on_400_nodes() {
         scenarios.map(|scenario| run(&format!("{scenario} --layout large")).misses().len());
     assert_eq!(misses, [0; 6]);
 }
+
+/// Its hubs are in three zones, and one is lost for 40 s with two of the six lanes.
+#[test]
+#[ignore = "it takes about a minute"]
+fn named_zone() {
+    holds("zone --zones named --min-lanes 6 --scale 0.02 --warmup 6 --seconds 3");
+}

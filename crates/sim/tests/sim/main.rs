@@ -44,3 +44,4 @@ mod verifying;
 mod versions;
 mod warming;
 mod writers;
+mod zones;

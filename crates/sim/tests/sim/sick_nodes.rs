@@ -1,6 +1,7 @@
 //! A node that others rely on still runs, and cannot do their work.
 
-use fencepost_core::{Lsn, VolumeName};
+use fencepost_core::{CommitId, Lsn, VolumeName};
+use fencepost_outcome::Inquiry;
 use fencepost_service::{Homes, Service};
 use fencepost_sim::world::{Fate, Kind, Request, dice, ms, trace};
 use fencepost_sim::{Cluster, Setup, sale, script};
@@ -105,5 +106,44 @@ fn a_hub_that_reads_the_bucket_but_cannot_write_it_gets_no_lane_until_it_can() {
         assert!(!has_a_lane());
         trap.release().await;
         sell_until(&clients, 1, "it had a lane again", has_a_lane).await;
+    });
+}
+
+/// Its shop waits for that read, since the home's open transactions keep their turns.
+#[test]
+fn a_home_without_its_store_has_a_peer_read_a_ban() {
+    for fate in [|| Fate::Refused, || Fate::Lost] {
+        script(three_nodes, async move |clients| {
+            let (cluster, (hub, others)) = (&clients.cluster, open_shop(&clients).await);
+            let [banned, free] = [1, 2].map(CommitId::from_random);
+            let (hub, home, shop) = (cluster.node(hub), cluster.node(others[0]), shop());
+            let cancel =
+                hub.engine.homes().unwrap().inquire(&shop, &banned, Inquiry::cancel(Lsn(0)));
+            hub.wait(cancel).await.unwrap().unwrap();
+
+            let is_its = move |it: Request<'_>| it.node == others[0];
+            let trap = Trap::new(cluster, is_its, move |_, _| Some(fate()));
+            for (id, is_banned) in [(banned, true), (free, false)] {
+                let (read, took) =
+                    timed(home.wait(home.engine.homes().unwrap().is_banned(&id))).await;
+                assert_eq!(read, Some(Ok(is_banned)));
+                assert!(took < ms(500), "{took:?}");
+            }
+            trap.release().await;
+        });
+    }
+}
+
+/// A till whose `COMMIT` has no answer sends a `ROLLBACK`, which is for the same holder.
+#[test]
+fn a_frozen_holder_has_its_grace_only_once() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (holder, node) = (format!("n{}", others[0]), cluster.node(others[1]));
+        let wait = || timed(node.wait(node.engine.homes().unwrap().suspect(&holder, ms(1000))));
+        cluster.process(others[0]).pause();
+        let waits = [wait().await.1, wait().await.1];
+        assert!((ms(1400)..ms(1700)).contains(&waits[0]) && waits[1] < ms(300), "{waits:?}");
+        cluster.process(others[0]).resume();
     });
 }

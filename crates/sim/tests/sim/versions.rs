@@ -16,8 +16,14 @@ fn a_grown_greeting_gets_a_link_only_if_its_two_ends_share_a_version() {
         let network = clients.cluster.wires.network(&clients.cluster.process(others[0]));
         let [far, between] = [sequencer, others[1]].map(fencepost_sim::address);
         let first_word = async |versions, path| {
-            let hello = Hello { versions, lane: Lane::FIRST, from: "later".into(), path };
-            let opening = encode(&(Opening::Link(hello), Added("zone b")));
+            let hello = Hello {
+                versions,
+                lane: Lane::FIRST,
+                from: "later".into(),
+                path,
+                zone: Added("b".parse().unwrap()),
+            };
+            let opening = encode(&(Opening::Link(hello), Added("a later field")));
             let (address, opening) = match path {
                 Path::Tunnel => (&between, encode(&Opening::Tunnel(far.clone(), opening))),
                 _ => (&far, opening),

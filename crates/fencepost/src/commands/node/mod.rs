@@ -76,9 +76,10 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     let server = Server::bind(args.listen, memory.budgets)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     let address = args.address(server.address());
+    let zone = args.zone.clone().unwrap_or_default();
     let membership = match args.exclusive_address {
-        true => predecessors::membership(&store, &address),
-        false => Membership::new(store.clone()),
+        true => predecessors::membership(&store, &address, zone),
+        false => Membership::in_zone(store.clone(), zone),
     };
     // A node without a disk does without it, and after a crash it must be named with --gone.
     let mut note = last_mark::Note::open(&args.cache_dir, &membership);

@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use fencepost_bucket::{Mark, Store};
+use fencepost_engine::Zone;
 use fencepost_node::Membership;
 
-pub fn membership(store: &Store, address: &str) -> Arc<Membership> {
-    Membership::with_mark(store.clone(), Mark::exclusive_id(address, store.host().random()))
+pub fn membership(store: &Store, address: &str, zone: Zone) -> Arc<Membership> {
+    let mark = Mark::exclusive_id(address, store.host().random());
+    Membership::with_mark(store.clone(), zone, mark)
 }
 
 pub async fn strike(store: Store, address: String, id: u128) {
