@@ -2,13 +2,13 @@
 
 import json
 from http.client import HTTPConnection
+from itertools import count
 
 import pytest
 from hrana import COUNT_TO, SHOP, TEA, Stream, metrics
 
 TEXT = "printf('%.{}c', 'a')"
 SLOW_MATCH = f"x LIKE '%{'a' * 490}b'"
-# Each takes a tenth of a second or more.
 LONG = {
     "recursion": f"{COUNT_TO.format(2_000_000)} SELECT count(*) FROM n",
     "one row of matches": f"""WITH v(x) AS MATERIALIZED (SELECT {TEXT.format(60_000)})
@@ -49,17 +49,13 @@ def test_long_sql_gives_the_loop_back_at_once(cluster, volume, kind):
     if kind == "a large answer":
         request = {"type": "execute", "stmt": {"sql": LONG[kind]}}
 
-    def loop_seconds():
-        # On a busy machine, the loop has time only now and then.
-        for _ in range(2000):
-            before = runs_on_loop(node)
-            assert till.one(TEA) == 10
-            if runs_on_loop(node) > before:
-                break
-        else:
-            pytest.fail("short SQL never ran on the loop")
-        before = node.thread_seconds("loop")
-        till.post("v3/pipeline", json.dumps({"requests": [request]}).encode())
-        return node.thread_seconds("loop") - before
-
-    assert loop_seconds() < 0.04
+    # One run on the loop is not enough, as that may itself have been dropped there.
+    streak, tries = 0, count()
+    while streak < 3:
+        assert next(tries) < 3000, "short SQL does not stay on the loop"
+        before = runs_on_loop(node)
+        assert till.one(TEA) == 10
+        streak = streak + 1 if runs_on_loop(node) > before else 0
+    before = node.thread_seconds("loop")
+    till.post("v3/pipeline", json.dumps({"requests": [request]}).encode())
+    assert node.thread_seconds("loop") - before < 0.04
