@@ -3,7 +3,7 @@
 A model that had written none of the code used [`revert`](revert.md), a chain's totals, the tutorial and [the release's packages](packaging.md), by the manual. It did not read the Rust source.
 It ran debug builds as separate processes on a busy machine: one of about c7048755 for head office's commands, and one of about ab9b3605 for the rest.
 
-**No fault made `revert` lose a sale or apply twice. Ordinary schemas did make it lose or change one, with exit code 0.**
+**No fault made `revert` lose a sale or apply twice. Ordinary schemas did make it lose or change one, with exit code 0.** It was rebuilt, and [checked again](#the-rebuilt-revert).
 
 ## What it found in `revert`
 
@@ -57,6 +57,29 @@ A note covers its whole commit, and so all that one request has committed, even 
 The checker noticed a lost sale, a second undo, a wrong price and a partial total that were put into its record.
 Its rule for totals was wrong at first, since it counted stock in rows that the script deletes for a while. Every difference was a multiple of those rows' stock. The query then left those rows out, and both runs were repeated with the same seeds.
 
+## The rebuilt revert
+
+A build of about fbf6411f got the same cases, and 21 more. Finds 1, 3, 4, 6, 8, 12 and 13 are fixed, and so are most of 2, 5, 11, 14 and 15. Find 9 has a clear error, and the manual tells of 7 and 10. Finds 16 and 17 were open. With `TMPDIR=/cache`, that `erase` succeeded.
+
+In that build, these still ended with exit code 0 and no line for the wrong row:
+
+| find | how it showed |
+|---|---|
+| 18. A count that a later sale had moved to its value before the commit passed as undone. | The commit added one, and a sale took one. The stock stayed at 49, and should be 48. |
+| 19. One commit renamed a table, and made another with its name. | Rows went into the new one. |
+| 20. One commit deleted a row, and inserted another with its id. | That looks like an update, so the later row lost a value that was the same as the commit's. |
+| 21. A reference that was put back led to a later row with the parent's id. | It did so after `SET NULL`, within one table, and over two commits with one note. Only the parent was listed. |
+| 22. `RAISE(IGNORE)` swallowed an insert. | The row counted as inserted. |
+| 23. A direct change of an R-tree that a trigger also fills was passed over. | As in find 4. |
+| 24. A total that a trigger keeps was wrong after an undo that left a row. | It was 0, beside a sale of 5. Only the sale was listed. |
+
+A shop with one erased and one kept commit of the note still counted as `reverted`, and an empty `--then` was still ignored.
+
+Triggers kept their text and their order, and a full-text index stayed sound. Forty reverts that raced 24 changes of a trigger put no old one back.
+Five more runs with faults had 164 rounds and 7,077 acknowledged sales, and lost or doubled none. In one, triggers kept the stock and two tills used the extension. Two had nodes of 0.6.
+In the first, the checker counted no undo, because it did so by a trigger. It then counted them in the log, and that run was repeated.
+Beside 0.6, one `revert` failed for two shops during a fault, and the next mended them. Its reason was not kept, and a further run did not show it.
+
 ## A second reading of b2b3ca9f
 
 That commit lets the independent checks accept gaps in ids. They are as strict for what the manual now promises: ids rise, and all else is compared exactly.
@@ -72,6 +95,6 @@ The bound of four ids for a commit is the test's own, and loose. One run's busy 
 
 - Kubernetes, a container engine, real DNS, Grafana, the Prometheus Operator and systemd.
 - The chart with log buckets, a role, zones, persistent disks or limits on memory.
-- `upgrade --finish` from an older format with a dead pod. The chart's cluster already had the newest.
-- The targets for 1,000 and 14,000 shops, long histories, a retention by time, and tills that use the extension during a revert.
+- `upgrade --finish` beside a dead or paused node of 0.6. A replaced and a paused node of this release did not hold it up, as both were listed as reading the new format.
+- The targets for 1,000 and 14,000 shops, long histories, and a retention by time.
 - The list of the fullest volumes, which that build lacked, and the alerts on consumers, lanes, certificates and log buckets.
