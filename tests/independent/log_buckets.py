@@ -75,8 +75,7 @@ class LogRig(Rig):
         deadline, shown = time.monotonic() + WHOLE_WAIT_S, self.folder / "health.out"
         while time.monotonic() < deadline:
             shown.write_text("")
-            has_failed = self.spawn("health", "log-buckets", "--store", STORE).wait()
-            if not has_failed and "Lane" not in shown.read_text():
+            if not self.spawn("health", "log-buckets", "--store", STORE).wait():
                 return
             time.sleep(0.5)
         raise RuntimeError(f"the log buckets are not whole: {shown.read_text()}")

@@ -43,10 +43,8 @@ pub enum Provenance {
 
 /// A lane whose uncompacted slots are not all on the buckets of the setting.
 pub struct Straggler {
-    /// Which lane it is.
+    /// Which lane it is. One without shards is moved by another lane's node, within about a minute.
     pub lane: Lane,
-    /// One that does not is moved by another lane's node, within about a minute.
-    pub carries_shards: bool,
     /// The log buckets on which those slots lie.
     pub locations: BTreeSet<String>,
 }
@@ -168,7 +166,7 @@ impl LogSetting {
             let locations = layout.sets().flatten().map(|it| it.location.clone()).collect();
             let is_behind = layout.sets().any(|it| it != self.buckets)
                 || (carries_shards && layout.buckets(*epoch) != self.buckets);
-            is_behind.then_some(Straggler { lane: *lane, carries_shards, locations })
+            is_behind.then_some(Straggler { lane: *lane, locations })
         };
         Ok(View::load(main).await?.manifests.iter().filter_map(straggler).collect())
     }

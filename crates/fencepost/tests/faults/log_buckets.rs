@@ -60,9 +60,7 @@ async fn no_call_fails_while_each_log_bucket_is_lost_in_turn() {
         eventually("the status shows it", is_told).await;
         // It comes back empty. The next can be lost only once it has joined again.
         rig.cluster.restart_log(index).await.unwrap();
-        let has_joined = async || {
-            run(&rig.cluster, "log-buckets", &[]).await.is_ok_and(|shown| !shown.contains("Lane"))
-        };
+        let has_joined = async || run(&rig.cluster, "log-buckets", &[]).await.is_ok();
         eventually("the bucket joins again", has_joined).await;
     }
     let (calls, _cluster) = rig.finish().await;
@@ -153,6 +151,19 @@ async fn two_wiped_log_buckets_are_damage_until_the_third_is_salvaged() {
     run(&cluster, "verify", &[]).await.unwrap();
     cluster.restart(0, Disk::Empty).await.unwrap();
     assert!(run(&cluster, "sql", &["shop", "SELECT n FROM sales"]).await.unwrap().contains("42"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_buckets_are_no_success_while_a_lane_has_yet_to_move_there() {
+    let mut cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    run(&cluster, "log-buckets", &["--main"]).await.unwrap();
+    cluster.stop_nodes().await;
+    cluster.use_log_buckets().await.unwrap();
+    let shown = run(&cluster, "log-buckets", &[]).await.unwrap_err();
+    assert_eq!(shown.matches("  whole").count(), 3, "{shown}");
+    assert!(shown.contains("no log bucket can be spared"), "{shown}");
+    cluster.restart(0, Disk::Old).await.unwrap();
+    eventually("the lane moves", async || run(&cluster, "log-buckets", &[]).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -11,6 +11,8 @@ use crate::commands::output::printable;
 #[derive(PartialEq, Eq)]
 pub enum Fault {
     Bucket,
+    /// A lane still has its log on other buckets, or on one that has been wiped since.
+    Straggler,
     Damage,
 }
 
@@ -51,7 +53,7 @@ pub async fn describe(store: &Store) -> Result<(String, Option<Fault>)> {
     }
     let fault = match healths.iter().all(|health| *health == Ok(true)) {
         _ if !damaged.is_empty() => Some(Fault::Damage),
-        true => None,
+        true => (!stragglers.is_empty()).then_some(Fault::Straggler),
         false => Some(Fault::Bucket),
     };
     Ok((Vec::from_iter(lines.iter().map(|line| printable(line))).join("\n"), fault))

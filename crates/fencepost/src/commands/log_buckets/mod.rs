@@ -94,6 +94,10 @@ pub async fn run(args: Args) -> Result<()> {
         fault != Some(Fault::Damage),
         "a lane has lost two of its log buckets; stop all nodes, and keep what is left with --salvage"
     );
+    ensure!(
+        fault != Some(Fault::Straggler) || switches,
+        "a lane has yet to move, so no log bucket can be spared"
+    );
     ensure!(fault.is_none() || switches, "not all log buckets can be used");
     Ok(())
 }
@@ -106,7 +110,7 @@ async fn switch(store: &Store, args: &Args) -> Result<()> {
     let (buckets, reached) = admission::admit(store, args, &old).await?;
     change(LogSetting::vouch(store, &reached)).await?;
     change(LogSetting::switch(store, &buckets)).await?;
-    await_lanes(store, args, |lane| lane.carries_shards).await.map(drop)
+    await_lanes(store, args, |_| true).await.map(drop)
 }
 
 /// A bucket is forgotten only once no lane has slots there, as its copy of one may be the last.
