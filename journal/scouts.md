@@ -31,6 +31,9 @@ One node was restarted with an empty disk before each sale. The shop had 1.9 GiB
 The target was 23. The price is three times the reads. What the likely pages and the scouts gain by themselves was not measured.
 On a machine with a load of over 200, the same gave 76, 68 and 80 against 58, 47 and 29, so the gain needs free cores.
 
-## It is off
+## In a crowd
 
-It has had no independent check, and none under a crowd of cold shops. The nodes' hidden option `--scouts` turns it on. To turn it on for all, remove `IS_ON` from `sql/src/runner/scouts.rs`, and that option.
+Scouts are always on, since they passed [their independent check](check-of-cursors-and-feeds.md#scouts). That also found 48 cold shops at once on full cores a fifth slower with them: 1.3-1.5 s against 1.0-1.2.
+All of those fetched their likely pages, although only a few found room for scouts. A request without room now does neither, so the extra work no longer grows with the crowd.
+
+We accept what is left. A lone cold shop gains 1.4 s, and is the usual case in a large chain. A crowd lost 0.3 s once for each shop.

@@ -67,6 +67,6 @@ pub use mixing::{alters, table_after};
 pub use nesting::Nesting;
 pub use open::{Ended, OpenTransaction};
 pub use recovery::{Terms, only_reads};
-pub use runner::{Attach, Reply, Request, Runner, send_scouts, set_spare_memory};
+pub use runner::{Attach, Reply, Request, Runner, set_spare_memory};
 pub use streams::{Baton, Number, Settings};
 pub use words::{intent, is_complete, plainly_writes, verb, will_write};

@@ -48,7 +48,6 @@ use crate::words::{leave_open, run_no_query};
 use attempt::{Attempt, BRIEF_TIME_MAX, Ran};
 pub use pool::set_spare_memory;
 use runs::Runs;
-pub use scouts::send_scouts;
 pub use seats::{Seat, Seats};
 use threads::{Kind, Threads};
 pub use write_queue::WriteQueue;

@@ -117,7 +117,7 @@ def test_each_of_many_cold_writers_is_saved_once(cold, stream):
     assert stream(on=cold).run("SELECT count(*), sum(returns) FROM sales") == [[(SALES + 60, 60)]]
 
 
-@pytest.mark.parametrize("cold", [{"latency": "200-200", "node_args": ["--scouts"]}], indirect=True)
+@pytest.mark.parametrize("cold", [{"latency": "200-200"}], indirect=True)
 def test_scouts_fetch_pages_and_save_nothing(cold, stream):
     # A scout does not see the first statement's change, and so takes other sales.
     seen = [(1000 + 2000 * line, 31_000 + 2000 * line) for line in range(6)]

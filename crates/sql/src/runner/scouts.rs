@@ -6,7 +6,6 @@
 //! prefetch run, it answers nobody and saves nothing.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fencepost_core::PageNo;
 use futures::future::{Either, join_all, select};
@@ -25,18 +24,9 @@ const PATIENCE: Duration = Duration::from_millis(100);
 const SMALL_PAGES: PageNo = 256;
 /// Each takes a thread and a connection.
 const SCOUTS_MAX: usize = 16;
-/// The same for the whole node. A request that finds no room goes without.
+/// The same for the whole node. A request that finds no room goes without, and without the likely
+/// pages too. So a crowd of cold shops, which has no CPU to spare, fetches little in vain.
 static PLACES: Semaphore = Semaphore::const_new(4 * SCOUTS_MAX);
-/// See [`send_scouts`].
-static IS_ON: AtomicBool = AtomicBool::new(false);
-
-/// Turns scouts on, which halves the round trips of a first sale in a large cold shop.
-///
-/// They are off until they have had their independent check. Turn them on for all then. See
-/// `journal/scouts.md`.
-pub fn send_scouts() {
-    IS_ON.store(true, Relaxed);
-}
 
 impl Runner {
     /// Makes the prefetch run that `attempt` gives. It does not wait for the scouts.
@@ -45,9 +35,6 @@ impl Runner {
         attempt: impl Fn() -> Attempt,
     ) -> Result<(), Failure> {
         let prefetch = Box::pin(self.prefetch(attempt()));
-        if !IS_ON.load(Relaxed) {
-            return prefetch.await;
-        }
         match select(prefetch, Box::pin(self.scout(attempt))).await {
             Either::Left((outcome, _)) => outcome,
             Either::Right(((), prefetch)) => prefetch.await,
@@ -60,11 +47,11 @@ impl Runner {
         if !remote.latest().await.is_ok_and(|state| state.page_count() > SMALL_PAGES) {
             return;
         }
-        // It goes on by itself.
-        drop(volume.likely.fetch(&remote));
         let statements = statements(&request.requests, &stream.texts);
         let count = statements.len().min(SCOUTS_MAX);
-        let Ok(_places) = PLACES.try_acquire_many(count as u32) else { return };
+        let Ok(_places) = PLACES.try_acquire_many(count.max(1) as u32) else { return };
+        // It goes on by itself.
+        drop(volume.likely.fetch(&remote));
         let scouts = (0..count).filter(|_| count > 1).map(|first| {
             let own = statements.iter().skip(first).step_by(count).cloned();
             let request = Arc::new(only(&request, own));

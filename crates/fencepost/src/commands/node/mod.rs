@@ -105,9 +105,6 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     if args.exclusive_address {
         tokio::spawn(predecessors::strike(store.clone(), address.clone(), membership.mark()));
     }
-    if args.scouts {
-        fencepost_sql::send_scouts();
-    }
     server.open(Parts {
         service,
         peer,

@@ -67,10 +67,6 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_MANY_VOLUMES", value_name = "N", hide = true)]
     pub many_volumes: Option<usize>,
 
-    /// For tests: a cold shop's first request fetches the pages of its statements side by side.
-    #[arg(long, hide = true, env = "FENCEPOST_SCOUTS", value_parser = BoolishValueParser::new())]
-    pub scouts: bool,
-
     /// The most puts of commits that each of this node's lanes starts in a second. Fewer cost less, and
     /// make commits wait longer. A lane needs them all only on a very fast bucket [default: 500].
     #[arg(long, env = "FENCEPOST_LANE_PUTS", value_name = "N", value_parser = clap::value_parser!(u32).range(10..=10_000))]
