@@ -31,9 +31,9 @@ Retention is as before: a save is in the bucket, in the record or in a spill tha
 
 ## What is on, and how to turn on the rest
 
-Spills have had no independent check. So a record spills only once it has more than 100,000 cursors, which was refused before, and only in stored format 6. Any other consumer has the same requests and answers as before, and two more bytes in its record.
+Spills have since passed [their independent check](check-of-cursors-and-feeds.md). Still a record spills only once it has more than 100,000 cursors, which was refused before, and only in stored format 6. Any other consumer has the same requests and answers as before, and two more bytes in its record.
 
-- To turn them on for all, set `UNSPILLED_MAX` in `consumers/src/spills.rs` to `RECENT_MAX`. Nothing needs converting, since the next save spills. Then raise the limit in `docs/limits.md` to 2,000,000.
+- To turn them on for all, set `UNSPILLED_MAX` in `consumers/src/spills.rs` to `RECENT_MAX`. Nothing needs converting, since the next save spills.
 - To try them on a few volumes, give the nodes the hidden option `--many-volumes N`. It also turns on [quiet volumes](quiet-volumes.md).
 
 Clients follow the same line. Up to 100,000 volumes they send what they always sent. Past that, the Rust client, `follow` and the sink send only what has moved, in several requests if need be.

@@ -362,6 +362,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [A sequencer that woke from a pause logged damage in a whole bucket](woken-sequencer-logs-damage.md)
 - [A sequencer that woke from a pause refused a commit as `damaged`](woken-sequencer-refuses-a-commit-as-damaged.md)
 - [A claim that was sent again forgot the new log buckets](second-claim-forgets-the-setting.md)
+- [A backup that stalled recovered a consumer whose history had expired](stalled-backup-expires-a-consumer.md)
 
 ## Memory or work without a bound
 
@@ -418,6 +419,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [The threads of a burst of SQL never ended](threads-of-sql-never-end.md)
 - [Feeds by prefix were counted too late, or never](volumes-of-prefix-feeds-pass-the-memory.md)
 - [Sessions in frames kept their largest answer's buffer](frames-keep-their-buffers.md)
+- [`fencepost consumers` could not show a consumer of a million volumes](large-consumers-cannot-be-listed.md)
 
 ## One kind of work that starved another
 
@@ -704,6 +706,7 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [`FENCEPOST_TOKEN_ALL=false` issued a token for every volume](token-all-false.md)
 - [`verify` missed an upload that was cut short](verify-misses-a-short-upload.md)
 - [`log-buckets` called three buckets whole while every lane was damaged](log-buckets-whole-while-damaged.md)
+- [`log-buckets` exited with 0 while no bucket could be spared](log-buckets-succeeds-too-soon.md)
 
 ## A test that was wrong
 

@@ -6,14 +6,15 @@ use std::{mem, sync::Arc, time::Duration};
 use fencepost_bucket::{Identity, Store, prove_conditions};
 use fencepost_core::{Error, Result, Shard, Timestamp};
 use fencepost_history::{History, Part};
-use fencepost_log::{Depth, ShardState, read_shards};
+use fencepost_log::{Depth, ShardState};
 use futures::future::{join_all, try_join};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::forks::{Entries, too_far_ahead};
 use crate::generation::{Entry, Generation};
 use crate::keep::{self, KEEP_DEFAULT};
-use crate::settings::{AFTER_LOGS, BEFORE_LOGS, IDENTITY, Settings, Versions, another_cluster};
+use crate::reading::{Reading, read_source};
+use crate::settings::{IDENTITY, Settings, Versions, another_cluster};
 use crate::shard::{Copied, Ends, Heads, of_backup};
 use crate::{Progress, copier::Copier, marker::MARKER, origin::Origin, spares, sweep::Sweep};
 
@@ -283,19 +284,22 @@ impl Backup {
         faults: &mut Vec<Error>,
     ) -> Result<Option<HashSet<String>>> {
         let listed = if sweeps { Some(self.list_held().await?) } else { None };
-        let (source, cluster) = (&self.source, draft.generation.cluster);
+        let cluster = draft.generation.cluster;
         let (mut settings, mut versions) =
             (draft.generation.settings.clone(), draft.versions.clone());
         if self.options.takes_over && self.origin(&draft.generation).await?.1 {
             // What another copy lacks is not lost. A recovery to an earlier time may have undone it.
             (settings, versions) = (Settings::default().with_lasting(&settings), Versions::new());
         }
-        faults.extend(settings.update(source, (BEFORE_LOGS, cluster), &mut versions).await?);
-        let began = source.host().now();
-        // A damaged lane must not keep a revocation out of the backup.
-        let shards = read_shards(source, &self.ends.source, depth).await;
-        let shards = shards.map_err(|fault| faults.push(fault)).unwrap_or_default();
-        faults.extend(settings.update(source, (AFTER_LOGS, cluster), &mut versions).await?);
+        let reading = read_source(
+            (&self.source, &self.ends.source),
+            &mut settings,
+            &mut versions,
+            (cluster, depth),
+        )
+        .await?;
+        let Reading { as_of, began, shards, damage } = reading;
+        faults.extend(damage);
         if !settings.0.contains_key(IDENTITY) {
             return Err(Error::damaged(IDENTITY, "it was lost during the backup"));
         }
@@ -304,7 +308,7 @@ impl Backup {
         let is_wary = takes_over || draft.generation.making.is_ahead;
         let next = draft.generation.number + 1;
         let taken_over_in = if takes_over { next } else { draft.generation.taken_over_in };
-        let manner = (depth, began, is_wary, taken_over_in);
+        let manner = (depth, as_of, is_wary, taken_over_in);
         let lacks = self.copy_shards(draft, shards, manner, faults).await;
         let is_ahead = lacks || (is_wary && !faults.is_empty());
         if !is_ahead {
@@ -330,7 +334,7 @@ impl Backup {
         let origin = if is_ahead { making.origin.clone() } else { Some(origin) };
         draft.is_changed |= making.is_ahead != is_ahead || making.origin != origin;
         (making.began, making.origin, making.is_ahead) = (Some(began), origin, is_ahead);
-        for (shard, _) in draft.generation.shards.iter().filter(|(_, entry)| entry.as_of != began) {
+        for (shard, _) in draft.generation.shards.iter().filter(|(_, entry)| entry.as_of != as_of) {
             settings.keep_expiry(*shard, &draft.generation.settings, &mut versions);
         }
         draft.is_changed |= settings != draft.generation.settings;

@@ -26,6 +26,7 @@ mod keep;
 mod marker;
 mod origin;
 mod progress;
+mod reading;
 mod recover;
 mod settings;
 mod shard;

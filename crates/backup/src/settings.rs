@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use fencepost_access::merge_revoked;
 use fencepost_bucket::{Identity, Listed, Store, Version, envelope, envelope::Stored};
-use fencepost_consumers::{FOLDER as CONSUMERS, SPILLS, missing_spill, spill_keys};
+use fencepost_consumers::{
+    FOLDER as CONSUMERS, Oldest, SPILLS, has_fallen_behind, missing_spill, newly_expired,
+    spill_keys,
+};
 use fencepost_core::{Error, Result, Shard};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
@@ -131,6 +134,27 @@ impl Settings {
         let named = records.flat_map(|(key, record)| spill_keys(key, record).unwrap_or_default());
         let named = BTreeSet::from_iter(named);
         self.0.retain(|key, _| !key.starts_with(SPILLS) || named.contains(key));
+    }
+
+    /// What has expired since `earlier`. An object that has its checksum and cannot be decoded is left
+    /// to whoever recovers it, here and in [`Self::consumers_behind`].
+    pub fn expired_since(&self, earlier: &Self) -> Oldest {
+        let changed = self.under(EXPIRY).filter(|(key, bytes)| earlier.0.get(*key) != Some(bytes));
+        Oldest::from_iter(changed.flat_map(|(key, bytes)| {
+            newly_expired(key, earlier.0.get(key).map(|it| &it[..]), bytes).unwrap_or_default()
+        }))
+    }
+
+    /// The consumers that need history from before `oldest`, each with its object.
+    pub fn consumers_behind(&self, oldest: &Oldest) -> BTreeMap<String, Bytes> {
+        let is_behind =
+            |key| !oldest.is_empty() && has_fallen_behind(key, &self.0, oldest) == Ok(true);
+        let behind = self.under(CONSUMERS).filter(|(key, _)| is_behind(key.as_str()));
+        behind.map(|(key, bytes)| (key.clone(), bytes.clone())).collect()
+    }
+
+    fn under(&self, folder: &'static str) -> impl Iterator<Item = (&String, &Bytes)> {
+        self.0.iter().filter(move |(key, _)| key.starts_with(folder))
     }
 
     /// Takes a shard's expiry from `earlier`. A later one could pass the heads of a shard that has

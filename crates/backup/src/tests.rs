@@ -1,5 +1,6 @@
 //! What a backup keeps over days and months, in virtual time.
 
+mod consumers;
 mod recoveries;
 mod spills;
 

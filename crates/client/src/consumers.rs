@@ -1,13 +1,16 @@
 //! Named consumers, whose cursors the bucket keeps.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use fencepost_core::limits::CURSORS_MAX;
 use fencepost_proto::{self as proto, ConsumersRequest, SaveCursorsRequest};
 use tonic::{Response, Status};
 
 use crate::{Client, Cursor, Error, ErrorKind, Gap, Lsn, Result, Timestamp, VolumeName, node::Rpc};
+
+/// The positions that a node is asked for at once. The smallest node has room for twice as many.
+const PAGE_POSITIONS: u32 = 20_000;
 
 /// A named consumer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,20 +113,43 @@ impl Client {
 
     /// Every named consumer.
     pub async fn consumers(&self) -> Result<Vec<Consumer>> {
-        self.find_consumers(&ConsumersRequest::default()).await
+        self.find_consumers(ConsumersRequest::default()).await
     }
 
     /// One named consumer, if it has saved cursors.
     pub async fn consumer(&self, name: &str) -> Result<Option<Consumer>> {
-        Ok(self.find_consumers(&only(name)?).await?.pop())
+        Ok(self.find_consumers(only(name)?).await?.pop())
     }
 
-    async fn find_consumers(&self, request: &ConsumersRequest) -> Result<Vec<Consumer>> {
+    /// A consumer that is made meanwhile lacks the positions of the earlier pages.
+    async fn find_consumers(&self, which: ConsumersRequest) -> Result<Vec<Consumer>> {
+        let mut request = ConsumersRequest { limit: PAGE_POSITIONS, ..which };
+        let mut earlier = BTreeMap::<String, Vec<Position>>::new();
+        loop {
+            let mut consumers;
+            (consumers, request.after) = self.page_of_consumers(&request).await?;
+            for Consumer { name, positions, .. } in &mut consumers {
+                earlier.entry(name.clone()).or_default().append(positions);
+            }
+            if request.after.is_empty() {
+                for Consumer { name, positions, .. } in &mut consumers {
+                    *positions = earlier.remove(name).unwrap_or_default();
+                }
+                return Ok(consumers);
+            }
+        }
+    }
+
+    /// With the name after which the next page starts.
+    async fn page_of_consumers(
+        &self,
+        request: &ConsumersRequest,
+    ) -> Result<(Vec<Consumer>, String)> {
         let reply = self.nodes.ask(|this| {
             this.node.call(this.by, async |mut rpc| rpc.consumers(request.clone()).await)
         });
-        let mut consumers = Vec::new();
-        for consumer in reply.await?.consumers {
+        let (reply, mut consumers) = (reply.await?, Vec::new());
+        for consumer in reply.consumers {
             let positions = consumer.positions.into_iter().map(|position| {
                 let (after, head) = (Lsn(position.after), Lsn(position.head));
                 let lag_time = Duration::from_secs(position.lag_seconds);
@@ -138,7 +164,7 @@ impl Client {
             let (name, unconfirmed) = (consumer.name, consumer.unconfirmed);
             consumers.push(Consumer { name, positions, gaps, unconfirmed });
         }
-        Ok(consumers)
+        Ok((consumers, reply.next))
     }
 
     /// Moves a consumer's cursor past commits that it has not handled, and records the gap. They
@@ -202,5 +228,6 @@ impl Client {
 
 /// Checks the name, as an empty one would mean all consumers. They are named like volumes.
 fn only(name: &str) -> Result<ConsumersRequest> {
-    Ok(ConsumersRequest { consumer: name.parse::<VolumeName>()?.to_string() })
+    let consumer = name.parse::<VolumeName>()?.to_string();
+    Ok(ConsumersRequest { consumer, ..ConsumersRequest::default() })
 }

@@ -11,7 +11,7 @@ use fencepost_core::{Head, Lsn, Result, Share, Timestamp, VolumeName};
 use fencepost_service::{At, Service};
 use futures::{StreamExt, stream};
 
-use crate::{Roll, Standing};
+use crate::{Page, Roll, Standing};
 
 /// Of one measurement, for the cursors that are the most commits behind.
 const LOOKS_MAX: usize = 1024;
@@ -27,6 +27,7 @@ pub struct Backlog {
     listed: BTreeSet<VolumeName>,
     /// By cursor, the time of the next commit.
     times: BTreeMap<VolumeName, BTreeMap<Lsn, Timestamp>>,
+    page: Page,
     now: Timestamp,
 }
 
@@ -38,33 +39,56 @@ impl Backlog {
         now: Timestamp,
     ) -> Result<Self> {
         let (heads, (listed, times)) = (service.heads(volumes).await?, Default::default());
-        Ok(Self { heads, listed, times, now })
+        Ok(Self { heads, listed, times, page: Page::whole(), now })
     }
 
     /// Fetches all that the lag of these consumers needs.
     pub async fn of(service: &dyn Service, roll: &Roll, now: Timestamp) -> Result<Self> {
-        let (mut volumes, mut prefixes) = (BTreeSet::new(), BTreeSet::new());
+        Self::on_page(service, roll, Page::whole(), now).await
+    }
+
+    /// The same for some volumes. Those under the consumers' prefixes may end the page earlier.
+    pub async fn on_page(
+        service: &dyn Service,
+        roll: &Roll,
+        page: Page,
+        now: Timestamp,
+    ) -> Result<Self> {
+        let (mut volumes, mut followers) = (BTreeSet::new(), BTreeMap::new());
         for (_, packed) in roll {
             let standing = packed.unpack_in_turn(Share::ALL).await;
-            volumes.extend(standing.cursors.into_keys());
-            prefixes.extend(standing.prefixes);
+            volumes.extend(standing.cursors.into_keys().filter(|it| page.has(it.as_str())));
+            standing.prefixes.into_iter().for_each(|it| *followers.entry(it).or_default() += 1);
         }
-        let mut backlog = Self::new(service, volumes, now).await?;
-        backlog.list(service, prefixes.iter().map(String::as_str).collect()).await?;
+        let mut backlog = Self { page, ..Self::new(service, volumes, now).await? };
+        backlog.list(service, &followers).await?;
         backlog.date(service, roll).await;
         Ok(backlog)
     }
 
     /// Lists what the prefixes have in common, as each of thousands of consumers may have its own.
-    async fn list(&mut self, service: &dyn Service, prefixes: BTreeSet<&str>) -> Result<()> {
-        let (Some(first), Some(last)) = (prefixes.first(), prefixes.last()) else { return Ok(()) };
+    async fn list(
+        &mut self,
+        service: &dyn Service,
+        followers: &BTreeMap<String, usize>,
+    ) -> Result<()> {
+        let Some((first, last)) = followers.keys().next().zip(followers.keys().next_back()) else {
+            return Ok(());
+        };
         let shared = first.chars().zip(last.chars()).take_while(|(a, b)| a == b);
-        let (shared, mut after) = (String::from_iter(shared.map(|(a, _)| a)), String::new());
+        let shared = String::from_iter(shared.map(|(a, _)| a));
+        let (mut after, mut positions) = (self.page.after().to_owned(), 0);
         loop {
-            let (page, _) = service.list_partly(&shared, &after, LISTED_AT_ONCE, true).await?;
-            let next = page.get(LISTED_AT_ONCE - 1).map(|(volume, _)| volume.to_string());
-            for (volume, head) in page {
-                if volume.prefixes().any(|prefix| prefixes.contains(prefix)) {
+            let (lot, _) = service.list_partly(&shared, &after, LISTED_AT_ONCE, true).await?;
+            let next = lot.get(LISTED_AT_ONCE - 1).map(|(volume, _)| volume.to_string());
+            for (volume, head) in lot {
+                if self.page.ends_before(volume.as_str()) {
+                    return Ok(());
+                }
+                let count: usize = volume.prefixes().filter_map(|it| followers.get(it)).sum();
+                if count > 0 {
+                    positions += count;
+                    self.page.fill(positions, &volume);
                     self.listed.insert(volume.clone());
                     self.heads.insert(volume, head);
                 }
@@ -85,7 +109,13 @@ impl Backlog {
             later.take_while(move |volume| volume.as_str().starts_with(prefix))
         });
         let new = followed.filter(|volume| !cursors.contains_key(*volume));
-        cursors.iter().map(|(volume, &after)| (volume, after)).chain(new.map(|it| (it, Lsn::EMPTY)))
+        let saved = cursors.iter().map(|(volume, &after)| (volume, after));
+        saved.chain(new.map(|it| (it, Lsn::EMPTY))).filter(|(it, _)| self.page.has(it.as_str()))
+    }
+
+    /// The volumes that it tells about.
+    pub fn page(&self) -> &Page {
+        &self.page
     }
 
     /// Looks up when the commits after these cursors were made.

@@ -20,7 +20,8 @@ use crate::lineage::{CopyId, Lineage};
 use crate::record::{CheckedCursors, Cursors, Occasion, Record, Standing};
 use crate::spills::{Spills, UNSPILLED_MAX};
 use crate::{
-    CURSORS_MAX, FixedSnapshots, Heartbeat, Packed, cell::Cell, partitions, room::Room, turn::Turn,
+    CURSORS_MAX, FixedSnapshots, Heartbeat, Packed, Page, cell::Cell, partitions, room::Room,
+    turn::Turn,
 };
 
 /// Of a node's requests to the bucket. Reads of pages keep some connections, and the log keeps more.
@@ -334,7 +335,12 @@ impl Consumers {
 
     /// What a consumer's lag is measured from, if it exists.
     pub async fn standing(&self, name: &str) -> Result<Option<Standing>> {
-        Ok(self.read_whole(name).await?.into_packed().as_ref().map(Packed::unpack))
+        Ok(self.packed(name).await?.as_ref().map(Packed::unpack))
+    }
+
+    /// The same, still packed.
+    pub async fn packed(&self, name: &str) -> Result<Option<Packed>> {
+        Ok(self.read_whole(name).await?.into_packed())
     }
 
     /// The copying of the store for which not all consumers are confirmed, if any.
@@ -393,6 +399,22 @@ impl Consumers {
                 .chain(stream::iter(others).chunks(ROLL_CONSUMERS_MAX).then(read))
         });
         rolls.try_flatten_stream().boxed()
+    }
+
+    /// Every consumer in name order, with at least its cursors on the page.
+    pub async fn list_page(&self, page: &mut Page) -> Result<Roll> {
+        if !page.is_limited() {
+            return self.list().await;
+        }
+        let (mut rolls, mut found) = (self.rolls(), Roll::new());
+        while let Some(roll) = rolls.try_next().await? {
+            for (name, packed) in roll {
+                packed.await_turn().await;
+                found.push((name, Arc::new(page.take(&packed, |_| true).into())));
+            }
+        }
+        found.sort_by(|a, b| a.0.cmp(&b.0));
+        Ok(found)
     }
 
     /// How long work that can wait should wait, after [`Consumers::list`] has read much.

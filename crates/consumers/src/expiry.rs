@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{collections::BTreeMap, sync::Arc};
 
-use fencepost_bucket::Store;
+use fencepost_bucket::{Store, envelope::Stored};
 use fencepost_core::{Error, Lsn, Result, Shard, VolumeName};
 use fencepost_history::Periods;
 use futures::future::try_join_all;
@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::{
     Consumers, Cursors,
-    cell::{Cell, Value},
+    cell::{Cell, Stamped, Value},
     retention::{horizon_in, retention},
 };
 
@@ -97,6 +97,16 @@ pub async fn expire(
 pub async fn may_expire_before(store: &Store, volume: &VolumeName) -> Result<Lsn> {
     let expiry = Expiry::read(store, volume.shard()).await?.into_value();
     Ok(expiry.expired.get(volume).copied().unwrap_or_default())
+}
+
+/// What has expired between two copies of a shard's object. An earlier one that cannot be read counts
+/// as none.
+pub fn newly_expired(key: &str, earlier: Option<&[u8]>, later: &[u8]) -> Result<Oldest> {
+    let expired = |bytes| Stamped::<Expiry>::open(key, bytes).map(|it| it.value.expired);
+    let (known, mut new) =
+        (earlier.and_then(|it| expired(it).ok()).unwrap_or_default(), expired(later)?);
+    new.retain(|volume, lsn| known.get(volume).copied().unwrap_or_default() < *lsn);
+    Ok(new)
 }
 
 /// What a node's saves have read of each shard's object.

@@ -10,11 +10,13 @@ mod backlog;
 mod cell;
 mod census;
 mod consumers;
+mod copies;
 mod expiry;
 mod handover;
 mod lanes;
 mod lineage;
 mod packed;
+mod page;
 mod partitions;
 mod record;
 mod retention;
@@ -27,11 +29,13 @@ mod workers;
 pub use backlog::Backlog;
 pub use census::{FOLDER, Roll};
 pub use consumers::Consumers;
-pub use expiry::{Oldest, check_expiry, expire, may_expire_before};
+pub use copies::has_fallen_behind;
+pub use expiry::{Oldest, check_expiry, expire, may_expire_before, newly_expired};
 pub use handover::Peers;
 pub use lanes::LanePlan;
 pub use lineage::{CopyId, Witness, mark_copied};
 pub use packed::Packed;
+pub use page::Page;
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};
 pub use retention::{
     Erased, begin_erasing, end_erasing, horizon, retention, set_prefix_retention, set_retention,

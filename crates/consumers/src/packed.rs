@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use fencepost_core::{Lsn, Shard, Share};
+use fencepost_core::{Cursor, Lsn, Shard, Share, VolumeName};
 
-use crate::{Cursors, Standing, record::spilled::Spill};
+use crate::{Cursors, Page, Standing, record::spilled::Spill};
 
 /// With its entry in a census.
 const BASE_BYTES: usize = 512;
@@ -33,19 +33,28 @@ impl Packed {
 
     /// The same with only the cursors in these shards.
     pub fn unpack_in(&self, shards: Share) -> Standing {
+        self.unpack_part(shards, &Page::whole())
+    }
+
+    pub(crate) fn unpack_part(&self, shards: Share, page: &Page) -> Standing {
         let names: Vec<(usize, &str)> = postcard::from_bytes(&self.names).expect("we packed it");
         let lsns: Vec<Lsn> = postcard::from_bytes(&self.lsns).expect("we packed it");
         let mut name = String::new();
-        let volumes = names.into_iter().map(|(shared, rest)| {
+        let volumes = names.into_iter().zip(lsns).filter_map(|((shared, rest), lsn)| {
             name.replace_range(shared.., rest);
-            name.parse().expect("it was a volume's name")
+            page.has(&name).then(|| (name.parse().expect("it was a volume's name"), lsn))
         });
-        let recent = volumes.zip(lsns).filter(|(it, _)| shards == Share::ALL || shards.covers(it));
+        let recent = volumes.filter(|(it, _)| shards == Share::ALL || shards.covers(it));
         let spills = self.spills.iter().filter(|(shard, _)| shards.has(*shard));
-        let spilled = spills.flat_map(|(_, spill)| &spill.cursors);
+        let spilled = spills.flat_map(|(_, spill)| page.cut(&spill.cursors));
         let mut cursors = Cursors::from_iter(spilled.map(|(volume, at)| (volume.clone(), at.lsn)));
         cursors.append(&mut recent.collect());
         Standing { cursors, ..self.rest.clone() }
+    }
+
+    /// Each shard's spilled cursors, in name order.
+    pub(crate) fn spilled(&self) -> impl Iterator<Item = &[(VolumeName, Cursor)]> {
+        self.spills.iter().map(|(_, spill)| &spill.cursors[..])
     }
 
     pub(crate) fn over(self, spills: Vec<(Shard, Arc<Spill>)>) -> Self {
@@ -54,10 +63,14 @@ impl Packed {
 
     /// The same within a long list, in which other tasks must get their turn.
     pub async fn unpack_in_turn(&self, shards: Share) -> Standing {
+        self.await_turn().await;
+        self.unpack_in(shards)
+    }
+
+    pub(crate) async fn await_turn(&self) {
         if self.lsns.len() > BASE_BYTES || !self.spills.is_empty() {
             tokio::task::yield_now().await;
         }
-        self.unpack_in(shards)
     }
 
     /// Takes its names from `lists`, or adds them there and gives their bytes.

@@ -183,6 +183,6 @@ fn folder(key: &str) -> String {
     format!("{SPILLS}{}/", &key[FOLDER.len()..])
 }
 
-fn spill_key(key: &str, shard: Shard, SpillId { edition, nonce }: SpillId) -> String {
+pub(crate) fn spill_key(key: &str, shard: Shard, SpillId { edition, nonce }: SpillId) -> String {
     format!("{}{edition}-{nonce:016x}-{shard}", folder(key))
 }

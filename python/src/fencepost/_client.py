@@ -321,13 +321,12 @@ class Client:
 
     def consumers(self) -> dict[str, dict[str, Position]]:
         """Each named consumer's saved cursors and lag, by volume."""
-        reply = self._nodes.call("Consumers", pb.ConsumersRequest(), pb.ConsumersReply)
-        return {
-            consumer.name: {
-                p.volume: Position(p.after, p.head, p.lag_seconds) for p in consumer.positions
-            }
-            for consumer in reply.consumers
-        }
+        found: dict[str, dict[str, Position]] = {}
+        for part in _saver.consumer_parts(self._nodes):
+            found.setdefault(part.name, {}).update(
+                (p.volume, Position(p.after, p.head, p.lag_seconds)) for p in part.positions
+            )
+        return found
 
     def confirm_consumer(self, consumer: str) -> None:
         """Lets a consumer go on from its saved cursors after the bucket was copied or put back."""

@@ -4,7 +4,7 @@ import math
 import secrets
 import threading
 import time
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from typing import Any
 
@@ -19,6 +19,19 @@ _SAVE_EVERY_S = 1.0
 _LOOK_EVERY_S = 5.0
 # Thousands of volumes may expire at once. Retention takes longer than this to follow a cursor.
 _COMPARE_EVERY_S = 1.0
+# The positions that a node is asked for at once. The smallest node has room for twice as many.
+_PAGE_POSITIONS = 20_000
+
+
+def consumer_parts(nodes: Nodes, consumer: str = "") -> Iterator[pb.ConsumersReply.Consumer]:
+    """One consumer or all, page by page. Each comes once for each page."""
+    request = pb.ConsumersRequest(consumer=consumer, limit=_PAGE_POSITIONS)
+    while True:
+        reply = nodes.call("Consumers", request, pb.ConsumersReply)
+        yield from reply.consumers
+        if not reply.next:
+            return
+        request.after = reply.next
 
 
 def save_cursors(
@@ -168,8 +181,7 @@ class Lease(Saver):
         if self._is_closed:
             return
         try:
-            request = pb.ConsumersRequest(consumer=self._consumer)
-            found = self._nodes.call("Consumers", request, pb.ConsumersReply).consumers
+            found = consumer_parts(self._nodes, self._consumer)
             self._saved = {at.volume: at.after for each in found for at in each.positions}
         except Damaged:
             # That answer needs the heads of all volumes. A feed's start needs only its own.

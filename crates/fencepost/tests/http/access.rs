@@ -166,7 +166,7 @@ async fn grpc_codes(mut rpc: FencepostClient<Channel>, token: &str) -> Vec<Optio
         }),
         code!(fix_partitions, proto::Partitions { consumer: "c".into(), count: 3 }),
         code!(confirm_consumers, proto::ConsumersRequest::default()),
-        code!(remove_consumer, proto::ConsumersRequest { consumer: "c".into() }),
+        code!(remove_consumer, ConsumersRequest { consumer: "c" }),
     ]
 }
 

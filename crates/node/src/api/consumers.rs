@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fencepost_consumers::{
-    Backlog, CheckedCursors, CopyId, Cursors, FixedSnapshots, Heartbeat, Roll, Standing,
+    Backlog, CheckedCursors, CopyId, Cursors, FixedSnapshots, Heartbeat, Page, Roll, Standing,
 };
 use fencepost_core::{Cursor, Error, Gap, Head, Lsn, Result, Shard, Share, VolumeName};
 use fencepost_service::{At, FeedItem, Follow};
@@ -52,6 +52,13 @@ pub struct Survey {
     backlog: Backlog,
     copy: Option<CopyId>,
     gaps: Vec<Gap>,
+}
+
+impl Survey {
+    /// The volume after which the next page starts, if this is not the last.
+    pub fn next_page(&self) -> Option<VolumeName> {
+        self.backlog.page().next().cloned()
+    }
 }
 
 impl Iterator for Survey {
@@ -231,12 +238,12 @@ impl Caller {
     }
 
     /// The consumer with this name, if there is one. Without a name, all of them.
-    pub async fn consumers(&self, name: Option<&str>) -> Result<Survey> {
+    pub async fn consumers(&self, name: Option<&str>, mut page: Page) -> Result<Survey> {
         let find = async {
             let mut _ticket = None;
             let found = match name {
                 Some(name) => {
-                    let standing = self.standing(name).await?;
+                    let standing = self.standing(name, &mut page).await?;
                     let bytes = standing.as_ref().map_or(0, |it| it.cursors.len() * CURSOR_BYTES);
                     let more = bytes.checked_sub(LOOKUP_BYTES);
                     _ticket = more.map(|bytes| self.admit_read(bytes)).transpose()?;
@@ -244,12 +251,12 @@ impl Caller {
                 }
                 None => {
                     self.grant().may_observe()?;
-                    self.node().consumers.list().await?
+                    self.node().consumers.list_page(&mut page).await?
                 }
             };
             let copy = self.node().consumers.unconfirmed().await?;
-            let backlog =
-                Backlog::of(&**self.service(), &found, self.node().consumers.now()).await?;
+            let now = self.node().consumers.now();
+            let backlog = Backlog::on_page(&**self.service(), &found, page, now).await?;
             let mut gaps = match name {
                 Some(name) => self.node().consumers.gaps(name).await?,
                 None => Vec::new(),
@@ -438,11 +445,11 @@ impl Caller {
         self.grant().may_observe().or_else(|_| self.grant().may_steer(name))
     }
 
-    async fn standing(&self, name: &str) -> Result<Option<Standing>> {
+    async fn standing(&self, name: &str, page: &mut Page) -> Result<Option<Standing>> {
         self.may_watch(name)?;
-        let mut standing = self.node().consumers.standing(name).await?;
-        if let Some(Standing { cursors, prefixes, .. }) = &mut standing {
-            cursors.retain(|volume, _| self.grant().covers(volume));
+        let packed = self.node().consumers.packed(name).await?;
+        let mut standing = packed.map(|it| page.take(&it, |volume| self.grant().covers(volume)));
+        if let Some(Standing { prefixes, .. }) = &mut standing {
             let covered = prefixes.iter().filter_map(|it| self.grant().narrow_feed(it).ok());
             *prefixes = covered.map(String::from).collect();
         }

@@ -280,9 +280,11 @@ impl Fencepost for Face {
     ) -> Reply<proto::ConsumersReply> {
         serve(request, async |caller, request| {
             let name = Some(request.consumer.as_str()).filter(|name| !name.is_empty());
-            let survey = caller.consumers(name).await?;
+            let page = fencepost_consumers::Page::new(&request.after, request.limit as usize);
+            let survey = caller.consumers(name, page).await?;
             let _ticket = caller.admit_whole(&survey)?;
-            Ok(proto::ConsumersReply { consumers: survey.map(consumer).collect() })
+            let next = survey.next_page().map(|it| it.to_string()).unwrap_or_default();
+            Ok(proto::ConsumersReply { consumers: survey.map(consumer).collect(), next })
         })
         .await
     }

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, convert::Infallible, iter::once};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, body::Body};
-use fencepost_consumers::{CURSORS_MAX, CheckedCursors, Heartbeat};
+use fencepost_consumers::{CURSORS_MAX, CheckedCursors, Heartbeat, Page};
 use fencepost_core::{Cursor, Lsn, Share, VolumeName};
 use futures::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::Answer;
@@ -57,13 +57,16 @@ impl CursorBody {
 }
 
 /// The list is sent one consumer at a time, as the client takes it.
-pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answer<Response> {
+pub async fn list(Extension(caller): Extension<Caller>, mut params: Params) -> Answer<Response> {
+    let page = page(&mut params)?;
     params.finish()?;
-    let entries = caller.consumers(None).await?.enumerate().map(|(index, consumer)| {
+    let survey = caller.consumers(None, page).await?;
+    let end = survey.next_page().map_or("]}".into(), |it| format!(r#"],"next":"{it}"}}"#));
+    let entries = survey.enumerate().map(|(index, consumer)| {
         let entry = serde_json::to_string(&consumer).expect("a consumer is plain JSON");
         if index == 0 { entry } else { format!(",{entry}") }
     });
-    let parts = once(r#"{"consumers":["#.into()).chain(entries).chain(once("]}".into()));
+    let parts = once(r#"{"consumers":["#.into()).chain(entries).chain(once(end));
     let ticket = caller.admit_stream(LIST_BYTES)?;
     let body = stream::iter(parts).map(move |part| {
         let _counted = &ticket;
@@ -72,10 +75,23 @@ pub async fn list(Extension(caller): Extension<Caller>, params: Params) -> Answe
     Ok(([(header::CONTENT_TYPE, "application/json")], Body::from_stream(body)).into_response())
 }
 
-pub async fn one(Extension(caller): Extension<Caller>, params: Params) -> Answer<Json<Consumer>> {
-    let name = name(params)?;
-    let found = caller.consumers(Some(&name)).await?.next();
-    Ok(Json(found.unwrap_or(Consumer { name, ..Consumer::default() })))
+#[derive(Serialize)]
+pub struct One {
+    #[serde(flatten)]
+    consumer: Consumer,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<VolumeName>,
+}
+
+pub async fn one(Extension(caller): Extension<Caller>, mut params: Params) -> Answer<Json<One>> {
+    let (page, name) = (page(&mut params)?, name(params)?);
+    let mut survey = caller.consumers(Some(&name), page).await?;
+    let consumer = survey.next().unwrap_or(Consumer { name, ..Consumer::default() });
+    Ok(Json(One { consumer, next: survey.next_page() }))
+}
+
+fn page(params: &mut Params) -> fencepost_core::Result<Page> {
+    Ok(Page::new(&params.or_default::<String>("after")?, params.or_default("limit")?))
 }
 
 pub async fn save(

@@ -3,6 +3,7 @@
 import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
@@ -83,3 +84,50 @@ def test_the_list_of_consumers_is_not_built_in_memory(start_cluster):
         listed = json.load(answer)["consumers"]
     assert [len(consumer["positions"]) for consumer in listed] == [4000] * 50
     assert node.peak_bytes() - before < 100 << 20
+
+
+def test_more_cursors_than_one_answer_has_room_for_are_listed(start_cluster):
+    cluster = start_cluster(nodes=1, latency="0", node_args=["--memory", "1GiB"])
+    shops = [f"shop-{number}" for number in range(130_000)]
+    with fencepost.Client(cluster.urls, timeout=60) as client:
+        for first in range(0, len(shops), 65_000):
+            client.save_cursors("audit", dict.fromkeys(shops[first : first + 65_000], 0))
+        client.save_cursors("few", {"shop-7": 0})
+        listed = client.consumers()
+    assert list(listed["audit"]) == sorted(shops) and list(listed["few"]) == ["shop-7"]
+    rows = [line.split()[:2] for line in cluster.run("consumers").splitlines()[1:]]
+    assert rows == [["audit", "130000"], ["few", "1"]]
+    rows = cluster.run("consumers", "audit").splitlines()[1:]
+    assert [row.split()[0] for row in rows] == sorted(shops)
+
+
+@pytest.mark.parametrize("node_args", [[], ["--many-volumes", "5"]])
+def test_the_pages_of_consumers_add_up_to_the_whole(start_cluster, node_args):
+    cluster = start_cluster(nodes=1, latency="0", node_args=node_args)
+    [node], shops = cluster.nodes, [f"{chain}-{number}" for chain in "abc" for number in range(12)]
+    with fencepost.Client(cluster.urls) as client:
+        for shop in shops:
+            client.commit(shop, 0, [Write(0, b"sale", 0)])
+        client.save_cursors("all", dict.fromkeys(shops, 1))
+        client.save_cursors("some", dict.fromkeys([*shops[::5], "z"], 0))
+        for name, prefix in [("first", "a-"), ("last", "c-")]:
+            with client.follow(prefix=prefix, consumer=name) as feed:
+                next(iter(feed))
+
+    def get(path, **query):
+        with HTTP.open(f"{node.url}/v1/consumers{path}?{urlencode(query)}", timeout=30) as answer:
+            page = json.load(answer)
+        found = page.get("consumers", [page])
+        places = [(at["volume"], it["name"], at["after"]) for it in found for at in it["positions"]]
+        return sorted(places), page.get("next")
+
+    for path, count in [("", 69), ("/all", 36), ("/last", 12)]:
+        whole, _ = get(path)
+        assert len(whole) == count
+        for limit in (1, 7):
+            paged, after = [], ""
+            while after is not None:
+                places, after = get(path, after=after, limit=limit)
+                assert len(places) <= 2 * limit + 2
+                paged += places
+            assert paged == whole

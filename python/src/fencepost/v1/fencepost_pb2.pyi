@@ -745,13 +745,17 @@ class Partitions(_message.Message):
     def __init__(self, consumer: _Optional[str] = ..., count: _Optional[int] = ...) -> None: ...
 
 class ConsumersRequest(_message.Message):
-    __slots__ = ("consumer",)
+    __slots__ = ("consumer", "after", "limit")
     CONSUMER_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
     consumer: str
-    def __init__(self, consumer: _Optional[str] = ...) -> None: ...
+    after: str
+    limit: int
+    def __init__(self, consumer: _Optional[str] = ..., after: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class ConsumersReply(_message.Message):
-    __slots__ = ("consumers",)
+    __slots__ = ("consumers", "next")
     class Position(_message.Message):
         __slots__ = ("volume", "after", "head", "lag_seconds")
         VOLUME_FIELD_NUMBER: _ClassVar[int]
@@ -775,5 +779,7 @@ class ConsumersReply(_message.Message):
         unconfirmed: bool
         def __init__(self, name: _Optional[str] = ..., positions: _Optional[_Iterable[_Union[ConsumersReply.Position, _Mapping]]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., unconfirmed: bool = ...) -> None: ...
     CONSUMERS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
     consumers: _containers.RepeatedCompositeFieldContainer[ConsumersReply.Consumer]
-    def __init__(self, consumers: _Optional[_Iterable[_Union[ConsumersReply.Consumer, _Mapping]]] = ...) -> None: ...
+    next: str
+    def __init__(self, consumers: _Optional[_Iterable[_Union[ConsumersReply.Consumer, _Mapping]]] = ..., next: _Optional[str] = ...) -> None: ...
