@@ -6,6 +6,8 @@ The machine had a load of 50 to 200 on 32 cores. So nodes were nearly always lat
 
 **No feed skipped a commit or a new volume, no cursor went back, and in a running cluster retention passed none.** But the pace starves small reads, and feeds of quiet volumes depend on those.
 
+[Its scripts](patches/check-of-cursors-and-feeds.patch) are kept as a patch.
+
 ## Finds, worst first
 
 | | what was done | what happened |
@@ -14,8 +16,10 @@ The machine had a load of 50 to 200 on 32 cores. So nodes were nearly always lat
 | 2 | A feed of 30,000 quiet volumes was current, at 500 sales a second. Then 20 subscribers replayed for 40 s. | **Its lag grew by a second each second,** to 38 s, on a node that used under half a core. Waking a volume seems to wait in the same queue. Without quiet volumes the lag stayed under 0.1 s. With no replay, a late node alone gave lags of up to 18 s at 2,000 sales a second. |
 | 3 | A log bucket was emptied. The next was emptied as soon as `log-buckets` exited with 0, a second later. | **The lane was `damaged`.** The command had shown three as `whole`, and added that a lane "has yet to move there". The manual warns of this, but the exit code does not. |
 | 4 | `backup` was paused for 30 s after it had read the consumers, under a retention of 2 s. | **The recovered consumer got `expired`.** Its cursors were near 100, and history began at 374. `backup` and `recover` had exited with 0. It needs no spills. |
-| 5 | Four hubs ran two lanes, at 2,400 sales a second. One lane's hub at a time shared 0.08 cores with three busy loops, for 20 s. | **In 8 spells of 10 the lane stayed throughout,** beside two idle hubs, and 68,834 sales failed. The manual says about three seconds. The cause was not traced. Only one of four hubs was shunned at a time. |
+| 5 | Four hubs ran two lanes, at 2,400 sales a second. One lane's hub at a time shared 0.08 cores with three busy loops, for 20 s. | **In 8 spells of 10 the lane stayed throughout,** beside two idle hubs, and 68,834 sales failed. The manual says about three seconds. [Only one of four hubs can be shunned](#why-lanes-stayed-on-starved-hubs). |
 | 6 | `fencepost consumers` listed four consumers of 108,000 volumes, on nodes of 4 GiB. | It failed for lack of memory. The list has room for about 390,000 cursors there, so it cannot show a consumer of a million. |
+
+Finds [3](bugs/log-buckets-succeeds-too-soon.md), [4](bugs/stalled-backup-expires-a-consumer.md) and [6](bugs/large-consumers-cannot-be-listed.md) have since been fixed. Find 5 is a known issue.
 
 Smaller ones:
 
@@ -45,7 +49,7 @@ The checker held all that was delivered, every read of cursors and every listing
 **The checkers can fail.** A consumer was moved on behind its back, and another was removed. That gave commits that were never delivered, cursors that went back, and cursors that retention had passed.
 A deleted Parquet file, and a changed price in the model of the scouts' test, were caught too. No fault was planted for the checks of listings and of gaps under the pace.
 
-Two of the tester's own checks were wrong, and nobody else has read this judgement:
+Two of the tester's own checks were wrong, by its own judgement. Only the second has had [another reader](bugs/stalled-backup-expires-a-consumer.md#a-recovery-could-lack-a-cursor-from-just-before-its-time):
 
 - The first two records expected `follow` without a consumer to bring commits from before its start. It now starts before the first commit.
 - A check asked each recovery for every cursor that was saved before its time, and failed five times in 53 recoveries. The two that were measured lacked one save, made 27 and 47 ms before. A round reads the consumers before it takes its time, and the manual promises only commits. The check was left as it is.
@@ -81,3 +85,14 @@ So scouts may be the default. A crowd of cold shops on full cores gains nothing,
 
 A million volumes, an idle machine, the peak, more than four hubs, tokens and TLS, Kafka and web hooks beside these faults, and scouts on a node of 1 GiB.
 Spills were tried only on the stand-in. The pace was not compared with 0.6, whose one run ended early.
+
+## Why lanes stayed on starved hubs
+
+This is from the logs of find 5 and from `sequencer/src/plan/hubs.rs`. No change was tried.
+
+With three to five hubs, only one can be shunned. Another gets that place only when the first is pardoned.
+
+- That comes about 20 s after the first one's own spell: 10 s until its lateness has faded, and then ten looks. That fits spells 2 and 5.
+- No hub is pardoned twice in 600 looks. One was shunned a second time in spell 6, and no lane moved in the four spells after it.
+
+In spell 1 the list was empty, and the hub was shunned only when its spell was over. It ran the planner itself. That is unexplained, and so is the lane that stayed for 60 s in a fresh cluster.
