@@ -35,5 +35,6 @@ On a machine with a load of over 200, the same gave 76, 68 and 80 against 58, 47
 
 Scouts are always on, since they passed [their independent check](check-of-cursors-and-feeds.md#scouts). That also found 48 cold shops at once on full cores a fifth slower with them: 1.3-1.5 s against 1.0-1.2.
 All of those fetched their likely pages, although only a few found room for scouts. A request without room now does neither, so the extra work no longer grows with the crowd.
+Nor does a lone statement, as `test_one_statement_fetches_only_its_own_pages` demands.
 
 We accept what is left. A lone cold shop gains 1.4 s, and is the usual case in a large chain. A crowd lost 0.3 s once for each shop.

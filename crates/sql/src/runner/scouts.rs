@@ -49,10 +49,14 @@ impl Runner {
         }
         let statements = statements(&request.requests, &stream.texts);
         let count = statements.len().min(SCOUTS_MAX);
-        let Ok(_places) = PLACES.try_acquire_many(count.max(1) as u32) else { return };
+        // A lone statement fetches only its own pages.
+        if count < 2 {
+            return;
+        }
+        let Ok(_places) = PLACES.try_acquire_many(count as u32) else { return };
         // It goes on by itself.
         drop(volume.likely.fetch(&remote));
-        let scouts = (0..count).filter(|_| count > 1).map(|first| {
+        let scouts = (0..count).map(|first| {
             let own = statements.iter().skip(first).step_by(count).cloned();
             let request = Arc::new(only(&request, own));
             self.prefetch(Attempt { request, ..attempt() })
