@@ -37,4 +37,4 @@ Scouts are always on, since they passed [their independent check](check-of-curso
 All of those fetched their likely pages, although only a few found room for scouts. A request without room now does neither, so the extra work no longer grows with the crowd.
 Nor does a lone statement, as `test_one_statement_fetches_only_its_own_pages` demands.
 
-We accept what is left. A lone cold shop gains 1.4 s, and is the usual case in a large chain. A crowd lost 0.3 s once for each shop.
+The crowd was not measured again. We accept what is left. A lone cold shop gains 1.4 s, and is the usual case in a large chain. A crowd lost 0.3 s once for each shop.
