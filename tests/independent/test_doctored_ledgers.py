@@ -202,6 +202,14 @@ def a_value_is_not_rescued(model):
     next(e["after"] for e in events if e["after"]["anything"] != "None")["anything"] = "None"
 
 
+@caught_by(ledger_checks.values_are_exact)
+def an_id_falls(model):
+    [audit] = model.of("audit")
+    feeds = (feed for feed in model.of("entries") if feed["t0"] > audit["t0"])
+    events = [e for feed in feeds for e in feed["events"] if entered(e) and not e.get("origin")]
+    next(row for row in events[-1]["rows"] if row["table"] == "entries")["key"]["number"] = -1
+
+
 @caught_by(lake_checks.files_describe_their_commits)
 def a_time_has_no_zone(model):
     file_of(model, "entries")["zone"] = None

@@ -4,7 +4,8 @@ use crate::recent::Recent;
 use crate::{Exposure, Question, Shape};
 
 /// A statement's locks are shared after this many commits in a row that wrote nothing which it read.
-const HARMLESS_COMMITS_LEAST: u32 = 32;
+/// [Latches](crate::Item::Latch) then keep its clients apart.
+const HARMLESS_COMMITS_LEAST: u32 = 8;
 /// The same once it has been seen to lead to such a write.
 const HARMLESS_COMMITS_AFTER_WRITE: u32 = 100_000;
 /// A deadlock takes two transactions that each wait while they hold something. Each wait out of the

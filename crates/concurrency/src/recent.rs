@@ -1,4 +1,4 @@
-//! A map by statement, which forgets those that are no longer used.
+//! A map by hash, as of statements, which forgets those that are no longer used.
 
 use rustc_hash::FxHashMap;
 
@@ -9,19 +9,24 @@ pub type Shape = u64;
 pub const SHAPES_MAX: usize = 1024;
 
 #[derive(Default)]
-pub struct Recent<T> {
+pub struct Recent<T, const MAX: usize = SHAPES_MAX> {
     newer: FxHashMap<Shape, T>,
     older: FxHashMap<Shape, T>,
 }
 
-impl<T: Default> Recent<T> {
+impl<T: Default, const MAX: usize> Recent<T, MAX> {
     pub fn get(&self, shape: Shape) -> Option<&T> {
         self.newer.get(&shape).or_else(|| self.older.get(&shape))
     }
 
+    /// It counts as a use.
+    pub fn touch(&mut self, shape: Shape) -> Option<&mut T> {
+        self.get(shape).is_some().then(|| self.entry(shape))
+    }
+
     pub fn entry(&mut self, shape: Shape) -> &mut T {
         let older = self.older.remove(&shape);
-        if self.newer.len() >= SHAPES_MAX / 2 && !self.newer.contains_key(&shape) {
+        if self.newer.len() >= MAX / 2 && !self.newer.contains_key(&shape) {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.entry(shape).or_insert_with(|| older.unwrap_or_default())

@@ -105,6 +105,7 @@ pub struct Scheduler {
     crowds: Crowds,
     /// The crowds have heard of every commit up to this.
     known: Lsn,
+    grants_all: bool,
 }
 
 struct Transaction {
@@ -129,12 +130,22 @@ struct Transaction {
 }
 
 impl Transaction {
+    fn wants_latch(&self, is_its_tree: impl Fn(Tree) -> bool) -> bool {
+        let is_it = |(item, _)| matches!(item, Item::Latch(tree, _) if is_its_tree(tree));
+        matches!(&self.need, Some(Need::Locks(it)) if it.iter().any(is_it))
+    }
+
     fn wants_volume(&self) -> bool {
         matches!(&self.need, Some(Need::Locks(it)) if it.of(Item::Volume).exclusive != 0)
     }
 }
 
 impl Scheduler {
+    /// One that keeps nobody from any row. Far more replays then fail, but every answer must still be right.
+    pub fn without_locks() -> Self {
+        Self { grants_all: true, ..Self::default() }
+    }
+
     /// It must be [ended](Self::end), whatever becomes of it.
     pub fn begin(&mut self, kind: Kind) -> TransactionNo {
         self.last += 1;
@@ -178,7 +189,10 @@ impl Scheduler {
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
         match &mut need {
             Need::Locks(wanted) => {
-                wanted.retain(|item, claim| !self.crowds.is_shared(item, claim.read));
+                wanted.retain(|item, claim| match self.grants_all {
+                    true => item == Item::Volume,
+                    false => !self.crowds.is_shared(item, claim.read),
+                });
                 wanted.read(Item::Volume, 1, false);
                 let held = self.locks.of(asker);
                 held.inspect(|held| wanted.drop_covered(held))
@@ -197,7 +211,7 @@ impl Scheduler {
         let is_held_up = self.holders(asker).next().is_some();
         // A wait for a latch fails nobody.
         let is_at_risk = self.holders(asker).any(|(_, item)| !item.is_latch());
-        let has_latch = self.wanted_by(asker).is_some_and(|it| it.iter().any(|it| it.0.is_latch()));
+        let has_latch = self.transactions[&asker].wants_latch(|_| true);
         let leaves_place =
             is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker);
         let if_waiting = self.expose(asker);
@@ -283,7 +297,7 @@ impl Scheduler {
             }
             taken.write(margin, 1);
         }
-        if !short.is_empty() {
+        if !short.is_empty() && !self.grants_all {
             return Err(Need::Locks(short));
         }
         self.locks.grant(taker, &taken);
@@ -476,7 +490,7 @@ impl Scheduler {
         self.transactions.remove(&transaction);
         self.verdicts.retain(|it| it.0 != transaction);
         if self.transactions.is_empty() {
-            (self.changes, self.margins) = Default::default();
+            (self.changes, self.margins, self.crowds) = Default::default();
             self.ids.rest();
             self.order.rest();
         }

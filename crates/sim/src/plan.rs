@@ -25,6 +25,8 @@ pub enum Role {
     Forker,
     /// Reads heads from the buckets alone, as a backup does.
     Surveyor,
+    /// Reserves a volume, and commits inside that.
+    Reserver,
 }
 
 #[derive(Clone, Debug)]
@@ -185,6 +187,12 @@ impl Plan {
             self.faults.extend((0..count).map(|_| Fault::Log(dice::pick(&kinds))));
         }
         self.roles.push(Role::Surveyor);
+        self
+    }
+
+    /// The same with clients that reserve volumes.
+    pub fn with_reservations(mut self) -> Self {
+        self.roles.extend(vec![Role::Reserver; dice::within(1..4)]);
         self
     }
 

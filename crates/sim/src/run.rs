@@ -34,11 +34,15 @@ pub const FIRST_SEED_WITH_FORKS: u64 = 1_000_000_000;
 /// Those from this seed on have three log buckets, and no forks.
 pub const FIRST_SEED_WITH_LOG_BUCKETS: u64 = 2_000_000_000;
 
+/// Those from this seed on have reservations, and neither of those.
+pub const FIRST_SEED_WITH_RESERVATIONS: u64 = 3_000_000_000;
+
 /// Runs one seed.
 pub fn run_seed(seed: u64, tells_story: bool) -> Trace {
     simulate(seed, tells_story, async move {
         let plan = Plan::draw();
         let plan = match seed {
+            FIRST_SEED_WITH_RESERVATIONS.. => plan.with_reservations(),
             FIRST_SEED_WITH_LOG_BUCKETS.. => plan.with_log_buckets(),
             FIRST_SEED_WITH_FORKS.. => plan.with_forks(),
             _ => plan,
@@ -295,6 +299,7 @@ impl Run {
                 Role::Forker => {
                     _ = clients.fork_anew(&node, &dice::pick(&plan.volumes), volume).await
                 }
+                Role::Reserver => clients.reserve(&node, volume).await,
                 Role::Surveyor => self.surveys.look(clients, &plan.volumes).await,
                 Role::Consumer => _ = clients.consume(Some(&node), &plan.volumes).await,
             }

@@ -98,6 +98,8 @@ struct State {
     snapshot: Option<Head>,
     /// The last LSN that was saved in the state which the running statement sees.
     durable: Lsn,
+    /// That of the last reservation to which it was admitted.
+    floor: Lsn,
     pins: Pins,
     footprint: Footprint,
     rowids: Rowids,
@@ -162,6 +164,7 @@ impl Concurrent {
             earlier: None,
             snapshot: None,
             durable: Lsn::EMPTY,
+            floor: Lsn::EMPTY,
             pins: Pins::default(),
             footprint: Footprint::default(),
             rowids: Rowids::default(),

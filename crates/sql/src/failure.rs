@@ -244,7 +244,13 @@ impl Failure {
         Self::new("STREAM_EXPIRED", Error::Invalid, message)
     }
 
-    /// The same, but no node can tell now whether an earlier request has committed its transaction.
+    /// The same, but an operator has ended its transaction. So no driver must run that again by itself.
+    pub(crate) fn ended() -> Self {
+        let message = "an operator has ended the transaction, and nothing of it was saved";
+        Self::new("TRANSACTION_ENDED", Error::Invalid, message)
+    }
+
+    /// As [`expired`](Self::expired), but no node can tell now whether an earlier request has committed its transaction.
     pub(crate) fn unsettled() -> Self {
         let message = "the stream is out of reach, and this request was not run. If you have sent \
                        COMMIT, send that again to learn its outcome; otherwise roll its transaction \
@@ -273,7 +279,7 @@ impl Failure {
 
     /// See [`Failure::expired`].
     pub fn is_expired(&self) -> bool {
-        self.code == Self::expired().code
+        [Self::expired(), Self::ended()].iter().any(|it| it.code == self.code)
     }
 
     pub(crate) fn lost(head: Lsn) -> Self {

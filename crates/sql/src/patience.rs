@@ -55,7 +55,8 @@ impl Likeness {
 
     /// A next try makes some new ids and times.
     fn repeats(&self, failed: &Self) -> bool {
-        3 * self.marks.iter().filter(|it| failed.marks.contains(it)).count() > self.marks.len()
+        let same = self.marks.iter().filter(|it| failed.marks.contains(it)).count();
+        3 * same > self.marks.len().min(failed.marks.len())
     }
 }
 
@@ -253,6 +254,13 @@ mod tests {
             );
             shop.sell_quickly();
         }
+    }
+
+    #[test]
+    fn a_next_try_is_waited_for_beyond_where_the_first_failed() {
+        let mut shop = shop();
+        assert!(!shop.waits(Likeness { pause: 2, marks: vec![11] }, 2 * SECOND));
+        assert!(shop.waits(sale(3, 1), 2 * SECOND));
     }
 
     #[test]

@@ -122,8 +122,9 @@ pub struct Share {
 pub struct Streams {
     /// By their [transactions](Number::transaction).
     held: Arc<Mutex<FxHashMap<u128, Held>>>,
-    /// The last transactions that this node, as their holder, has seen end unsaved.
-    unsaved: Arc<Mutex<VecDeque<u128>>>,
+    /// The last transactions that this node, as their holder, has seen end unsaved, each with whether an
+    /// operator ended it.
+    unsaved: Arc<Mutex<VecDeque<(u128, bool)>>>,
     runs: Runs,
     patience: Arc<Mutex<Patience>>,
 }
@@ -146,8 +147,8 @@ impl Streams {
         let expires_at = held.as_mut().and_then(|held| held.session.as_mut()?.expires_at());
         let is_over =
             |held: &mut Held| expires_at.is_some_and(|end| now >= end) || held.stream.is_ended();
-        if held.take_if(is_over).is_some() {
-            self.note_unsaved(number);
+        if let Some(held) = held.take_if(is_over) {
+            self.note_unsaved(number, &held.stream);
         }
         let is_writer =
             held.as_mut().and_then(|it| it.session.as_deref_mut()).is_some_and(Session::is_writer);
@@ -198,10 +199,13 @@ impl Streams {
         deadline: Instant,
     ) -> Failure {
         let is_reader = only_reads(&request.may_write);
-        if self.unsaved.lock().contains(&number.transaction())
-            || (is_reader && !settings.has_had_writer)
-        {
-            return Failure::expired();
+        let unsaved = self.unsaved.lock().iter().copied().find(|it| it.0 == number.transaction());
+        if unsaved.is_some() || (is_reader && !settings.has_had_writer) {
+            return if unsaved.is_some_and(|it| it.1) {
+                Failure::ended()
+            } else {
+                Failure::expired()
+            };
         }
         // Such a token may neither take a turn nor recall a commit.
         if is_reader {
@@ -237,7 +241,7 @@ impl Streams {
             return Ok(Some(held));
         }
         drop(all);
-        self.note_unsaved(number);
+        self.note_unsaved(number, &held.stream);
         Ok(None)
     }
 
@@ -271,7 +275,7 @@ impl Streams {
         let Some((_, held)) = self.held.lock().extract_if(is_it).next() else {
             return Ended::AfterRequest;
         };
-        self.note_unsaved(held.number);
+        self.note_unsaved(held.number, &held.stream);
         Ended::RolledBack
     }
 
@@ -281,14 +285,14 @@ impl Streams {
             self.patience.lock().note_failure(volume, client.clone(), *silence, Instant::now());
         }
         if let Some(run) = stream.run.as_ref().filter(|_| !failure.may_be_saved()) {
-            self.note_unsaved(run.number());
+            self.note_unsaved(run.number(), stream);
         }
     }
 
-    fn note_unsaved(&self, number: Number) {
+    fn note_unsaved(&self, number: Number, stream: &Stream) {
         let mut unsaved = self.unsaved.lock();
         unsaved.truncate(UNSAVED_KEPT - 1);
-        unsaved.push_front(number.transaction());
+        unsaved.push_front((number.transaction(), stream.is_ended()));
     }
 
     /// Refuses a request that would leave one stream too many. It comes before that commits.
@@ -371,7 +375,7 @@ impl Streams {
             drop(turn);
             sleep_until(expires_at).await;
             let Some(held) = this.if_current(number, |held| Some(held.remove())) else { return };
-            this.note_unsaved(number);
+            this.note_unsaved(number, &held.stream);
             METERS.expired.inc_by(held.session.is_some().into());
         }));
         locked.insert(

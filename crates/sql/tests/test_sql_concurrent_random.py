@@ -252,7 +252,6 @@ def saved_names(stream):
 
 def run_shop(cluster, stream, seed, others=(), disturb=lambda shop: None):
     """Gives the arguments for `check`, once it has seen that the pollers have missed nothing."""
-    cluster.set_transactions("concurrent")
     stream(on=cluster).script(SCHEMA)
     shop = Shop(lambda node, **options: stream(node, cluster, **options), seed, others)
     polls = [("sales", "id", ">"), ("lines", "id", ">"), ("sales", "at", ">=")]
@@ -294,6 +293,17 @@ def test_every_answer_holds_and_the_check_notices_one_that_does_not(own_cluster,
     ]:
         with pytest.raises(AssertionError, match=complaint):
             check([spoilt if it is victim else it for it in transactions], lsns, tables)
+
+
+def test_every_answer_holds_with_no_locks(start_cluster, stream):
+    cluster = start_cluster(nodes=0)
+    cluster.env["FENCEPOST_TEST_NO_LOCKS"] = "1"
+    for _ in range(3):
+        cluster.add_node()
+    check(*run_shop(cluster, stream, seed=3))
+    seen = [metrics(url) for url in cluster.urls]
+    assert sum(it.get('replays_total{outcome="changed"}', 0) for it in seen) > 10
+    assert not any('for="locks"' in name and it[name] for it in seen for name in it), "it had locks"
 
 
 @pytest.mark.parametrize("other", ["serial", "extension"])

@@ -1,5 +1,6 @@
 """Which concurrent transactions wait for each other, and which ids and times they get."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -142,24 +143,32 @@ def test_a_statement_that_has_only_shown_orders_still_locks_one_that_is_paid(sho
     assert not race(first, second, lambda: may_go(second, IS_UNPAID, 7), [PAY.format(7)])
 
 
+def is_shared(till, query, tills):
+    """Whether some others are all answered while one that has read the same is open."""
+
+    def sell(it, is_told):
+        begin(it, [query], 0)
+        is_told.set()
+        it.run(RECORD.format(0), "COMMIT")
+
+    first, others = till(), [(till(), threading.Event()) for _ in range(tills)]
+    begin(first, [query], 0)
+    with ThreadPoolExecutor(tills) as pool:
+        sales = [pool.submit(sell, *it) for it in others]
+        for _ in range(30):
+            first.run("SELECT 1")
+        are_told = all(is_told.is_set() for _, is_told in others)
+        first.run("COMMIT")
+    return [sale.result() for sale in sales] and are_told
+
+
 @pytest.mark.parametrize("is_serial", [False, True])
-def test_a_row_for_which_tills_have_queued_in_vain_is_shared_until_it_changes(shop, is_serial):
+def test_a_row_for_which_a_crowd_has_queued_in_vain_is_shared_until_it_changes(shop, is_serial):
     till = shop()
     first, second, is_due = till(), till(), "SELECT at AND NOT paid FROM orders WHERE id = 1"
     make_known(first, [is_due, RECORD])
-    with ThreadPoolExecutor(1) as pool:
-        for _ in range(20):
-            begin(first, [is_due], 0)
-            other = pool.submit(begin, second, [is_due], 0)
-            for _ in range(20):
-                first.run("SELECT 1")
-            was_shared = other.done()
-            first.run(RECORD.format(0), "COMMIT")
-            other.result()
-            second.run("COMMIT")
-            if was_shared:
-                break
-    assert was_shared
+    assert not any(is_shared(till, is_due, tills=3) for _ in range(3)), "so few can take turns"
+    assert any(is_shared(till, is_due, tills=12) for _ in range(9))
     begin(first, ["SELECT * FROM tags"], 0)
     till(unsaved=is_serial).run("BEGIN IMMEDIATE", "UPDATE orders SET at = 1", "COMMIT")
     first.run("COMMIT")
@@ -333,6 +342,15 @@ def test_a_time_that_is_read_back_is_the_one_that_is_saved(shop, copy):
     told = begin(till, [STAMP, *copy, query], 1)
     till.run(f"{COUNT_TO.format(50_000)} SELECT max(i) FROM n")
     assert till.run("COMMIT", query)[1] == told
+
+
+def test_a_key_that_is_made_from_the_time_is_the_same_in_the_replay(shop):
+    till = shop("INSERT INTO payments VALUES (unixepoch(), 0), (unixepoch() + 1, 0)")()
+    count = "INSERT INTO payments VALUES (unixepoch(), 1) ON CONFLICT DO UPDATE SET of = of + 1"
+    begin(till, [count], 0)
+    time.sleep(2)
+    till.run("COMMIT")
+    assert till.one("SELECT sum(of) FROM payments") == 1
 
 
 def test_a_new_id_is_the_same_in_the_replay(shop):

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from hrana import SELL, SHOP, TEA, SqlError, Stream
 
+from fencepost import dbapi
+
 
 def test_an_operator_sees_who_waits_for_whom_and_ends_the_holder(cluster, volume, mode):
     holder = Stream(cluster.urls[0], volume).script(SHOP)
@@ -35,12 +37,27 @@ def test_an_operator_sees_who_waits_for_whom_and_ends_the_holder(cluster, volume
         ended = cluster.run("status", volume, "--end", held["id"], "--node", cluster.urls[2])
         assert ended == "It is rolled back.\n"
         assert answer.result()[1] == [(10,)]
-    with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+    with pytest.raises(SqlError, match="TRANSACTION_ENDED"):
         holder.run("COMMIT")
     waiter.run("COMMIT")
     assert not listed(read)
     with pytest.raises(AssertionError, match=r"no transaction .* is open"):
         cluster.run("status", volume, "--end", held["id"])
+
+
+@pytest.mark.parametrize("rest", [[], [SELL]])
+def test_the_python_driver_does_not_replay_what_an_operator_has_ended(cluster, volume, till, rest):
+    db = dbapi.connect(volume, cluster.urls)
+    db.execute(SELL)
+    [held] = json.loads(cluster.run("status", volume, "--json"))["transactions"]
+    cluster.run("status", volume, "--end", held["id"])
+    with pytest.raises(dbapi.OperationalError, match="an operator has ended"):
+        for sql in rest:
+            db.execute(sql)
+        db.commit()
+    db.rollback()
+    assert db.execute(TEA).fetchall() == [(10,)]
+    db.close()
 
 
 def test_only_a_token_that_writes_all_may_end_a_transaction(guarded, monkeypatch):

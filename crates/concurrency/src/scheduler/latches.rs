@@ -25,7 +25,8 @@ impl Scheduler {
     /// Other writers have committed up to `floor`, and may have changed any row.
     pub fn note_floor(&mut self, floor: Lsn) {
         if floor > self.known {
-            (self.known, self.crowds) = (floor, Default::default());
+            self.known = floor;
+            self.crowds.forget_rows();
         }
     }
 
@@ -35,12 +36,10 @@ impl Scheduler {
             return false;
         }
         let latches = self.locks.release_some(holder, Item::is_latch);
-        for waiter in &self.queue {
-            let need = self.transactions.get_mut(waiter).and_then(|it| it.need.as_mut());
-            let Some(Need::Locks(wanted)) = need else { continue };
-            for (latch, held) in latches.iter().filter(|it| wanted.of(it.0).read & it.1.read != 0) {
-                self.crowds.note_waiter(*latch, held.read);
-            }
+        for (latch, held) in &latches {
+            let waiters = self.queue.iter().map(|it| &self.transactions[it]);
+            let count = |tree| waiters.filter(|it| it.wants_latch(|its| its == tree)).count();
+            self.crowds.note_harmless(*latch, held.read, count);
         }
         for waiter in self.queue.iter().filter(|_| !latches.is_empty()) {
             let need = self.transactions.get_mut(waiter).and_then(|it| it.need.as_mut());

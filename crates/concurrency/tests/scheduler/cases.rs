@@ -1,5 +1,7 @@
 //! Single cases, step by step.
 
+use std::time::Duration;
+
 use fencepost_concurrency::{
     Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, Verdict,
 };
@@ -93,4 +95,37 @@ fn nobody_draws_ids_behind_one_that_is_too_large_to_replay() {
     let [large, sale] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
     scheduler.outgrow(large);
     assert_eq!(scheduler.draw_ids(sale, 0, STOCK, (1, Lsn(0))), Err(Refusal::NoBlock(STOCK)));
+}
+
+fn latch(row: u64) -> Need {
+    let mut claims = Claims::default();
+    claims.read(Item::Latch(STOCK, row), 1, true);
+    Need::Locks(claims)
+}
+
+#[test]
+fn a_latch_gives_way_in_a_deadlock_unless_it_is_firm() {
+    for (is_firm, verdict) in [(false, Verdict::Granted), (true, Verdict::Deadlock)] {
+        let mut scheduler = Scheduler::default();
+        let [ahead, behind] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+        for it in [ahead, behind] {
+            scheduler.draw_time(it, 0, 5, Lsn(0));
+            scheduler.set_silent(it, Some(Duration::MAX));
+        }
+        assert!(scheduler.ask(behind, latch(1)) && !scheduler.ask(ahead, latch(1)));
+        is_firm.then(|| scheduler.make_firm(behind));
+        assert!(!scheduler.ask(behind, Need::Front));
+        assert_eq!(scheduler.poll(), Some((if is_firm { behind } else { ahead }, verdict)));
+    }
+}
+
+#[test]
+fn a_migration_waits_for_all_but_those_who_wait_for_it() {
+    let mut scheduler = Scheduler::default();
+    let [migration, sale, rival, late] = [(); 4].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(migration, exclusive(1)) && scheduler.ask(sale, exclusive(2)));
+    assert!(scheduler.ask(rival, exclusive(3)) && !scheduler.ask(rival, exclusive(1)));
+    assert!(!scheduler.ask(migration, Need::volume()) && !scheduler.ask(late, exclusive(4)));
+    scheduler.end(sale, None);
+    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((migration, Verdict::Granted)), None));
 }

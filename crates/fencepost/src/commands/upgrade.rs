@@ -84,7 +84,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
         store_options::change(Identity::raise_format(&store)).await?;
     }
-    let text = match written_format() {
+    let mut text = match written_format() {
         FORMAT_VERSION => {
             format!("The cluster writes format {FORMAT_VERSION}, this release's own.")
         }
@@ -94,10 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
         ),
     };
     if finishes {
-        remark(
-            "SQL transactions over HTTP now run side by side while a volume's writers queue, so ids \
-             may have gaps. `fencepost transactions serial` keeps them one at a time.",
-        );
+        text += "\nSQL transactions over HTTP now run side by side while a volume's writers queue. So ids \
+                 may have gaps, and BEGIN IMMEDIATE locks only rows, and can get SQLITE_BUSY. \
+                 `fencepost transactions serial` keeps them one at a time.";
     }
     show_setting(&text, finishes)
 }

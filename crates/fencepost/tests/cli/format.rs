@@ -246,7 +246,7 @@ async fn a_bucket_that_new_nodes_have_taken_over_is_closed_to_old_commands() {
     assert_eq!(stored().await, Ok(4));
     start_node(&mut shell).await;
     assert_eq!(stored().await, Ok(5));
-    shell.ok("fencepost upgrade --finish --store $STORE");
+    assert!(shell.ok("fencepost upgrade --finish --store $STORE").contains("side by side"));
     assert_eq!(stored().await, Ok(FORMAT_VERSION));
 }
 

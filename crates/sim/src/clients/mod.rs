@@ -6,13 +6,15 @@ mod feeds;
 mod forks;
 mod paths;
 mod reads;
+mod reservations;
 mod session;
 mod till;
 mod trade;
 mod writes;
 
 use std::cell::{Cell, RefCell};
-use std::{collections::BTreeMap, fmt::Debug, rc::Rc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fmt::Debug, rc::Rc};
 
 use fencepost_cache::PageCache;
 use fencepost_check::{Event, Record};
@@ -77,6 +79,8 @@ pub struct Clients {
     volumes: RefCell<BTreeMap<VolumeName, Volume>>,
     /// Proposals that may be sent again, each with whether it has had a final answer.
     sent: RefCell<Vec<(Proposal, bool)>>,
+    /// The nodes that hold or await reservations, each with the volume.
+    reserving: RefCell<BTreeSet<(usize, VolumeName)>>,
     cache: PageCache,
     ticks: Cell<u64>,
 }
@@ -96,6 +100,7 @@ impl Clients {
             straying: Cell::new(0.0),
             volumes: RefCell::default(),
             sent: RefCell::default(),
+            reserving: RefCell::default(),
             cache: PageCache::new(0),
             ticks: Cell::new(0),
         })

@@ -25,7 +25,7 @@ pub fn sale(volume: &VolumeName, base: Lsn) -> Proposal {
 }
 
 /// Half of the patches in a commit that is too small to upload are shifts, which show if they apply twice.
-fn proposal(volume: &VolumeName, base: Base, writes: Vec<Write>) -> Proposal {
+pub(super) fn proposal(volume: &VolumeName, base: Base, writes: Vec<Write>) -> Proposal {
     let (is_small, plain) = (writes.len() <= 2, plain_proposal(volume, base, writes));
     let patches = plain.changes.inline().map(|patch| {
         let is_shift = is_small && patch.span().end < PAGE_BYTES / 2 && patch.bytes[0] % 2 == 0;
@@ -55,7 +55,7 @@ fn patch(page: PageNo) -> Write {
     Write { page, offset: dice::pick(&[0, 4, 100, PAGE_BYTES as u16 - 8]), data }
 }
 
-fn any_write(page: PageNo) -> Write {
+pub(super) fn any_write(page: PageNo) -> Write {
     if dice::chance(0.9) {
         return patch(page);
     }
@@ -339,7 +339,7 @@ impl Clients {
         None
     }
 
-    async fn propose(
+    pub(super) async fn propose(
         &self,
         node: &Node,
         attempt: Box<dyn Transaction>,

@@ -1,6 +1,9 @@
 //! Runs drawn from seeds.
 
-use fencepost_sim::{FIRST_SEED_WITH_FORKS, FIRST_SEED_WITH_LOG_BUCKETS, run_seed, sweep};
+use fencepost_sim::{
+    FIRST_SEED_WITH_FORKS, FIRST_SEED_WITH_LOG_BUCKETS, FIRST_SEED_WITH_RESERVATIONS, run_seed,
+    sweep,
+};
 
 const SEEDS: u64 = 1500;
 
@@ -58,6 +61,13 @@ fn three_hundred_seeds_with_log_buckets_break_no_promise() {
         "fault: Log(Switch)",
     ];
     assert_sound(FIRST_SEED_WITH_LOG_BUCKETS, 300, &depths);
+}
+
+#[test]
+fn two_hundred_seeds_with_reservations_break_no_promise() {
+    let depths =
+        ["reservation: kept", "reservation: wanted", "reservation: lost", "begin inside: ok"];
+    assert_sound(FIRST_SEED_WITH_RESERVATIONS, 200, &depths);
 }
 
 fn assert_sound(first: u64, count: u64, depths: &[&str]) {

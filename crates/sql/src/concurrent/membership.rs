@@ -93,7 +93,10 @@ impl Concurrent {
             Some(_) => Membership::Admitted { has_told },
             None => Membership::Waiting { has_told },
         };
-        floor.inspect(|floor| self.volume.concurrency.with(|it| it.scheduler.note_floor(*floor)));
+        if let Some(floor) = floor.filter(|floor| *floor > state.floor) {
+            state.floor = floor;
+            self.volume.concurrency.with(|it| it.scheduler.note_floor(floor));
+        }
         if floor.is_some_and(|floor| floor <= snapshot) {
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! A volume's scheduler, and the waking of those who wait in it.
 
+use std::env::var_os;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -44,7 +45,12 @@ impl Concurrency {
     /// Afterwards it wakes those whose waits have ended.
     pub(super) fn with<T>(&self, work: impl FnOnce(&mut Shared) -> T) -> T {
         let new = || {
-            let (scheduler, habits, waiters, interactive) = Default::default();
+            // Tests show with this that serializability rests on the replay alone. It gains nothing, so a release
+            // build has no such switch. See `journal/concurrent-transactions.md`.
+            let has_locks = !cfg!(debug_assertions) || var_os("FENCEPOST_TEST_NO_LOCKS").is_none();
+            let scheduler =
+                if has_locks { Scheduler::default() } else { Scheduler::without_locks() };
+            let (habits, waiters, interactive) = Default::default();
             Mutex::new(Shared { scheduler, habits, waiters, interactive, origin: Instant::now() })
         };
         let shared = &mut *self.0.get_or_init(|| new().into()).lock();

@@ -15,6 +15,8 @@ pub struct Stamps {
     has_loose: bool,
     /// The same of the running statement, and the rows that it has written since.
     running: Option<Claims>,
+    /// Whether the running statement has searched for a key.
+    has_searched: bool,
     /// The rows that earlier statements may have stamped.
     rows: Claims,
 }
@@ -31,6 +33,10 @@ impl Stamps {
     }
 
     pub fn note(&mut self, Access { tree, what, .. }: Access) {
+        if matches!(what, What::Probed { .. }) && !std::mem::replace(&mut self.has_searched, true) {
+            // Its key may be made from the time, as that of a day's totals is.
+            self.is_pinning |= self.running.is_some();
+        }
         let Some(rows) = &mut self.running else { return };
         match what {
             What::Changed { row, .. } => rows.write(Item::Row(tree, row), u64::MAX),
@@ -46,6 +52,7 @@ impl Stamps {
     /// `touches` are those of a statement that its client is told of.
     pub fn end_statement(&mut self, touches: Option<&Touches>) {
         let running = self.running.take();
+        self.has_searched = false;
         if let Some(Touches { told, blind, .. }) = touches.filter(|_| self.has_loose) {
             // Its conditions and its constraints may have looked at the time.
             let is_decided_by_time = running.is_some() && !told.is_empty();

@@ -46,7 +46,7 @@ class Commit:
             try:
                 return self._send(link)
             except Refusal as refusal:
-                if refusal.code == "STREAM_EXPIRED":
+                if refusal.code in ("STREAM_EXPIRED", "TRANSACTION_ENDED"):
                     raise
                 unknown = self.error(refusal)
             patience.wait(unknown)
