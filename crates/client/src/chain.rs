@@ -3,13 +3,46 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fencepost_core::{BuiltOn, ChainRole, Changes, CommitId, Page, PageNo, Proposal, Resize};
+use fencepost_core::{
+    BuiltOn, ChainRole, Changes, CommitId, Page, PageNo, Proposal, Resize, VolumeName,
+};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// An attempt waits this long for those ahead of it, which may be slow, or be waiting for it. It then
 /// runs on the chain as it is, and nothing is built on it.
 const PATIENCE: Duration = Duration::from_millis(50);
+
+/// A turn has up to 48 attempts. If they took longer than this each, the last would lose [`PATIENCE`].
+const RUN_MAX: Duration = Duration::from_millis(1);
+/// A run is one part in this many of its volume's mean.
+const MEAN_RUNS: u32 = 8;
+/// A volume that is forgotten only has one slow chain.
+const SLOW_VOLUMES_MAX: usize = 4096;
+
+/// The mean time of a closure's run, for the volumes that have lately had a slow one.
+#[derive(Default)]
+pub struct SlowRuns(Mutex<FxHashMap<VolumeName, Duration>>);
+
+impl SlowRuns {
+    pub fn note(&self, volume: &VolumeName, took: Duration) {
+        let means = &mut *self.0.lock();
+        let before = means.remove(volume).unwrap_or_default();
+        let mean = before - before / MEAN_RUNS + took.min(PATIENCE) / MEAN_RUNS;
+        if mean >= RUN_MAX / MEAN_RUNS {
+            if means.len() >= SLOW_VOLUMES_MAX {
+                means.clear();
+            }
+            means.insert(volume.clone(), mean);
+        }
+    }
+
+    /// Whether the volume's closures are quick enough to run in a chain.
+    pub fn allow_chain(&self, volume: &VolumeName) -> bool {
+        self.0.lock().get(volume).is_none_or(|mean| *mean < RUN_MAX)
+    }
+}
 
 /// A session's chains, by their turns.
 #[derive(Default)]
@@ -136,6 +169,19 @@ mod tests {
         slow.wait().await;
         next.wait().await;
         assert_eq!([&mut next, &mut slow].map(|seat| sell(seat, 0).1.extends), [false, true]);
+    }
+
+    #[test]
+    fn slow_closures_keep_their_own_volume_out_of_chains_until_it_has_had_quick_ones() {
+        let (runs, [shop, other]) = (SlowRuns::default(), ["a", "b"].map(|it| it.parse().unwrap()));
+        let allows_after = |count, micros| {
+            (0..count).for_each(|_| runs.note(&shop, Duration::from_micros(micros)));
+            runs.allow_chain(&shop)
+        };
+        assert!(allows_after(100, 50) && allows_after(1, 5_000));
+        assert!(!allows_after(1, 5_000) && runs.allow_chain(&other));
+        assert!(!allows_after(1, 60_000_000) && allows_after(40, 50));
+        assert!(runs.0.lock().is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use fencepost_cache::PageCache;
 
-use crate::{Result, node::Node, node_urls, route::Nodes, upkeep::Upkeep};
+use crate::{Result, chain::SlowRuns, node::Node, node_urls, route::Nodes, upkeep::Upkeep};
 
 const PAGE_CACHE_BYTES: u64 = 256 << 20;
 
@@ -37,6 +37,7 @@ pub struct Client {
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) cache: PageCache,
     pub(crate) upkeep: Arc<Upkeep>,
+    pub(crate) slow_runs: Arc<SlowRuns>,
     /// Whether its attempts start without waiting for the commits before them to be saved.
     pub(crate) shows_unsaved: bool,
 }
@@ -54,7 +55,8 @@ impl Client {
         let nodes = node_urls(nodes)?.into_iter().map(|url| Node::new(url, &options));
         let nodes = Arc::new(Nodes::new(nodes.collect::<Result<_>>()?, options.timeout));
         let cache = PageCache::new(PAGE_CACHE_BYTES);
-        Ok(Self { nodes, cache, upkeep: Arc::default(), shows_unsaved: false })
+        let (upkeep, slow_runs) = Default::default();
+        Ok(Self { nodes, cache, upkeep, slow_runs, shows_unsaved: false })
     }
 
     /// The same client with an empty page cache of this size, for all its volumes. By default it

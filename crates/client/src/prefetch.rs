@@ -21,11 +21,18 @@ const FAILURE_GAP: Duration = Duration::from_secs(2);
 const IDLE_MAX: Duration = Duration::from_secs(600);
 
 /// It holds the client only while it works, so that it ends with the client's last handle.
-pub async fn run(Client { nodes, cache, upkeep, shows_unsaved }: Client, volume: VolumeName) {
+pub async fn run(client: Client, volume: VolumeName) {
+    let Client { nodes, cache, upkeep, slow_runs, shows_unsaved } = client;
     let handle = Arc::downgrade(&nodes);
     drop(nodes);
     while let Some(nodes) = handle.upgrade() {
-        let client = Client { nodes, cache: cache.clone(), upkeep: upkeep.clone(), shows_unsaved };
+        let client = Client {
+            nodes,
+            cache: cache.clone(),
+            upkeep: upkeep.clone(),
+            slow_runs: slow_runs.clone(),
+            shows_unsaved,
+        };
         let Some(pause) = step(&client, &volume).await else { return };
         drop(client);
         if !pause.is_zero() {

@@ -81,6 +81,7 @@ impl Client {
             let result = run.clone()(&mut transaction).await;
             attempts += 1;
             let own_time = transaction.own_time();
+            self.slow_runs.note(&volume, own_time);
             let turn = tries.deadline.ran(attempts, own_time);
             match transaction.finish(result.is_ok(), turn, own_time).await {
                 Ok(Outcome::Done(lsn)) => {

@@ -36,11 +36,6 @@ pub struct Config {
     pub disk_bytes: u64,
     /// The store's identity. What another store's node left on the disk is not used.
     pub store_id: u128,
-    /// Whether a Rust client's waiting transactions may share a chained turn. A contended page then
-    /// makes many commits in each round trip to its client, and not one, so it works off a backlog.
-    /// It is off until somebody who did not write it has tried it under faults. Turn it on for that,
-    /// or to measure it. See `journal/chained-turns.md`.
-    pub chains_turns: bool,
     /// Thresholds that only tests change.
     pub tuning: Tuning,
 }
@@ -60,7 +55,6 @@ impl Config {
             disk: None,
             disk_bytes: 16 << 30,
             store_id: 0,
-            chains_turns: false,
             tuning: Tuning::default(),
         }
     }

@@ -276,8 +276,7 @@ impl Service for Engine {
         first_pages: &[PageNo],
         chainer: fencepost_core::Chainer,
     ) -> Result<Box<dyn Transaction>> {
-        let chainer = self.env.config.chains_turns.then_some(chainer);
-        self.transactions.begin(volume, None, first_pages, chainer).await
+        self.transactions.begin(volume, None, first_pages, Some(chainer)).await
     }
 
     async fn begin_unchecked(

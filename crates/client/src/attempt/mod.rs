@@ -159,10 +159,10 @@ impl Client {
             let session = this.node.session(this.by).await?;
             let (name, have) = (volume.as_str().into(), held.map(have));
             let number = waiter.map_or(0, NonZeroU64::get);
-            let (asked_for, chainable) = (pages.to_vec(), !uses_cache && turn.is_none());
+            let chainable = !uses_cache && turn.is_none() && self.slow_runs.allow_chain(volume);
             let begin = Begin {
                 volume: name,
-                pages: asked_for,
+                pages: pages.to_vec(),
                 turn_ms,
                 have,
                 waiter: number,

@@ -157,9 +157,7 @@ async fn sales_wait_out_an_outage_but_not_past_their_timeout() {
 
 #[tokio::test]
 async fn chained_sales_of_one_page_run_without_a_round_trip_between_them() {
-    let mut options = fencepost_cluster::Options::new(env!("CARGO_BIN_EXE_fencepost"), 1);
-    options.node_args.push("--chain-turns".into());
-    let cluster = fencepost_cluster::Cluster::start(options).await.unwrap();
+    let cluster = start(StoreKind::Memory, 1).await;
     let round_trip = Duration::from_millis(20);
     let distance =
         fencepost_cluster::Distance::start(cluster.node(0).advertised(), round_trip).unwrap();
@@ -180,9 +178,27 @@ async fn chained_sales_of_one_page_run_without_a_round_trip_between_them() {
     assert_eq!(stock(&till, "shop").await, sold.get());
 }
 
+#[tokio::test]
+async fn slow_sales_of_one_page_are_not_chained_and_so_seldom_run_again() {
+    let cluster = start(StoreKind::Memory, 1).await;
+    let till = Client::new(&cluster.node(0).url()).unwrap();
+    let sell = async |_| {
+        let sale = till.transact("shop", async |tx| {
+            add(tx, 0, 1).await?;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            fencepost::Result::Ok(())
+        });
+        sale.await.unwrap().attempts
+    };
+    sell(0).await;
+    // Each may lose its first run, and then has a seat to itself.
+    let runs: u32 = join_all((0..24).map(sell)).await.into_iter().sum();
+    assert!(runs < 3 * 24, "{runs} runs");
+    assert_eq!(stock(&till, "shop").await, 25);
+}
+
 /// A busy machine makes the round trip as long. See journal/bugs/backlog-fails-its-sales.md.
 #[tokio::test]
-#[should_panic(expected = "the known miss")]
 async fn a_backlog_on_one_page_outruns_a_hot_shop_although_round_trips_are_long() {
     let cluster = start(StoreKind::Memory, 1).await;
     let round_trip = Duration::from_millis(10);

@@ -14,11 +14,9 @@ const NODES: usize = 3;
 /// The audit replays each saved sale against the pages that it read.
 fn with_shop<T: 'static>(
     seed: u64,
-    chains_turns: bool,
     story: impl AsyncFnOnce(Rc<Clients>, Volume) -> T + 'static,
 ) -> T {
-    let setup = Setup::nodes(NODES).configured(move |_, config| config.chains_turns = chains_turns);
-    trial(seed, setup, async move |clients| {
+    trial(seed, Setup::nodes(NODES), async move |clients| {
         clients.cluster.start_all().await;
         let (name, pages) = ("shop".parse().unwrap(), 256);
         let first = Proposal { resize: Resize::To(pages), ..sale(&name, Lsn(0)) };
@@ -47,21 +45,19 @@ async fn sell(tills: &[Rc<Till>], shop: &Volume, sales: u32, gap: Duration) -> u
 
 #[test]
 fn a_chained_page_works_off_its_backlog_twice_as_fast_as_round_trips_allow() {
-    let [plain, chained] = [false, true].map(|chains_turns| {
-        with_shop(0, chains_turns, async |clients, shop| {
-            let (till, began) = (Till::new(clients, vec![1]), now());
-            assert_eq!(sell(&[till], &shop, 400, Duration::ZERO).await, 400);
-            400.0 / (now() - began).as_secs_f64()
-        })
+    let per_s = with_shop(0, async |clients, shop| {
+        let (till, began) = (Till::new(clients, vec![1]), now());
+        assert_eq!(sell(&[till], &shop, 400, Duration::ZERO).await, 400);
+        400.0 / (now() - began).as_secs_f64()
     });
-    println!("{plain:.0} and {chained:.0} sales a second");
-    assert!(plain < 100.0 && chained > 200.0, "{plain:.0} and {chained:.0} sales a second");
+    // A round trip takes 10 ms.
+    assert!(per_s > 200.0, "{per_s:.0} sales a second");
 }
 
 #[test]
 fn no_sale_rests_on_a_commit_that_was_lost_or_overtaken() {
     for seed in 0..6 {
-        with_shop(seed, true, async move |clients, shop| {
+        with_shop(seed, async move |clients, shop| {
             let routes = [vec![0], vec![0], vec![1, 2]];
             let tills = routes.map(|route| Till::new(clients.clone(), route));
             clients.paths.trouble.set(0.02);

@@ -163,7 +163,6 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
         window_bytes: memory.window_bytes as usize,
         sequences: !args.no_lanes,
         zone: args.zone.clone().unwrap_or_default(),
-        chains_turns: args.chain_turns,
         lanes_min: args.min_lanes.into(),
         lane_puts: args.lane_puts.and_then(std::num::NonZeroU32::new).unwrap_or(defaults.lane_puts),
         disk,

@@ -87,10 +87,6 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_THREADS")]
     threads: Option<NonZeroUsize>,
 
-    /// Turns on `Config::chains_turns`, which says why it is off.
-    #[arg(long, hide = true, env = "FENCEPOST_CHAIN_TURNS", value_parser = BoolishValueParser::new())]
-    pub chain_turns: bool,
-
     /// Nobody untrusted can watch this network, so do without TLS. Tokens are still needed.
     #[arg(long, env = "FENCEPOST_PRIVATE_NETWORK", value_parser = BoolishValueParser::new())]
     private_network: bool,
