@@ -1,6 +1,6 @@
 # Chained turns
 
-They are behind the node's hidden option `--chain-turns` until somebody who did not write them has tried them under faults.
+They are always on, since [an independent check](check-of-chained-turns.md) found no loss and no wrong answer.
 
 ## The problem
 
@@ -33,4 +33,16 @@ In the simulator, with round trips of 10 ms, a backlog on one page went from 98 
 After a restart of all nodes no sale failed, and the longest waited 11.4 s.
 
 An independent test, by a model, found that the first form also chained waiters that share no page. 48 tasks on 12 pages, which each waited 5 ms inside their transactions, made 327 sales a second against 668.
-Such a turn is now ordinary, which we have not measured. With one page and transactions of 5 to 100 ms, the rate was the same, but a sale ran 3 to 4.5 times against 1 to 2. That is still so.
+Such a turn is now ordinary, which we have not measured. With one page and transactions of 5 to 100 ms, the rate was the same, but a sale ran 3 to 4.5 times against 1 to 2.
+
+## Slow closures
+
+A chain has up to 48 attempts, and each waits 50 ms for those ahead. So it works only for closures of about 1 ms or less. The client keeps a running mean of its closures' time for each volume, and offers a chain only while that is under 1 ms.
+One run of over 8 ms, or two of 5, are enough to stop chains, and some tens of quick ones bring them back.
+
+| option | why not |
+|---|---|
+| Count the patience from the last commit ahead | 48 closures of 20 ms would keep other nodes out for a second, and gain nothing, as the round trip is the smaller part. |
+| Let the node judge by `ran_for` | That includes the round trip, and the wait in the chain. A long round trip is just where chains gain most. |
+
+A client's first transactions on a volume have no mean yet, so one burst of slow closures can still be chained.

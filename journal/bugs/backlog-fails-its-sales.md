@@ -56,7 +56,7 @@ Every failure there was the client's quick `overloaded`, and the rate did not co
 ## What is left
 
 Sales that all write one page run one after another, each for a round trip to its client. On a busy machine five such volumes saved 55 a second each while subscribers caught up,
-and 140 to 200 while the other volumes' backlog drained. They get 300. `a_backlog_on_one_page_outruns_a_hot_shop_although_round_trips_are_long` is expected to fail.
+and 140 to 200 while the other volumes' backlog drained. They get 300. `a_backlog_on_one_page_outruns_a_hot_shop_although_round_trips_are_long` failed until [chained turns](../chained-turns.md) came.
 
 **Subscribers that catch up can still make sales fail.** With `--settle 50` they filled the processor for 30 s, and the nodes saved 42,000 to 55,000 of 60,000 sales a second.
 The 20 s that a client allows after an outage were over, so it shed the rest as `overloaded`. Feeds' threads of low priority do not prevent that, at least while the subscribers share the nodes' machine. We did not run 0.5 that way.

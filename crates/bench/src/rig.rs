@@ -160,6 +160,8 @@ impl Rig {
     pub fn threads(&self) -> usize {
         let options = &self.options;
         let load = options.scale() * options.traffic.rate / options.part().count as f64;
+        // A third of the sales then take ten requests each.
+        let load = if options.is_interactive() { 4.0 * load } else { load };
         // A part that runs beside a node takes cores from it.
         let pairs = if options.running.beside.is_empty() { 1.0 + 7.0 * load } else { 8.0 * load };
         let pairs = (pairs.ceil() as usize).clamp(1, self.urls.len().min(cores()));

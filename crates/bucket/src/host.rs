@@ -41,6 +41,11 @@ pub trait Host: Send + Sync {
     /// Runs work that needs much CPU, at a priority that leaves commits alone.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// The same at the usual priority, for work that a transaction waits for.
+    fn offload_urgently(&self, work: Box<dyn FnOnce() + Send>) {
+        self.offload(work);
+    }
+
     /// A clock that never goes back and counts time spent suspended. Leases run on it.
     fn uptime(&self) -> Duration;
 
@@ -89,6 +94,16 @@ impl dyn Host {
         unless_stopping(result).await
     }
 
+    /// [`Host::offload_urgently`], with a result.
+    pub async fn compute_urgently<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (done, result) = oneshot::channel();
+        self.offload_urgently(Box::new(move || drop(done.send(work()))));
+        unless_stopping(result).await
+    }
+
     /// A random time below `limit`.
     pub fn jitter(&self, limit: Duration) -> Duration {
         limit.mul_f64((self.random() >> 11) as f64 / (1u64 << 53) as f64)
@@ -116,12 +131,14 @@ impl Drop for Task {
 /// The real machine.
 pub struct SystemHost {
     background: Option<Runtime>,
+    /// Only a node has these.
+    urgent: Option<Runtime>,
     /// Without them, every task runs on its caller's runtime.
     runtimes: Option<Arc<Runtimes>>,
 }
 
 impl SystemHost {
-    /// Offloaded work gets at most this many threads, so that its memory is bounded.
+    /// Offloaded work of each priority gets at most this many threads, so that its memory is bounded.
     const BACKGROUND_THREADS_MAX: usize = 8;
 
     /// The host of a process that needs no loop of its own.
@@ -135,26 +152,27 @@ impl SystemHost {
     }
 
     fn on(runtimes: Option<Arc<Runtimes>>) -> Arc<dyn Host> {
-        let mut builder = Builder::new_current_thread();
-        builder
-            .max_blocking_threads(Self::BACKGROUND_THREADS_MAX)
-            .thread_name("background")
-            .on_thread_start(|| {
-                // Only Linux gives each thread a priority of its own.
-                #[cfg(target_os = "linux")]
-                let _ = rustix::process::nice(10);
-            });
-        let background = crate::with_lasting_threads(&mut builder)
-            .expect("a runtime without drivers needs nothing of the system");
-        Arc::new(Self { background: Some(background), runtimes })
+        let threads = |name, on_start: fn()| {
+            let mut builder = Builder::new_current_thread();
+            builder.max_blocking_threads(Self::BACKGROUND_THREADS_MAX);
+            let runtime =
+                crate::with_lasting_threads(builder.thread_name(name).on_thread_start(on_start));
+            Some(runtime.expect("a runtime without drivers needs nothing of the system"))
+        };
+        let background = threads("background", || {
+            // Only Linux gives each thread a priority of its own.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(10);
+        });
+        let urgent = runtimes.as_ref().and_then(|_| threads("urgent", || {}));
+        Arc::new(Self { background, urgent, runtimes })
     }
 }
 
 impl Drop for SystemHost {
     fn drop(&mut self) {
-        if let Some(background) = self.background.take() {
-            background.shutdown_background();
-        }
+        let runtimes = [self.background.take(), self.urgent.take()];
+        runtimes.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -193,6 +211,12 @@ impl Host for SystemHost {
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         if let Some(background) = &self.background {
             background.spawn_blocking(work);
+        }
+    }
+
+    fn offload_urgently(&self, work: Box<dyn FnOnce() + Send>) {
+        if let Some(threads) = self.urgent.as_ref().or(self.background.as_ref()) {
+            threads.spawn_blocking(work);
         }
     }
 

@@ -323,6 +323,10 @@ impl Service for Engine {
         self.replicas.get(volume)?.rows_wanted_at()
     }
 
+    async fn await_spare_time(&self, work: fencepost_service::Deferrable<'_>) {
+        self.feeds.await_spare_time(work).await;
+    }
+
     fn waiting(&self, volume: &VolumeName) -> usize {
         self.transactions.waiting(volume)
     }

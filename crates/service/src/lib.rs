@@ -62,6 +62,22 @@ pub struct ForkRequest {
     pub author: Option<Author>,
 }
 
+/// Work that takes much of a processor, and that can wait for sales.
+#[derive(Clone, Copy)]
+pub enum Deferrable<'a> {
+    /// Finding the rows of old commits, for a feed that is behind.
+    Decoding {
+        /// Whose they are.
+        volume: &'a VolumeName,
+        /// How many.
+        commits: usize,
+        /// The volume's size if the decoder is new, and has yet to read its pages. Otherwise 0.
+        cold_pages: u32,
+    },
+    /// A long batch of so many statements.
+    Statements(usize),
+}
+
 /// Volumes, their commits and their feeds. Any node answers for any volume.
 #[async_trait]
 pub trait Service: Send + Sync {
@@ -221,6 +237,10 @@ pub trait Service: Send + Sync {
     fn rows_wanted_at(&self, _volume: &VolumeName) -> Option<Lsn> {
         None
     }
+
+    /// Waits until sales leave the node the time for this. Call it before the work holds anything
+    /// that a sale may need.
+    async fn await_spare_time(&self, _work: Deferrable<'_>) {}
 
     /// How many transactions wait on this node for the volume's turn.
     fn waiting(&self, volume: &VolumeName) -> usize;

@@ -127,6 +127,15 @@ pub fn run_statements(requests: &[StreamRequest]) -> bool {
     requests.iter().any(|request| matches!(request, Execute(_) | Batch(_) | Sequence(_)))
 }
 
+/// How many statements the requests list. A script counts as one.
+pub fn count_statements(requests: &[StreamRequest]) -> usize {
+    let count = |request: &StreamRequest| match request {
+        StreamRequest::Batch(batch) => batch.batch.steps.len(),
+        other => run_statements(std::slice::from_ref(other)).into(),
+    };
+    requests.iter().map(count).sum()
+}
+
 /// Whether all that the requests do is to run one ROLLBACK, or to close their stream.
 fn only_roll_back(requests: &[StreamRequest]) -> bool {
     use StreamRequest::{Batch, Close, CloseSql, Execute, GetAutocommit, Sequence};

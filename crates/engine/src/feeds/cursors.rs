@@ -45,6 +45,9 @@ const FETCHES_MAX: usize = 8;
 /// [turn](pace), if it has at least so many commits.
 const LATE_AFTER: Duration = Duration::from_secs(1);
 const TURN_COMMITS_MIN: f64 = 64.0;
+/// A volume that lacks no more than this is read without a turn. A quiet one that has just woken has
+/// no window yet, although its feed is current.
+const UNPACED_COMMITS_MAX: u64 = 4;
 /// A read of the archive that takes longer after its turn, waiting for its share included, ends the feed.
 const FETCH_PATIENCE: Duration = Duration::from_secs(60);
 /// How long the start of a feed waits to learn whether its cursor has expired or diverged.
@@ -567,8 +570,11 @@ impl Cursors {
             let read = async move {
                 let Feeds { reads, shelf, pace, .. } = &*feeds;
                 let missed = replica.head().map_or(0, |head| head.lsn.since(after));
-                let expected = missed.min(most).min(READ_COMMITS) as f64;
-                pace.turn(&replica, after, expected).await;
+                let mut expected = 0.0;
+                if missed > UNPACED_COMMITS_MAX {
+                    expected = missed.min(most).min(READ_COMMITS) as f64;
+                    pace.turn(&replica, after, expected).await;
+                }
                 let (crowd, room) = (pace.is_crowded(), shelf.room());
                 let read = reads.missed_commits(&replica, after, most, doubts_before, crowd, room);
                 let read = timeout(FETCH_PATIENCE, read).await;

@@ -20,6 +20,7 @@ mod table;
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use fencepost_core::Shard;
+use fencepost_service::Deferrable;
 use tokio::sync::Semaphore;
 
 use crate::{env::Env, links::Routes, reads::Reads, replicas::Replicas};
@@ -74,5 +75,15 @@ impl Feeds {
             shelf,
             pace,
         })
+    }
+
+    pub async fn await_spare_time(&self, work: Deferrable<'_>) {
+        match work {
+            Deferrable::Decoding { volume, commits, cold_pages } => {
+                let new_per_s = self.replicas.get(volume).map_or(0.0, |it| it.commits_per_s());
+                self.pace.turn_to_decode(volume, commits, cold_pages, new_per_s).await;
+            }
+            Deferrable::Statements(count) => self.pace.turn_to_run(count).await,
+        }
     }
 }

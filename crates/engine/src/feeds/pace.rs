@@ -1,22 +1,23 @@
-//! Gives late feeds the processor time that sales leave.
+//! Gives late feeds and long batches the processor time that sales leave.
 //!
 //! A feed that is behind takes a *turn* before each read of the archive, and before each large item
 //! of old commits from a window. Turns are given at a rate, in commits a second for the whole node.
-//! Nothing here knows what a commit costs. The node measures how long its own tasks wait to run, and
+//! Decoding old rows and running a long batch take turns too, and count as a number of commits.
+//! Those numbers need only be roughly right. The node measures how long its own tasks wait to run, and
 //! the rate rises while that is short and falls while it is long. So it also allows for a quota, a
 //! slow host, and subscribers on the same machine. `journal/late-feeds-pace.md` has the measurements.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Host;
-use fencepost_core::{Commit, Lsn};
+use fencepost_core::{Commit, Lsn, VolumeName};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{reads::READ_COMMITS, replicas::Replica};
 
@@ -37,6 +38,17 @@ const FALL_MAX: f64 = 4.0;
 const COMMIT_BYTES: f64 = 8192.0;
 /// What is done once for all feeds at a place, such as their read, counts as so many commits.
 const PLACE_COMMITS: f64 = 32.0;
+/// Decoding a commit's rows counts as so many.
+const DECODED_COMMITS: f64 = 8.0;
+/// A new decoder must read pages too. Each of its volume's counts as so many, up to a limit.
+const COLD_PAGE_COMMITS: f64 = 6.0;
+const COLD_DECODER_COMMITS_MAX: f64 = 3000.0;
+/// A statement counts as so many, with the rows that its followers decode.
+const STATEMENT_COMMITS: f64 = 2.0;
+/// A batch has a client that waits, so it starts after this long even without a turn. Nor does it
+/// count as more than so many commits, which keeps a lone loader's next batch from waiting long.
+const BATCH_PATIENCE: Duration = Duration::from_secs(1);
+const BATCH_COMMITS_MAX: f64 = 2.0 * BURST;
 /// The time between two measurements, and how late a timer may be on an idle machine.
 const TICK: Duration = Duration::from_millis(5);
 const TIMER_SLACK: Duration = Duration::from_millis(2);
@@ -52,8 +64,11 @@ pub struct Pace {
 struct State {
     /// The commits that have been taken and that the rate has yet to cover.
     debt: f64,
-    /// The places at which feeds wait, in order of arrival.
-    order: VecDeque<u64>,
+    /// The places at which feeds wait, each after its finish time. As in self-clocked fair queueing,
+    /// that is `clock` plus its cost, so a small turn does not wait for a round of large ones.
+    order: BTreeSet<(u64, u64)>,
+    /// The finish time of the last turn, in commits.
+    clock: u64,
     waiters: FxHashMap<u64, Vec<Waiter>>,
     /// The sum over all waiters.
     new_per_s: f64,
@@ -85,11 +100,31 @@ impl Pace {
         self.wait(place, commits, replica.commits_per_s()).await;
     }
 
+    /// Waits until the rows of so many old commits may be decoded.
+    pub async fn turn_to_decode(
+        self: &Arc<Self>,
+        volume: &VolumeName,
+        commits: usize,
+        cold_pages: u32,
+        new_per_s: f64,
+    ) {
+        let cold = COLD_DECODER_COMMITS_MAX.min(COLD_PAGE_COMMITS * f64::from(cold_pages));
+        let commits = cold + DECODED_COMMITS * commits as f64;
+        self.wait(FxBuildHasher.hash_one(volume), commits, DECODED_COMMITS * new_per_s).await;
+    }
+
+    /// Waits until a long batch may start.
+    pub async fn turn_to_run(self: &Arc<Self>, statements: usize) {
+        let commits = BATCH_COMMITS_MAX.min(STATEMENT_COMMITS * statements as f64);
+        _ = timeout(BATCH_PATIENCE, self.wait(self.host.random(), commits, 0.0)).await;
+    }
+
     async fn wait(self: &Arc<Self>, place: u64, commits: f64, new_per_s: f64) {
         let (turn, has_come) = oneshot::channel();
         self.change(|state| {
             let waiters = state.waiters.entry(place).or_default();
-            state.order.extend(waiters.is_empty().then_some(place));
+            let finish = state.clock + (PLACE_COMMITS + commits) as u64;
+            state.order.extend(waiters.is_empty().then_some((finish, place)));
             waiters.push(Waiter { commits, new_per_s, turn });
             state.new_per_s += new_per_s;
         });
@@ -128,7 +163,8 @@ impl Pace {
                 if state.order.is_empty() { Duration::ZERO } else { crowded_for + passed };
             let floor =
                 RATE_MIN + state.new_per_s * crowded_for.div_duration_f64(PATIENCE).min(1.0);
-            rate = next_rate(rate, delay, passed, state.debt > BURST / 2.0).max(floor);
+            let is_used_up = state.debt > BURST / 2.0 || !state.order.is_empty();
+            rate = next_rate(rate, delay, passed, is_used_up).max(floor);
             state.debt = (state.debt - rate * passed.as_secs_f64()).max(0.0);
             state.give_turns();
             if state.debt <= 0.0 && rate <= RATE_MIN {
@@ -140,9 +176,15 @@ impl Pace {
 
 impl State {
     fn give_turns(&mut self) {
-        while self.debt < BURST
-            && let Some(place) = self.order.pop_front()
-        {
+        while let Some(&(finish, place)) = self.order.first() {
+            // A turn waits for its own cost, or a small one would wait for the large one before it.
+            let waiters = self.waiters[&place].iter().filter(|it| !it.turn.is_closed());
+            let cost: f64 = waiters.map(|waiter| waiter.commits).sum();
+            if self.debt + cost.min(BURST) > BURST {
+                return;
+            }
+            self.order.pop_first();
+            self.clock = finish;
             let mut taken = None;
             for waiter in self.waiters.remove(&place).into_iter().flatten() {
                 self.new_per_s -= waiter.new_per_s;
@@ -174,18 +216,22 @@ fn next_rate(rate: f64, delay: Duration, passed: Duration, is_used_up: bool) -> 
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
     use fencepost_bucket::SystemHost;
     use fencepost_core::Timestamp;
     use futures::future::{BoxFuture, join_all};
 
     use super::*;
 
+    static REAL: LazyLock<Arc<dyn Host>> = LazyLock::new(SystemHost::shared);
+
     /// Its loop takes this long to come to a task.
     struct Late(Duration);
 
     impl Host for Late {
         fn spawn(&self, task: BoxFuture<'static, ()>) {
-            SystemHost::shared().spawn(task);
+            REAL.spawn(task);
         }
 
         fn spawn_on_loop(&self, task: BoxFuture<'static, ()>) {
@@ -205,7 +251,7 @@ mod tests {
         }
 
         fn random(&self) -> u64 {
-            0
+            REAL.random()
         }
     }
 
@@ -229,6 +275,33 @@ mod tests {
     async fn the_rate_rises_on_an_idle_node_and_stays_at_its_floor_on_a_late_one() {
         let (idle, late) = (level_after(0, 1e4, 0.0).await, level_after(3, 1e4, 0.0).await);
         assert!(idle < 4.0 && (30.0..40.0).contains(&late), "{idle} and {late} s");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_turns_and_large_ones_share_the_rate_of_a_late_node() {
+        let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
+        let pace = &pace;
+        let feeds = |places: std::ops::Range<u64>, turns, commits| {
+            let feed = move |place| async move {
+                for _ in 0..turns {
+                    pace.wait(place, commits, 0.0).await;
+                }
+            };
+            join_all(places.map(feed)).map(|_| began.elapsed().as_secs())
+        };
+        // In order of arrival the small ones would end last. Their fair share takes 8 s or more.
+        let (large, small) = tokio::join!(feeds(0..20, 10, 2048.0), feeds(20..28, 250, 1.0));
+        assert!(small + 3 <= large && large < 18, "{small} and {large} s");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_batch_gives_way_on_a_late_node_but_only_for_a_while() {
+        let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
+        let batches = (0..20).map(|_| pace.turn_to_run(2000).map(|()| began.elapsed()));
+        let waits = join_all(batches).await;
+        let early = waits.iter().filter(|wait| **wait < BATCH_PATIENCE).count();
+        assert!(waits[0].is_zero() && (5..10).contains(&early), "{waits:?}");
+        assert_eq!(waits.iter().max(), Some(&BATCH_PATIENCE));
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{cmp::Reverse, time::Duration};
 
 use fencepost_core::PAGE_BYTES;
+use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +25,9 @@ const EVICT_TO: f64 = 0.92;
 const PROBATION_SHARE: usize = 10;
 /// A round of eviction looks at one image in this many of every volume, so that all age alike.
 const ROUND_SHARE: usize = 64;
+/// The volumes whose pages are being written at once. One after another, each would wait for a thread
+/// to wake, and with a thousand volumes on a busy node memory would fill faster than it is emptied.
+const VOLUMES_AT_ONCE: usize = 32;
 /// Pages that are evicted or folded under one hold of a replica's lock, and in one write.
 const STEP_PAGES: usize = 256;
 /// Warming fills memory up to this share.
@@ -90,9 +94,10 @@ impl Pages {
         let (probation, main) = (total(Queue::Probation), total(Queue::Main));
         let is_long = probation * PROBATION_SHARE > probation + main;
         let queue = if is_long { Queue::Probation } else { Queue::Main };
-        for replica in &replicas {
-            self.evict(replica, queue, queued(replica, queue).div_ceil(ROUND_SHARE)).await;
-        }
+        let evict = |replica: Arc<Replica>| async move {
+            self.evict(&replica, queue, queued(&replica, queue).div_ceil(ROUND_SHARE)).await;
+        };
+        stream::iter(replicas).for_each_concurrent(VOLUMES_AT_ONCE, evict).await;
         probation + main > 0
     }
 
@@ -139,7 +144,8 @@ impl Pages {
 
     /// Writes the pages with more than `bytes` of patches again, for as long as that `is_needed`.
     async fn fold_patches(&self, bytes: usize, is_needed: impl Fn() -> bool) {
-        for replica in self.replicas.in_upkeep() {
+        let is_needed = &is_needed;
+        let fold = |replica: Arc<Replica>| async move {
             let overgrown = replica.with_cache(|cache, _| cache.stored.overgrown(bytes));
             for pages in overgrown.unwrap_or_default().chunks(STEP_PAGES) {
                 let Some(head) = replica.head().filter(|_| is_needed()) else { break };
@@ -149,10 +155,9 @@ impl Pages {
                     tracing::debug!("folded patches into pages on disk");
                 }
             }
-            if !is_needed() {
-                return;
-            }
-        }
+        };
+        let replicas = self.replicas.in_upkeep().into_iter().take_while(|_| is_needed());
+        stream::iter(replicas).for_each_concurrent(VOLUMES_AT_ONCE, fold).await;
     }
 
     /// If the disk has refused pages, drops the files of volumes that are not in use.

@@ -195,19 +195,28 @@ impl Pages {
         join_all(kept).await;
     }
 
-    /// Puts a chunk's pages into memory, or onto the disk if memory is full.
     async fn keep(&self, chunk: Chunk, contents: Option<Vec<Page>>) {
         let Some(contents) = contents else { return self.end(chunk, false) };
         tracing::debug!("fetched a chunk");
         let pages = Vec::from_iter(chunk.missing.iter().copied().zip(contents));
-        if self.has_room_in_memory()
-            || self.store_pages(&chunk.replica, chunk.state, pages.clone()).await.is_empty()
-        {
-            self.env.history.reclaim(pages.len() * PAGE_BYTES);
-            self.admit(&chunk.replica, chunk.state, pages);
-        }
+        self.keep_warmed(&chunk.replica, chunk.state, pages).await;
         self.loads.loaded.fetch_add(1, Relaxed);
         self.end(chunk, true);
+    }
+
+    /// Puts pages into memory, or onto the disk if memory is full.
+    pub(super) async fn keep_warmed(
+        &self,
+        replica: &Replica,
+        at: Head,
+        pages: Vec<(PageNo, Page)>,
+    ) {
+        if self.has_room_in_memory()
+            || self.store_pages(replica, at, pages.clone()).await.is_empty()
+        {
+            self.env.history.reclaim(pages.len() * PAGE_BYTES);
+            self.admit(replica, at, pages);
+        }
     }
 
     fn end(&self, chunk: Chunk, is_loaded: bool) {

@@ -91,7 +91,7 @@ impl Pages {
     /// under way at a time, so commits do not queue behind them.
     pub(super) async fn copy_the_rest(&self, replica: &Replica) -> Option<()> {
         let mut next = 0;
-        while self.has_room_in_memory() {
+        while self.has_room_to_warm() {
             let head = replica.head().filter(|head| self.has_few_chunks(*head))?;
             let page =
                 replica.with_cache(|cache, _| cache.missing(next..head.page_count).next())??;
@@ -161,7 +161,9 @@ impl Pages {
             copies.are_sound(&asked, own).then_some(copies)?;
         let found =
             asked.into_iter().zip(&copies).filter_map(|(page, copy)| Some((page, copy.clone()?)));
-        self.admit(replica, state, found.collect());
+        let (missed, along) = found.partition(|(page, _)| pages.contains(page));
+        self.admit(replica, state, missed);
+        self.keep_warmed(replica, state, along).await;
         let mut wanted: Vec<_> = copies.into_iter().take(pages.len()).collect::<Option<_>>()?;
         let (history, since) = (&self.env.history, replica.between(state.lsn, at)?);
         let rolled =

@@ -186,7 +186,7 @@ async fn slow_sales_of_one_page_are_not_chained_and_so_seldom_run_again() {
         let sale = till.transact("shop", async |tx| {
             add(tx, 0, 1).await?;
             tokio::time::sleep(Duration::from_millis(20)).await;
-            fencepost::Result::Ok(())
+            Ok::<_, fencepost::Error>(())
         });
         sale.await.unwrap().attempts
     };

@@ -170,7 +170,10 @@ impl Budget {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let _turn = self.computing[requester.priority as usize].acquire().await;
-        self.host.compute(work).await
+        match requester.priority {
+            Priority::Live => self.host.compute_urgently(work).await,
+            Priority::CatchUp => self.host.compute(work).await,
+        }
     }
 
     /// Runs a step of a merge when its turn comes.

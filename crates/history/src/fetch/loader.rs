@@ -125,7 +125,7 @@ impl Loader {
     /// Keeps a young object that this node has just written, for its merge and for other nodes.
     pub async fn remember(&self, object: ObjectId, bytes: Bytes) {
         if object.role == Role::Young {
-            self.source.young.keep(object, 0, bytes).await;
+            self.source.young.keep(object, 0, bytes, Priority::CatchUp).await;
             self.fit();
         }
     }

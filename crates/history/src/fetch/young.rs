@@ -111,10 +111,13 @@ impl Young {
     }
 
     /// Keeps bytes that start at a slice's boundary. Copying them into new memory is slow.
-    pub async fn keep(&self, object: ObjectId, offset: u32, bytes: Bytes) {
+    pub async fn keep(&self, object: ObjectId, offset: u32, bytes: Bytes, priority: Priority) {
         let whole = Extent { object, offset, len: bytes.len() as u32 };
         let copy = move || bytes.chunks(SLICE_BYTES as usize).map(Bytes::copy_from_slice).collect();
-        let copies: Vec<_> = self.store.host().compute(copy).await;
+        let copies: Vec<_> = match priority {
+            Priority::Live => self.store.host().compute_urgently(copy).await,
+            Priority::CatchUp => self.store.host().compute(copy).await,
+        };
         aligned(whole, SLICE_BYTES).zip(copies).for_each(|(at, copy)| self.slices.insert(at, copy));
     }
 
@@ -167,7 +170,7 @@ impl Young {
             let read = crowd.read.get_or_try_init(|| async {
                 let _turn = self.chunks.acquire().await;
                 let bytes = get(&self.store, chunk, priority).await?;
-                self.keep(chunk.object, chunk.offset, bytes).await;
+                self.keep(chunk.object, chunk.offset, bytes, priority).await;
                 Result::Ok(())
             });
             self.budget.reads.run_alone(Requester::new(priority, &chunk), chunk, read).await?;

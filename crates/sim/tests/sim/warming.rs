@@ -290,6 +290,29 @@ fn a_node_that_missed_commits_keeps_its_pages() {
 }
 
 #[test]
+fn a_sibling_warms_the_disk_of_a_node_whose_memory_is_full() {
+    let setup = || {
+        Setup::nodes(2).configured(|node, config| {
+            (config.tuning.chunk_pages, config.tuning.small_pages) = (100, 8);
+            config.disk_bytes = 16 << 20;
+            if node == 0 {
+                config.cache_bytes = LARGE.len() / 4 * IMAGE_BYTES;
+            }
+        })
+    };
+    script(setup, async |clients| {
+        load(&clients).await;
+        read(&clients, 1, &shop(), LARGE).await;
+        sell(&clients, 1).await;
+        let bytes = trace::counted("network: byte of an answer");
+        crowd(&clients).await;
+        sleep(ms(3000)).await;
+        let copied = (trace::counted("network: byte of an answer") - bytes) as usize / PAGE_BYTES;
+        assert!(copied > LARGE.len() * 3 / 4, "{copied}");
+    });
+}
+
+#[test]
 fn a_volume_of_few_chunks_is_warmed_from_a_sibling_and_each_page_is_copied_about_once() {
     let setup = || {
         Setup::nodes(2).configured(|_, config| {

@@ -124,7 +124,8 @@ impl Threads {
         let of_volume = share.places[kind as usize].clone().acquire_owned().await;
         let _of_node = self.places[kind as usize].acquire().await;
         let (work, caller) = (prepare.await?, Handle::current());
-        let keeps_writers_waiting = matches!(kind, Kind::Writing | Kind::Concurrent);
+        let keeps_writers_waiting =
+            matches!(kind, Kind::Writing | Kind::Prefetching | Kind::Concurrent);
         let pool = if keeps_writers_waiting { &self.usual } else { &self.lowered };
         let run = pool.run(move || {
             let _held = (caller.enter(), of_volume);

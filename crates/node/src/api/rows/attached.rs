@@ -7,7 +7,7 @@ use fencepost_proto::RowDecoder;
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 
-use super::{Caller, Database, attaching, is_old};
+use super::{Caller, Database, attaching};
 
 /// A decoder that skips a commit must read its pages again. That pays only if it skips this many.
 const SKIPPED_MIN: u64 = 64;
@@ -61,10 +61,9 @@ impl Caller {
         let (lsn, attached) = (commit.lsn(), commit.attached_rows());
         let mut volumes = self.node().decoders.followed.0.lock();
         let mut seen = volumes.get(volume).copied().unwrap_or_default();
-        let (asks, takes) = (
-            !is_old(commit) && seen.asks(lsn, attached.is_some()),
-            seen.takes(lsn, attached.is_some()),
-        );
+        // A feed that is behind asks too, or it would have to decode all that comes meanwhile.
+        let (asks, takes) =
+            (seen.asks(lsn, attached.is_some()), seen.takes(lsn, attached.is_some()));
         volumes.insert(volume.clone(), seen);
         drop(volumes);
         if asks {

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, pin::pin};
 
 use fencepost_core::{Commit, Head, Lsn, Result, VolumeName};
 use fencepost_rows::{Reader, Tables};
-use fencepost_service::Service;
+use fencepost_service::{Deferrable, Service};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
@@ -32,6 +32,8 @@ const RECENT_AGE_MAX: Duration = Duration::from_secs(2);
 const SHARED_BYTES_MAX: usize = 8 << 20;
 /// A feed gets about this much at a time.
 const RUN_BYTES: usize = 1 << 20;
+/// A decoder that is behind waits for spare time once for so many commits.
+const PACED_COMMITS: usize = 256;
 /// The [`Attacher`] has one in so many of the decoders' bytes.
 const ATTACHER_SHARE: usize = 8;
 
@@ -72,6 +74,8 @@ struct Recent {
     next: Lsn,
     bytes: usize,
     reader_bytes: usize,
+    /// How many more old commits it may decode before it waits again. `None` before its first.
+    paced: Option<usize>,
     used_at: Instant,
 }
 
@@ -137,7 +141,8 @@ impl Decoders {
         decoders.sort_by_cached_key(|decoder| std::cmp::Reverse(decoder.recent.lock().used_at));
         decoders.truncate(DECODERS_MAX - 1);
         let (commits, next, used_at) = (VecDeque::new(), commit.lsn(), Instant::now());
-        let recent = Mutex::new(Recent { commits, next, bytes: 0, reader_bytes: 0, used_at });
+        let recent =
+            Mutex::new(Recent { commits, next, bytes: 0, reader_bytes: 0, paced: None, used_at });
         let decoder = Arc::new(Decoder { reader: Reader::new(key.1.clone()).into(), recent });
         decoders.push(decoder.clone());
         cache.insert(key.clone(), Group::weighed(decoders));
@@ -242,6 +247,9 @@ impl Database {
                 reader.forget_pages();
                 Ok(Decoded::of(&rest[0], vec![RowPart::new((rows, true))]))
             } else {
+                if is_old(&rest[0]) && !self.keep_pace(&decoder, rest, run.is_empty()).await {
+                    break;
+                }
                 // A new reader can read ahead only once it has read a commit.
                 if read < 2 {
                     reader.read_ahead(&self, rest).await?;
@@ -266,6 +274,23 @@ impl Database {
         decoder.recent.lock().reader_bytes = reader.weight_bytes();
         self.caller.node().decoders.weigh_again((self.volume.clone(), self.tables.clone()));
         Ok(run)
+    }
+
+    /// Says whether the first of these old commits may be decoded now, if need be after a wait.
+    async fn keep_pace(&self, decoder: &Decoder, commits: &[Arc<Commit>], may_wait: bool) -> bool {
+        let paced = decoder.recent.lock().paced;
+        let mut left = paced.unwrap_or(0);
+        if left == 0 && may_wait {
+            left =
+                commits.iter().take(PACED_COMMITS).filter(|it| !it.has_attachment()).count().max(1);
+            let work = Deferrable::Decoding {
+                volume: &self.volume,
+                commits: left,
+                cold_pages: if paced.is_none() { commits[0].page_count_before } else { 0 },
+            };
+            self.caller.service().await_spare_time(work).await;
+        }
+        left.checked_sub(1).inspect(|left| decoder.recent.lock().paced = Some(*left)).is_some()
     }
 
     async fn decode(&self, reader: &mut Reader, commit: &Commit) -> Result<Decoded> {

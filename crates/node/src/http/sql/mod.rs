@@ -27,7 +27,7 @@ use bytes::Bytes;
 use fencepost_access::Keys;
 use fencepost_bucket::{again_if_unfit, leave_loop};
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
-use fencepost_service::{At, Service};
+use fencepost_service::{At, Deferrable, Service};
 use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::{
     Baton, Failure, Reply, Request, Runner, Terms, intent, limits::BODY_BYTES_MAX, plainly_writes,
@@ -53,6 +53,8 @@ use unanswered::{Missing, Unanswered};
 const HOME_HEADER: &str = "fencepost-home";
 /// How long a refusal waits to name the head.
 const HEAD_TIME_MAX: Duration = Duration::from_secs(1);
+/// A request with so many statements is no sale, and gives way to those, unless it may hold a lock.
+const LONG_BATCH_STATEMENTS: usize = 256;
 /// A large answer goes to its connection in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -414,6 +416,10 @@ impl Sql {
         decoded: Decoded,
         began: Instant,
     ) -> Result<Answered, Failure> {
+        let statements = fencepost_sql::count_statements(&decoded.request.requests);
+        if statements >= LONG_BATCH_STATEMENTS && matches!(decoded.request.baton, Baton::Free(_)) {
+            self.service.await_spare_time(Deferrable::Statements(statements)).await;
+        }
         let reply = self.runner.run(decoded.request, began).await?;
         let holder =
             matches!(reply.baton, Some(Baton::Held { .. })).then_some(self.address.as_str());
