@@ -19,7 +19,7 @@ The machine had a load of 50 to 200 on 32 cores. So nodes were nearly always lat
 | 5 | Four hubs ran two lanes, at 2,400 sales a second. One lane's hub at a time shared 0.08 cores with three busy loops, for 20 s. | **In 8 spells of 10 the lane stayed throughout,** beside two idle hubs, and 68,834 sales failed. The manual says about three seconds. [Only one of four hubs can be shunned](#why-lanes-stayed-on-starved-hubs). |
 | 6 | `fencepost consumers` listed four consumers of 108,000 volumes, on nodes of 4 GiB. | It failed for lack of memory. The list has room for about 390,000 cursors there, so it cannot show a consumer of a million. |
 
-Finds [3](bugs/log-buckets-succeeds-too-soon.md), [4](bugs/stalled-backup-expires-a-consumer.md) and [6](bugs/large-consumers-cannot-be-listed.md) have since been fixed. Find 5 is a known issue.
+Finds [1 and 2](bugs/small-reads-queue-behind-large.md), [3](bugs/log-buckets-succeeds-too-soon.md), [4](bugs/stalled-backup-expires-a-consumer.md) and [6](bugs/large-consumers-cannot-be-listed.md) have since been fixed. Find 5 is a known issue.
 
 Smaller ones:
 
@@ -27,7 +27,7 @@ Smaller ones:
 - A volume keeps its place among the awake until it is level. With 8 places, 24 busy volumes and a reader that could not keep up, 71 of 124 volumes got nothing in 90 s. Without quiet volumes all had been served by then. By default there are 8,192 places.
 - A node of 0.6 that was killed stays listed when 0.7 starts on its disk, so `upgrade --finish` needs `--gone`.
 
-Quiet volumes should not be turned on for smaller feeds before finds 1 and 2 are fixed. Nothing was found against turning spills on for all.
+Finds 1 and 2 spoke against turning quiet volumes on for smaller feeds. Nothing was found against turning spills on for all.
 
 ## The records
 

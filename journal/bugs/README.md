@@ -476,6 +476,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Seven stalls that were each seen once (not reproduced)](seven-stalls-seen-once.md)
 - [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)
 - [Lost listings stall all background reads of a node (open)](lost-listings-stall-background-reads.md)
+- [Small reads of feeds queued behind large ones](small-reads-queue-behind-large.md)
 
 ## Slow taken for dead, or dead for slow
 
