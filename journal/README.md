@@ -38,6 +38,8 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [One queue for pages and SQL](one-queue.md)
 - [Fewer mechanisms](fewer-mechanisms.md): what each gains by itself. **Replaced in part:** the two entries above removed some that it kept.
 - [A failure that other volumes do not feel](failover.md). **Replaced in part:** its order for a backlog [is gone](one-queue.md).
+- [Nodes know their zones](zones.md)
+- [Busy volumes, and starved nodes](busy-volumes-and-starved-nodes.md)
 - [Slow is not dead: failure detection and takeovers](failure-detection.md)
 - [A lease needs a second clock](second-clock.md)
 - [A throttled store is not a dead one](throttling.md)

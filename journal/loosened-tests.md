@@ -113,7 +113,7 @@ By a second reader, a model, that wrote none of these. A verdict that changed no
 | `test_erase_waits_for_a_silent_node_until_it_answers_or_is_named_as_gone` and its simulated twin, for the outside script on a returning node | **They were narrower.** The script asked 25 s after the node woke, when the erased commits had been sent to it. Only the case of a node that was named as gone waited so long, and it only read pages. Every simulated case now asks for pages, commits and a feed throughout 25 s. |
 | `a_node_that_slept_through_an_erasure_serves_nothing_that_it_dropped` and `nor_does_one_whose_clock_stood_still` | As strict on the promise, which begins when `erase` succeeds. They ask once the node has confirmed, where the old ones asked as it woke, and they demand that no confirmation comes in a minute's pause. They ask at more LSNs, and the second was an expected failure. Nothing now covers the cached states of a node that was wrongly named as gone, just as it wakes. |
 | The simulator's `outcomes.rs` | Stricter. Its audit, faults and required marks are the same. It runs the real `Trip` in the place of a copy, with real deadlines, and each "late" is audited as "not saved". |
-| The share of busy volumes in an overload | **Looser,** and not restored. Two busy volumes got over 30% in 0.6, and get exactly the 25% that they are offered [by design](bounded-queue.md). No manual promises more. With the queue's two lines made one they still get 25%, so that floor does not guard the second line. The bound for forty volumes does, as they then get 75%. Its floor is now 49%, up from 30%. |
+| The share of busy volumes in an overload | **It was looser,** and its floor of 30% has since been [restored](busy-volumes-and-starved-nodes.md#busy-volumes-in-a-clients-overload). Two busy volumes got over 30% in 0.6, and get exactly the 25% that they are offered [by design](bounded-queue.md). No manual promises more. With the queue's two lines made one they still get 25%, so that floor does not guard the second line. The bound for forty volumes does, as they then get 75%. Its floor is now 49%, up from 30%. |
 | The model in `test_connect_random.py` | The model follows the manual's new blocks, and the comparison after each step is the same. **But two of its eight cases never reached an undone block,** and nothing noticed. Each case now runs until it has met that and a nested block. Its blocks are real `with` statements now, which no second reader has checked yet. |
 
 Another second reader, also a model, judged the changes that followed. Where a verdict names a stricter form, it ran that form, which passed. It changed no test.

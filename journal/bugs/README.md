@@ -477,6 +477,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)
 - [Lost listings stall all background reads of a node (open)](lost-listings-stall-background-reads.md)
 - [Small reads of feeds queued behind large ones](small-reads-queue-behind-large.md)
+- [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)
 
 ## Slow taken for dead, or dead for slow
 
@@ -500,6 +501,8 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [Python's large commits never got through a slow link](large-commit-on-a-slow-link.md)
 - [A large grant silenced a link](large-grant-silences-a-link.md)
 - [A large row never crossed a slow link to a hook](large-row-never-crosses-a-slow-link.md)
+- [A home that was also the sequencer, and lost only the bucket, stopped its shop for 8.6 s](home-without-bucket-waits-for-a-ban.md)
+- [A frozen home stopped its shop for 3 s](frozen-holder-is-awaited-twice.md)
 - [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
 - [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
 - [A home or a reader without its bucket stopped work on healthy nodes](node-without-bucket-holds-up-others.md)

@@ -7,3 +7,4 @@
 - **Test:** `a_burst_on_one_base_gets_only_so_much_of_each_tick`, `only_so_many_commits_wait_for_a_turn`. The other shop's longest sale is now 0.5 s.
 - **Not chosen:** An index of recent commits' pages. It would cost every commit, and the work is quadratic again once the base has been compacted.
 - **Cost:** Such a burst is slow. Sent once with no retries, 3,704 of the 60,000 were saved.
+- **Later:** A volume with many long scans [gets an index after all](../busy-volumes-and-starved-nodes.md), for one tick at a time.

@@ -31,3 +31,5 @@ Contended volumes stayed slow for 35 s after that, while their tills were remote
 A later try did not reproduce those reads. When 50 of 150 simulated nodes returned after 28 s, they added only four seconds' worth. Each had asked for the bucket's identity once or twice a second, so the real run's may have been those requests, arriving late.
 A lane that loses all five heirs still waits 5.0 s for a ring through the bucket, and `a_lane_that_loses_all_five_heirs_is_soon_taken` is expected to fail.
 In one attempt, a node that reaches no heir asked a sample of nodes, as an heir does, and the lane was back within 3 s. It was not kept yet: every edge then asks 49 others, and that was not run on 400 nodes.
+
+[Both were taken up again](../zones.md), and that test now passes.
