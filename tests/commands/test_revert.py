@@ -177,6 +177,31 @@ def test_a_later_change_is_kept_although_it_gives_the_same_value(shop):
     assert shop.sql("SELECT * FROM item") == later
 
 
+def test_a_column_that_a_sale_has_given_its_old_value_is_listed(shop):
+    shop.sql(ITEMS)
+    shop.push("UPDATE item SET count = count + 1 WHERE sku = 1")
+    shop.sql("UPDATE item SET count = count - 1 WHERE sku = 1")
+    assert shop.revert()[2] == [("item", 1, "changed", "count")]
+
+
+def test_a_row_that_a_trigger_ignores_is_listed_and_not_counted(shop):
+    shop.sql(ITEMS + "CREATE TRIGGER t BEFORE INSERT ON item BEGIN SELECT RAISE(IGNORE); END;")
+    shop.push("DELETE FROM item WHERE sku = 1")
+    _, line, left = shop.revert()
+    assert (line["rows"]["inserted"], left) == (0, [("item", 1, "trigger")])
+
+
+def test_no_reference_comes_back_to_a_key_that_another_row_has_taken(shop):
+    shop.sql(
+        "CREATE TABLE guest(id INTEGER PRIMARY KEY, who); INSERT INTO guest VALUES (1, 'Ann');"
+        "CREATE TABLE bill(id PRIMARY KEY, guest REFERENCES guest ON DELETE SET NULL);"
+        "INSERT INTO bill VALUES (1, 1)"
+    )
+    shop.push("DELETE FROM guest")
+    shop.sql("INSERT INTO guest(who) VALUES ('Bob')")
+    assert "wrong rows" in shop.refusal()
+
+
 def test_two_changes_of_one_column_are_undone_in_turn(shop):
     shop.sql(ITEMS)
     shop.push("UPDATE item SET price = 1", note="first")
@@ -232,7 +257,7 @@ def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
     assert shop.revert("--table=item")[0] == 0
     assert shop.sql("SELECT name FROM f('tea')") == ["later tea"]
     shop.push("DELETE FROM f", note="direct")
-    assert shop.revert(note="direct")[2] == [("f_content", 2, "virtual")]
+    assert shop.revert(note="direct")[2] == [("f_content", 2, "trigger")]
 
 
 def test_a_rowid_that_has_gone_to_another_row_is_not_trusted(shop):

@@ -6,7 +6,7 @@ use fencepost_migrate::{Cause, Left, Revert, RevertSettings, Reverted};
 use serde_json::json;
 
 use super::connect::Connect;
-use super::output::{json_text, printable, remark};
+use super::output::{json_text, printable};
 use super::progress::{Chain, Progress};
 use super::values;
 
@@ -53,12 +53,12 @@ pub fn run(Args { note, since, table, chain, connect }: Args) -> Result<()> {
         };
         revert.run(stop, on_end).await?;
         let is_nowhere = progress.count("none") == count;
-        let finished = progress.finish("reverted");
         if left > 0 && !connect.json {
-            remark(format_args!(
-                "Not everything was put back: see each line with `left`, {left} in all."
-            ));
+            let text =
+                format!("Not everything was put back: see each line with `left`, {left} in all.");
+            progress.print(json!(null), text);
         }
+        let finished = progress.finish("reverted");
         revert.listing().check().and(finished)?;
         if is_nowhere {
             let hint = revert.similar_note().map(|it| format!("; did you mean {it:?}?"));
@@ -73,7 +73,7 @@ fn print(progress: &mut Progress, volume: &VolumeName, Left { table, key, column
         Cause::Changed => ("changed", "changed since"),
         Cause::Deleted => ("deleted", "deleted since"),
         Cause::Referred => ("referred", "another row refers to it"),
-        Cause::Virtual => ("virtual", "no trigger has put it back"),
+        Cause::Trigger => ("trigger", "its triggers have not put it back"),
     };
     let line =
         json!({"volume": volume, "left": name, "table": table, "key": key, "columns": columns});

@@ -78,8 +78,8 @@ pub enum Cause {
     Deleted,
     /// Another row's foreign key now refers to it.
     Referred,
-    /// It is in a full-text table, and no trigger has put it back.
-    Virtual,
+    /// A trigger has ignored its change, or it is in a full-text table and none has put it back.
+    Trigger,
 }
 
 /// The volumes in which commits are to be undone.

@@ -125,6 +125,8 @@ struct Plan<'a> {
     due: BTreeMap<usize, Vec<usize>>,
     /// The places of deleted rows whose keys others have taken.
     taken: BTreeSet<usize>,
+    /// By an updated row's place, the columns that later commits have changed, even to the old value.
+    overwritten: BTreeMap<usize, BTreeSet<usize>>,
 }
 
 impl<'a> Plan<'a> {
@@ -138,9 +140,9 @@ impl<'a> Plan<'a> {
                 full_text.extend(is_shadow.then_some(at));
             }
         }
-        let (is_renumbered, (due, taken)) =
+        let (is_renumbered, (due, taken, overwritten)) =
             (schema.version != commit.schema_version, Default::default());
-        Ok(Self { schema, is_renumbered, changes, full_text, due, taken })
+        Ok(Self { schema, is_renumbered, changes, full_text, due, taken, overwritten })
     }
 
     /// A row is looked for by its key alone on the side where it did not exist.
@@ -167,7 +169,7 @@ impl<'a> Plan<'a> {
 
     /// `after` has how the rows differ from those that the commit left.
     fn decide(&mut self, later: &Later, after: &Differences) -> Result<()> {
-        let mut emptied = BTreeSet::new();
+        let (mut emptied, mut is_parent_taken) = (BTreeSet::new(), false);
         for Change { at, row, state, columns } in &self.changes {
             if self.full_text.contains(at) {
                 continue;
@@ -188,14 +190,22 @@ impl<'a> Plan<'a> {
             if row.op() == Op::Delete {
                 emptied.insert(&row.table);
                 self.taken.extend(due.is_empty().then_some(*at));
+                is_parent_taken |=
+                    due.is_empty() && !self.schema.unreferred(&row.table, |_| true).is_empty();
+            }
+            if row.op() == Op::Update {
+                let is_overwritten = |it: &usize| touches.has_column(&state.columns[*it].name);
+                self.overwritten
+                    .insert(*at, columns.iter().copied().filter(is_overwritten).collect());
             }
             self.due.extend((!due.is_empty()).then_some((*at, due)));
         }
         // An order's lines would go into the order that has its id now.
         ensure!(
-            self.taken.is_empty() || emptied.len() == 1 || self.due.is_empty(),
-            "it deleted rows of several tables, and later rows have taken some of their keys, so \
-             the others could come to refer to the wrong rows; name the safe tables with --table"
+            !is_parent_taken
+                && (self.taken.is_empty() || emptied.len() == 1 || self.due.is_empty()),
+            "later rows have taken the keys of rows that it deleted, so what is put back could refer \
+             to the wrong rows; name the safe tables with --table"
         );
         Ok(())
     }
@@ -246,30 +256,29 @@ impl<'a> Plan<'a> {
                 let columns = columns.iter().map(|&at| state.columns[at].name.clone()).collect();
                 left.push(Left { table: row.table.clone(), key: row.key.clone(), columns, cause });
             };
-            let is_back = match row.op() {
-                Op::Insert => difference == Some(&None),
-                _ => difference.is_none() && !self.taken.contains(at),
-            };
-            let mut is_done = due.is_some();
+            let (mut is_done, has_ended) = (due.is_some(), end.is_some());
             match (row.op(), difference) {
-                _ if is_back => {}
-                _ if self.full_text.contains(at) => leave(Cause::Virtual, Vec::new()),
-                (Op::Update, Some(Some(differing))) => {
+                (Op::Insert, Some(None)) => {}
+                (Op::Delete, None) if !self.taken.contains(at) => {}
+                (Op::Update, None) if self.full_text.contains(at) => {}
+                _ if self.full_text.contains(at) => leave(Cause::Trigger, Vec::new()),
+                (Op::Update, Some(None)) => leave(Cause::Deleted, Vec::new()),
+                (Op::Update, differing) => {
+                    let differing = differing.and_then(Option::as_ref).into_iter().flatten();
+                    let all = BTreeSet::from_iter(differing.chain(&self.overwritten[at]).copied());
                     let is_due = |column: &usize| due.is_some_and(|due| due.contains(column));
-                    let (held, later): (Vec<_>, Vec<_>) =
-                        differing.iter().copied().partition(is_due);
+                    let (held, later): (Vec<_>, Vec<_>) = all.into_iter().partition(is_due);
                     if !later.is_empty() {
                         leave(Cause::Changed, later);
                     }
-                    if !held.is_empty() && end.is_some() {
-                        leave(Cause::Referred, held);
+                    if !held.is_empty() && has_ended {
+                        leave(self.obstacle(row), held);
                         is_done = false;
                     }
                 }
-                (Op::Update, _) => leave(Cause::Deleted, Vec::new()),
                 _ if !is_done => leave(Cause::Changed, Vec::new()),
-                (Op::Insert, _) if end.is_some() => {
-                    leave(Cause::Referred, Vec::new());
+                _ if has_ended => {
+                    leave(self.obstacle(row), Vec::new());
                     is_done = false;
                 }
                 _ => {}
@@ -283,6 +292,12 @@ impl<'a> Plan<'a> {
             }
         }
         (counts, left)
+    }
+
+    /// What has kept a statement from putting the row back.
+    fn obstacle(&self, row: &Row) -> Cause {
+        let is_parent = !self.schema.unreferred(&row.table, |_| true).is_empty();
+        if is_parent && row.op() != Op::Delete { Cause::Referred } else { Cause::Trigger }
     }
 }
 
