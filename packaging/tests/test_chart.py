@@ -63,6 +63,14 @@ def test_a_slip_in_the_values_is_named(values, cause):
         render(values)
 
 
+def test_a_node_has_a_place_for_temporary_files():
+    pod = render()["StatefulSet", "chain-hub"]["spec"]["template"]["spec"]
+    [name] = [
+        it["name"] for it in pod["containers"][0]["volumeMounts"] if it["mountPath"] == "/tmp"
+    ]
+    assert {"name": name, "emptyDir": {}} in pod["volumes"]
+
+
 @pytest.mark.parametrize(("values", "serving"), [(MOST, "node"), (OTHER, "hub")])
 def test_selectors_find_the_right_pods(values, serving):
     found = render(values)

@@ -91,12 +91,13 @@ spec:
             limits: {memory: {{ int $it.memoryGiB }}Gi}
           volumeMounts:
             - {name: cache, mountPath: /cache}
+            # Commands that an operator runs in the pod, such as `erase`, make temporary copies.
+            - {name: tmp, mountPath: /tmp}
             {{- if $.Values.s3.logAccessSecretName }}
             - {name: log-access, mountPath: /etc/fencepost, readOnly: true}
             {{- end }}
-      {{- if or $.Values.s3.logAccessSecretName (not $it.storageClass) }}
       volumes:
-      {{- end }}
+        - {name: tmp, emptyDir: {}}
         {{- with $.Values.s3.logAccessSecretName }}
         - {name: log-access, secret: {secretName: {{ . | quote }}}}
         {{- end }}
