@@ -234,7 +234,10 @@ impl Stream {
         let only_reads = self.place.contains("/at/") || texts.all(is_query);
         let batch = StreamRequest::Batch(hrana::BatchStreamReq { batch });
         let autocommit = StreamRequest::GetAutocommit(hrana::GetAutocommitStreamReq {});
-        let sent = self.send(vec![batch, autocommit]).await;
+        // A node may run a read outside a transaction for minutes.
+        let is_report = only_reads && !self.is_in_transaction;
+        let patience = if is_report { PATIENCE.max(self.nodes.timeout) } else { PATIENCE };
+        let sent = self.send_within(patience, vec![batch, autocommit]).await;
         let results = if only_reads { sent.map_err(of_a_read) } else { sent }?;
         let Ok(
             [
@@ -283,6 +286,14 @@ impl Stream {
 
     /// A failure ends the open transaction.
     async fn send(&mut self, requests: Vec<StreamRequest>) -> anyhow::Result<Vec<StreamResult>> {
+        self.send_within(PATIENCE, requests).await
+    }
+
+    async fn send_within(
+        &mut self,
+        patience: Duration,
+        requests: Vec<StreamRequest>,
+    ) -> anyhow::Result<Vec<StreamResult>> {
         let request = PipelineReqBody { baton: self.baton.clone(), requests };
         self.must_roll_back |= std::mem::take(&mut self.is_in_transaction);
         let (Nodes { http, urls, preferred, is_alive, .. }, mut failures) =
@@ -292,7 +303,7 @@ impl Stream {
             let url = format!("{}/v1/volumes/{}/sql/v3", urls[at], self.place);
             let sent = async {
                 self.nodes.check_alive(at, &url).await?;
-                let post = http.post(format!("{url}/pipeline"));
+                let post = http.post(format!("{url}/pipeline")).timeout(patience);
                 match post.headers(authorization(&self.nodes.token)).json(&request).send().await {
                     Err(unsent) if unsent.is_connect() => Err(unsent),
                     response => Ok(response),

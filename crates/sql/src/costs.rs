@@ -62,7 +62,8 @@ impl Profile {
 
 pub(crate) fn note(volume: &VolumeName, sql: impl FnOnce() -> String, time: Duration) {
     let ms = time.as_secs_f64() * 1e3;
-    if ms <= SAMPLE_MS * rand::random::<f64>() {
+    // A report must not take the lock. Its first run has been noted.
+    if crate::reports::is_here() || ms <= SAMPLE_MS * rand::random::<f64>() {
         return;
     }
     let total_ms = ms.max(SAMPLE_MS);

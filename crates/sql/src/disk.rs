@@ -4,7 +4,7 @@
 //! draft always holds whole transactions. It is written only in a turn, whose state lasts for the
 //! rest of the request.
 
-use std::{ffi::c_int, pin::pin};
+use std::{cell::Cell, ffi::c_int, pin::pin};
 
 use fencepost_bucket::envelope::check_page_count;
 use fencepost_core::{Error, Head, PAGE_BYTES, Page, PageNo, Writes};
@@ -21,6 +21,7 @@ use crate::Failure;
 use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
 use crate::mixing::Counts;
 use crate::read_ahead::ReadAhead;
+use crate::reports;
 use crate::source::{Remote, Source, are_same};
 use crate::sqlite::{memory, memory::Charge, out_of_memory};
 use crate::unsaved::Reads;
@@ -63,10 +64,12 @@ pub struct Disk {
     /// What is left of [`PLAIN_COMMITS`].
     plain_commits: u32,
     /// Pages that it has written since it became busy. The node would have to apply every unsaved
-    /// commit to make them again. In a past state, those that it has last read ahead.
+    /// commit to make them again. In a past state or a report, those that it has last read ahead.
     known: FxHashMap<PageNo, Page>,
     known_charge: Charge,
     read_ahead: ReadAhead,
+    /// How often it has had to wait for the node.
+    pub waits: Cell<u32>,
     /// Why a call from SQLite failed.
     pub failure: Option<Failure>,
 }
@@ -107,6 +110,7 @@ impl Disk {
             known: FxHashMap::default(),
             known_charge: Charge::default(),
             read_ahead: ReadAhead::default(),
+            waits: Cell::new(0),
             failure: None,
         }
     }
@@ -121,6 +125,7 @@ impl Disk {
         if let Some(outcome) = call.as_mut().now_or_never() {
             return Ok(outcome?);
         }
+        self.waits.set(self.waits.get().saturating_add(1));
         let late = "the volume's pages or its turn did not come in time; nothing was saved, so try \
                     again";
         let outcome = memory::wait(|| Handle::current().block_on(timeout_at(self.deadline, call)));
@@ -291,12 +296,17 @@ impl Disk {
         if page >= self.shown.page_count || self.known.contains_key(&page) {
             return Ok(self.known.get(&page).cloned());
         }
-        let around =
-            self.remote.past.and_then(|_| self.read_ahead.around(page, self.shown.page_count));
+        let reads_ahead = self.remote.past.is_some() || reports::is_here();
+        let around = reads_ahead.then(|| self.read_ahead.around(page, self.shown.page_count));
+        let around = around.flatten();
         let Some(around) = around else { return Ok(self.fetch_all(&[page])?.pop()) };
         let contents = self.fetch_all(&Vec::from_iter(around.clone()))?;
         let wanted = contents[(page - around.start) as usize].clone();
-        self.forget();
+        // A report often scans several trees side by side.
+        let bytes = (self.known.len() + contents.len()) * PAGE_BYTES;
+        if !reports::is_here() || bytes > cache_bytes_max() {
+            self.forget();
+        }
         if !self.learn(around.zip(contents).collect()) {
             self.forget();
         }
@@ -307,6 +317,9 @@ impl Disk {
         let source = self.source.as_ref().expect("a session fixes a state before each statement");
         if let Some(found) = source.turn.as_ref().and_then(|it| it.transaction.read_now(pages)) {
             return Ok(found);
+        }
+        if let Some(found) = reports::read(source.head, pages) {
+            return found;
         }
         match source.turn.as_ref().filter(|_| self.gives_way) {
             Some(turn) => {

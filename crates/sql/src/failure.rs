@@ -14,6 +14,7 @@ const SEARCHING: &str = "SEARCHING";
 const LONG: &str = "LONG";
 const WORN: &str = "WORN";
 const NO_TURN: &str = "NO_TURN";
+const REPORT: &str = "REPORT";
 const BLOCKED: &str = "BLOCKED";
 
 const UNSEARCHABLE: &str = "this id cannot be looked for";
@@ -199,6 +200,25 @@ impl Failure {
 
     pub(crate) fn is_late(&self) -> bool {
         self.message == Self::late().message
+    }
+
+    /// A read must run again as a report. No client is told this.
+    pub(crate) fn for_report() -> Self {
+        Self::new(REPORT, Error::Unavailable, "the read needs more time or memory")
+    }
+
+    /// Whether it is to run again [as a report](crate::reports::AsReport::Now).
+    pub fn needs_report(&self) -> bool {
+        self.code == REPORT
+    }
+
+    pub(crate) fn report_too_slow(time_max: std::time::Duration) -> Self {
+        let message = format!(
+            "a read may take {} s on this node, with its wait for a place; divide it, or run it on a \
+             replica",
+            time_max.as_secs_f64()
+        );
+        Self::new(TOO_SLOW, Error::TooLarge, message)
     }
 
     /// Other SQL has had the cores.

@@ -24,6 +24,7 @@
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
 //! | `pipeline`, `words`, `nesting` | The meaning of Hrana's requests. |
 //! | `session`, `disk`, `source` | One connection, the file that it sees, and the state behind that. |
+//! | `reports`, `spill` | Reads that run for minutes on spare CPU, and their temporary files. |
 //! | `time_zone` | The cluster's setting for `localtime`. |
 //! | `costs`, `open` | Each volume's costliest statements, and its open transactions. |
 //! | `sqlite` | Everything that touches C, and the bounds on what SQL may do. |
@@ -48,10 +49,12 @@ mod pauses;
 mod pipeline;
 mod read_ahead;
 mod recovery;
+pub mod reports;
 mod reservation;
 mod runner;
 mod session;
 mod source;
+mod spill;
 #[allow(unsafe_code, reason = "SQLite's interface is C")]
 mod sqlite;
 mod streams;

@@ -38,6 +38,16 @@ pub const PATTERN_BYTES_MAX: usize = 500;
 /// The pages that one request may change: 64 MiB.
 pub const CHANGED_PAGES_MAX: usize = 16_384;
 
+/// The temporary files of one report.
+pub const SPILL_BYTES_MAX: u64 = 32 << 30;
+/// The reports that wait for a place on one node.
+pub const REPORTS_WAITING_MAX: usize = 64;
+
+/// What reports leave free of a disk. It is twice what the disk cache leaves, so they give way first.
+pub(crate) fn spill_free_bytes_min(disk_bytes: u64) -> u64 {
+    (disk_bytes / 10).min(20 << 30)
+}
+
 /// The unchanged pages that a connection keeps. SQLite gives none of them up when memory runs out.
 pub(crate) fn cache_bytes_max() -> usize {
     (connection_bytes_max() / 4).min(32 << 20)

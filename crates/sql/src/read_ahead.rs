@@ -1,4 +1,4 @@
-//! Which pages to fetch with one of a past state.
+//! Which pages to fetch with one of a past state, or of a report.
 //!
 //! A node warms only a volume's head. SQLite asks for one page at a time, so a scan of a cold past
 //! would wait for the bucket again and again.

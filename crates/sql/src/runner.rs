@@ -26,7 +26,7 @@ use fencepost_outcome::stream::Intent;
 use fencepost_service::{Service, Transaction};
 use futures::FutureExt;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Failure;
 use crate::concurrent::Concurrent;
@@ -38,6 +38,7 @@ use crate::open::{Ended, OpenTransaction, TurnState};
 use crate::overview::{Blocked, Overview};
 use crate::pauses::Pauses;
 use crate::recovery::Terms;
+use crate::reports::{self, AsReport, Report};
 use crate::session::Session;
 use crate::source::{Remote, Source};
 use crate::sqlite::memory::{AnswerCharge, Overdraft, Pace};
@@ -68,6 +69,8 @@ pub struct Request {
     pub shows_unsaved: bool,
     /// Whether its client may start a new stream unasked, whenever no transaction is open.
     pub may_drop_stream: bool,
+    /// Whether it may pass the usual limits.
+    pub as_report: AsReport,
     /// The id of its commit, if it makes one.
     pub id: CommitId,
     /// Its stream.
@@ -169,10 +172,14 @@ impl Runner {
         recall.map(|recalled| matches!(recalled, Ok(Ok(_))))
     }
 
-    /// Answers within [`ANSWER_TIME_MAX`] of `began`. It may be dropped at any point.
+    /// Answers within [`ANSWER_TIME_MAX`] of `began`, unless it is a report. It may be dropped at any point.
     pub async fn run(self: &Arc<Self>, request: Request, began: Instant) -> Result<Reply, Failure> {
-        let (request, deadline) = (Arc::new(request), began + ANSWER_TIME_MAX);
+        let of_report = reports::time_max().filter(|_| request.as_report == AsReport::Now);
+        let (request, deadline) = (Arc::new(request), began + of_report.unwrap_or(ANSWER_TIME_MAX));
         let outcome = self.run_until(&request, deadline).await.map_err(|failure| {
+            if let Some(time_max) = of_report.filter(|_| Instant::now() >= deadline) {
+                return Failure::report_too_slow(time_max);
+            }
             let was_paused = failure.is_too_slow() && self.pauses.any_within(RUN_TIME_MAX);
             if was_paused { Failure::late() } else { failure }
         });
@@ -184,7 +191,10 @@ impl Runner {
             (Err(_), Terms::Replay(commit)) => Err(Failure::results_lost(commit)),
             (outcome, _) => outcome,
         };
-        METERS.count_request(&request, outcome.as_ref().err());
+        match outcome.as_ref().err() {
+            Some(failure) if failure.needs_report() => METERS.count_rerun("report"),
+            failure => METERS.count_request(&request, failure),
+        }
         outcome
     }
 
@@ -324,6 +334,9 @@ impl Runner {
     }
 
     async fn run_sql(&self, mut attempt: Attempt, in_new_turn: bool) -> Result<Ran, Failure> {
+        if attempt.request.as_report == AsReport::Now {
+            return Box::pin(run_report(attempt)).await;
+        }
         let (volume, mut source) = (attempt.volume.clone(), None);
         if in_new_turn {
             source = Some(turn(&mut attempt).await?);
@@ -381,6 +394,16 @@ impl Runner {
         };
         Box::pin(self.threads.run(kind, &volume.threads, prepare)).await?
     }
+}
+
+async fn run_report(attempt: Attempt) -> Result<Ran, Failure> {
+    let report = Report::wait_for_place(&attempt.request.volume).await?;
+    let source =
+        timeout(ANSWER_TIME_MAX, attempt.snapshot()).await.map_err(|_| Failure::late())??;
+    let run = move |report| {
+        Attempt { report: Some(report), ..attempt }.run(source, Kind::Reading, Pace::Apart)
+    };
+    report.run(run).await
 }
 
 async fn turn(attempt: &mut Attempt) -> Result<Source, Failure> {

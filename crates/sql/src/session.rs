@@ -22,6 +22,7 @@ use crate::ids::{Found, Id, ROUND_COMMITS};
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::mixing::Mixing;
+use crate::reports;
 use crate::runner::cores;
 use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement, memory};
@@ -215,7 +216,8 @@ impl Session {
     /// Starts a request. A `source` is given unless the open transaction has one, and
     /// [wants no turn](Self::wants_turn).
     pub fn start(&mut self, source: Option<Source>, deadline: Instant) -> Result<(), Failure> {
-        (self.deadline, self.is_inherited) = (deadline.min(Instant::now() + RUN_TIME_MAX), true);
+        let run_ends_at = if reports::is_here() { deadline } else { Instant::now() + RUN_TIME_MAX };
+        (self.deadline, self.is_inherited) = (deadline.min(run_ends_at), true);
         (self.has_begun, self.has_final_results) = (false, false);
         (self.has_told, self.has_described) = (false, false);
         let turn_ends_at = self.turn_ends_at();

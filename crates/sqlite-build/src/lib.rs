@@ -292,6 +292,14 @@ pub fn unmetered<T>(step: impl FnOnce() -> T) -> T {
     result
 }
 
+/// From now on the [`metered`] work may hold only so much, and does without the [`Overdraft`].
+pub fn restrict(bytes: usize) {
+    with_account(|account| {
+        account.allowance.bytes = account.allowance.bytes.min(bytes);
+        account.allowance.may_overdraw = false;
+    });
+}
+
 /// From then on, the [`metered`] work gets no more memory.
 pub fn set_deadline(deadline: Instant) {
     with_account(|account| account.allowance.deadline = Some(deadline));

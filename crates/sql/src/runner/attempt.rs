@@ -11,14 +11,15 @@ use super::{Attach, Request, settling::settle, threads::Kind};
 use crate::Failure;
 use crate::concurrent::Concurrent;
 use crate::hrana::StreamResult;
-use crate::limits::RUN_TIME_MAX;
+use crate::limits::{RUN_TIME_MAX, cache_bytes_max, connection_bytes_max};
 use crate::meters::METERS;
 use crate::pipeline::Pipeline;
+use crate::reports::{AsReport, Report};
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
 use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace};
 use crate::sqlite::out_of_memory;
-use crate::streams::{Share, Stream, Streams};
+use crate::streams::{Baton, Share, Stream, Streams};
 use crate::volumes::Volume;
 use crate::words::{close, leave_open, run_statements, will_write_with};
 
@@ -26,6 +27,9 @@ use crate::words::{close, leave_open, run_statements, will_write_with};
 pub const BRIEF_TIME_MAX: Duration = Duration::from_millis(100);
 /// A request that runs out of memory gets a new connection, if its first came with more than this.
 const INHERITED_BYTES_MAX: usize = 1 << 20;
+
+/// A read that runs out of time after so many waits for pages is a cold scan, and no outage.
+const SCAN_WAITS_MIN: u32 = 16;
 
 pub struct Attempt {
     pub request: Arc<Request>,
@@ -49,6 +53,8 @@ pub struct Attempt {
     /// Set if it has waited for a core.
     pub claim: Option<Claim>,
     pub concurrent: Option<Arc<Concurrent>>,
+    /// Set once a report has its place.
+    pub report: Option<Report>,
 }
 
 /// What a run does about a page that the node lacks.
@@ -92,6 +98,13 @@ impl Attempt {
         self.concurrent.as_ref().is_some_and(|it| it.is_on_snapshot())
     }
 
+    fn may_become_report(&self) -> bool {
+        let Request { as_report, baton, will_write, .. } = *self.request;
+        let is_alone =
+            self.is_batch && matches!(baton, Baton::Free(_)) && self.concurrent.is_none();
+        as_report == AsReport::IfNeeded && is_alone && !will_write
+    }
+
     /// Whether its open transaction has read or written, and so keeps its state.
     pub fn has_source(&self) -> bool {
         self.open.as_ref().is_some_and(|it| it.connection.is_locked())
@@ -128,7 +141,10 @@ impl Attempt {
 
     /// A `source` is given unless the open transaction has one.
     pub fn run(self, source: Option<Source>, kind: Kind, pace: Pace) -> Result<Ran, Failure> {
-        let is_on_snapshot = self.is_on_snapshot();
+        let (is_on_snapshot, may_become_report) = (self.is_on_snapshot(), self.may_become_report());
+        let may_become_report = may_become_report && pace == Pace::Apart && kind.only_reads();
+        // It goes last, when the connection and its files have.
+        let report = self.report;
         let Self { request, remote, volume, streams, mut stream, open, .. } = self;
         let Self { deadline, misses, may_inherit, concurrent, .. } = self;
         let turn = source.as_ref().and_then(|source| source.turn.as_ref());
@@ -143,11 +159,16 @@ impl Attempt {
         let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
         let (is_brief, mut undone, mut refused_in) = (pace != Pace::Apart, None, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
+        let mut waits = 0;
         let (outcome, Metered { overdraft, was_refused, was_long, waited }) =
-            memory::metered(&mut bytes, pace, || {
+            metered(report.as_ref().map(|it| (it, &remote)), &mut bytes, pace, || {
+                if may_become_report {
+                    memory::restrict(2 * cache_bytes_max());
+                }
                 let mut session = session.map_or_else(|| Session::open(remote.clone()), Ok)?;
                 session.connection.disk().gives_way = misses == Misses::GiveWay;
                 session.connection.disk().remote.past = request.past;
+                session.connection.disk().waits.take();
                 session.shows_unsaved = request.shows_unsaved;
                 if !was_open {
                     let needs_no_count = request.shows_unsaved || concurrent.is_some();
@@ -175,6 +196,7 @@ impl Attempt {
                     Ok((results, session.finish(&request.id)?))
                 });
                 session.connection.observe(None);
+                waits = session.connection.disk().waits.take();
                 let (results, mut ending) = match ran {
                     // Tills send sales again at any time, which must not cost a shop its cache.
                     // Neither must a concurrent transaction that starts again.
@@ -207,7 +229,7 @@ impl Attempt {
                     session.connection.drop_caches();
                 }
                 Ok::<_, Failure>((session, results, ending))
-            });
+            })?;
         METERS.ran(began);
         if let Some(mut session) = undone.filter(|_| !was_refused) {
             session.bytes = bytes;
@@ -222,6 +244,13 @@ impl Attempt {
         // Time that went into waiting for a turn, a thread or pages is no fault of the SQL's.
         let has_run_little = began.elapsed() < waited + RUN_TIME_MAX / 2;
         let lacked_time = !was_open && (has_run_little || Instant::now() >= self.deadline);
+        let is_out_of_time = outcome.as_ref().is_err_and(|failure| {
+            failure.is_too_slow() || matches!(failure.error, Error::Unavailable(_))
+        });
+        let has_made_headway = !has_run_little || waits >= SCAN_WAITS_MIN;
+        if may_become_report && if is_out_of_time { has_made_headway } else { was_refused } {
+            return Err(Failure::for_report());
+        }
         let (mut session, results, ending) = match outcome {
             Err(failure) if is_burdened && failure.is_out_of_memory() => Err(Failure::worn()),
             Err(failure) if failure.is_too_slow() && lacked_time => Err(Failure::late()),
@@ -250,9 +279,14 @@ impl Attempt {
         if is_open && overdraft.is_some() && !memory::has_room_to_keep(grown) {
             return Err(out_of_memory());
         }
+        if is_open && report.is_some() {
+            return Err(Failure::too_slow());
+        }
         let share = streams.check_room(&request, &stream, is_open.then_some(&mut *session))?;
         let open = if is_open {
             Some(session)
+        } else if report.is_some() {
+            None
         } else {
             // Before the turn ends, so that the next writer finds this connection.
             let had_turn = matches!(ending, Ending::Commit(..) | Ending::Confirm(_));
@@ -267,4 +301,20 @@ impl Attempt {
         let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
         Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
     }
+}
+
+/// [`memory::metered`], on spare CPU if the work is a report's.
+fn metered<T: Send>(
+    report: Option<(&Report, &Remote)>,
+    bytes: &mut usize,
+    pace: Pace,
+    work: impl FnOnce() -> T + Send,
+) -> Result<(T, Metered), Error> {
+    let Some((report, remote)) = report else { return Ok(memory::metered(bytes, pace, work)) };
+    // It would keep the overdraft from all others for minutes.
+    let restricted = || {
+        memory::restrict(connection_bytes_max());
+        work()
+    };
+    report.on_spare_cpu(remote, || memory::metered(bytes, pace, restricted))
 }

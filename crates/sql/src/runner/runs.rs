@@ -14,6 +14,7 @@ use crate::ids::Id;
 use crate::limits::RUN_TIME_MAX;
 use crate::meters::METERS;
 use crate::recovery::Terms;
+use crate::reports::AsReport;
 use crate::session::Session;
 use crate::source::Remote;
 use crate::streams::Stream;
@@ -52,6 +53,12 @@ impl Runs<'_> {
     /// `open` is the connection with the stream's open transaction.
     pub async fn run(&self, mut open: Option<Box<Session>>) -> Result<Reply, Failure> {
         let (request, replayable) = (self.request, self.replayable());
+        if request.as_report == AsReport::Now {
+            let attempt = Attempt { may_inherit: false, ..self.attempt(None, Misses::Wait) };
+            // It has turned out to write.
+            let explain = |it: Failure| if it.is_lost() { Failure::too_slow() } else { it };
+            return Box::pin(self.runner.attempt(attempt, false)).await.map_err(explain);
+        }
         if open.is_some() && replayable.is_none() {
             // Its client has seen some results already, and must decide afresh if it is lost.
             return self.runner.attempt(self.attempt(open, Misses::Wait), request.will_write).await;
@@ -170,6 +177,7 @@ impl Runs<'_> {
             may_be_brief: false,
             may_be_optimistic: false,
             claim: None,
+            report: None,
             concurrent: self.concurrent.clone().filter(|_| misses != Misses::Prefetch),
         }
     }

@@ -80,6 +80,10 @@ pub struct Share {
 }
 
 impl Kind {
+    pub fn only_reads(self) -> bool {
+        matches!(self, Self::Reading | Self::OnlyReading)
+    }
+
     fn places(self) -> usize {
         match self {
             Self::Writing | Self::Prefetching => WRITERS_MAX.min(node_bytes_max() / THREAD_BYTES),
@@ -93,7 +97,7 @@ impl Threads {
         let threads_max = KINDS.map(Kind::places).iter().sum::<usize>() + WRITERS_MAX;
         Self {
             usual: Pool::new("sql-writer", threads_max, IDLE_MAX, || {}),
-            lowered: Pool::new("sql-reader", threads_max, IDLE_MAX, lower_priority),
+            lowered: Pool::new("sql-reader", threads_max, IDLE_MAX, || lower_priority_by(NICENESS)),
             places: KINDS.map(|kind| Semaphore::new(kind.places())),
             apart_until: KINDS.map(|_| Instant::now().into()),
         }
@@ -163,9 +167,9 @@ impl Share {
 }
 
 /// Only on Linux is a priority a thread's own.
-fn lower_priority() {
+pub fn lower_priority_by(niceness: i32) {
     if cfg!(target_os = "linux") {
         // A node that may not lower it runs its SQL all the same.
-        let _ = rustix::process::nice(NICENESS);
+        let _ = rustix::process::nice(niceness);
     }
 }

@@ -20,6 +20,7 @@ use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
 use crate::limits::{VALUE_BYTES_MAX, cache_bytes_max, connection_bytes_max, node_bytes_max};
 use crate::words::{changes_schema, starts};
+use crate::{reports, spill};
 
 /// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
 const SETUP: &CStr = c"PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;
@@ -57,7 +58,7 @@ unsafe impl Send for Connection {}
 
 impl Connection {
     pub fn open(disk: Disk) -> Result<Self, Failure> {
-        let watchdog = Watchdog::new();
+        let watchdog = reports::watchdog().unwrap_or_else(Watchdog::new);
         vfs::OPENING.set(Some(disk));
         let (guard, kept, doubts_schema) = (Rc::new(Guard::new()), FxHashMap::default(), false);
         let mut this =
@@ -73,7 +74,8 @@ impl Connection {
             let (db, handle) = (this.db, (&raw mut this.handle).cast());
             sys::sqlite3_file_control(db, null(), sys::SQLITE_FCNTL_FILE_POINTER, handle);
             let cache = CString::new(format!("PRAGMA cache_size = -{}", cache_bytes_max() >> 10));
-            for sql in [SETUP, &cache.expect("a number has no NUL")] {
+            let spills = if reports::is_here() { c"PRAGMA temp_store = FILE" } else { c"" };
+            for sql in [SETUP, &cache.expect("a number has no NUL"), spills] {
                 this.run_own(sql).map_err(|_| out_of_memory())?;
             }
             this.configure(sys::SQLITE_DBCONFIG_DEFENSIVE, 1);
@@ -464,6 +466,9 @@ impl Connection {
         let refusal = self.guard.refusal.take();
         if code == sys::SQLITE_OK {
             return Ok(());
+        }
+        if let Some(failure) = spill::take_failure() {
+            return Err(failure.into());
         }
         let message = unsafe { text(sys::sqlite3_errmsg(self.db)) }.unwrap_or_default();
         let damaged = "the database is malformed; `fencepost restore` brings back an earlier state";

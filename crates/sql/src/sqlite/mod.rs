@@ -30,7 +30,7 @@ pub use fencepost_sqlite_build as memory;
 pub use intent::{Judge, judging};
 use libsqlite3_sys as sys;
 pub use statement::Statement;
-pub use watchdog::stop_late_statements;
+pub use watchdog::{Watchdog, stop_late_statements};
 
 /// Must come before any other use of SQLite in the process.
 pub fn initialize() {

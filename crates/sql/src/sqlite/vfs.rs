@@ -1,4 +1,4 @@
-//! A VFS without files: all that it opens is a connection's [`Disk`].
+//! A VFS without named files: all that it opens is a connection's [`Disk`], or a report's [`Spill`].
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
@@ -7,10 +7,11 @@ use std::ptr::null;
 use fencepost_dbfile::file::{Handle, install, methods};
 use libsqlite3_sys as sys;
 
-use crate::disk::Disk;
+use crate::{disk::Disk, spill::Spill};
 
 pub const NAME: &CStr = c"fencepost-node";
 static METHODS: sys::sqlite3_io_methods = methods::<Disk>();
+static SPILL_METHODS: sys::sqlite3_io_methods = methods::<Spill>();
 
 thread_local! {
     /// The disk of the connection that this thread is opening.
@@ -37,15 +38,20 @@ pub fn register() {
 
 unsafe extern "C" fn open(
     _: *mut sys::sqlite3_vfs,
-    _name: *const c_char,
+    name: *const c_char,
     file: *mut sys::sqlite3_file,
     flags: c_int,
     out_flags: *mut c_int,
 ) -> c_int {
     unsafe {
         (*file).pMethods = null();
-        let Some(disk) = OPENING.take() else { return sys::SQLITE_CANTOPEN };
-        install(file, &METHODS, disk);
+        if let Some(disk) = OPENING.take() {
+            install(file, &METHODS, disk);
+        } else if let Some(spill) = name.is_null().then(Spill::open).flatten() {
+            install(file, &SPILL_METHODS, spill);
+        } else {
+            return sys::SQLITE_CANTOPEN;
+        }
         out_flags.as_mut().into_iter().for_each(|out| *out = flags);
     }
     sys::SQLITE_OK

@@ -7,6 +7,7 @@
 
 use std::ffi::c_int;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use libsqlite3_sys as sys;
 use parking_lot::Mutex;
@@ -17,7 +18,12 @@ use crate::limits::PATTERN_BYTES_MAX;
 /// The connections whose deadlines have yet to come.
 static WATCHED: Mutex<Vec<Arc<Mutex<State>>>> = Mutex::new(Vec::new());
 
-pub struct Watchdog(Arc<Mutex<State>>);
+#[derive(Clone)]
+pub struct Watchdog {
+    state: Arc<Mutex<State>>,
+    /// It is outside the lock, as a thread of low priority looks at it all the time.
+    is_halted: Arc<AtomicBool>,
+}
 
 struct State {
     /// Null unless the connection is open.
@@ -31,24 +37,36 @@ unsafe impl Send for State {}
 
 impl Watchdog {
     pub fn new() -> Self {
-        let state = State { db: std::ptr::null_mut(), deadline: Instant::now(), is_watched: false };
-        Self(Arc::new(Mutex::new(state)))
+        let (db, deadline) = (std::ptr::null_mut(), Instant::now());
+        let state = Arc::new(Mutex::new(State { db, deadline, is_watched: false }));
+        Self { state, is_halted: Arc::default() }
     }
 
     /// Allows statements until `deadline`. `db` must stay open until [`Self::stop`].
     pub unsafe fn watch(&self, db: *mut sys::sqlite3, deadline: Instant) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
+        let deadline = if self.is_halted() { Instant::now() } else { deadline };
         (state.db, state.deadline) = (db, deadline);
         state.limit_patterns(PATTERN_BYTES_MAX);
         let was_watched = std::mem::replace(&mut state.is_watched, true);
         drop(state);
         if !was_watched {
-            WATCHED.lock().push(self.0.clone());
+            WATCHED.lock().push(self.state.clone());
         }
     }
 
+    /// Moves the deadline to now, for good.
+    pub fn halt(&self) {
+        self.is_halted.store(true, SeqCst);
+        self.state.lock().deadline = Instant::now();
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.is_halted.load(SeqCst)
+    }
+
     pub fn stop(&self) {
-        self.0.lock().db = std::ptr::null_mut();
+        self.state.lock().db = std::ptr::null_mut();
     }
 }
 

@@ -1,22 +1,24 @@
-//! One shop that is larger than the nodes' memory: its import, its sales, and every way to copy it.
+//! One shop that is larger than the nodes' memory: its import, its sales, a report, and every way to copy it.
 
 mod shop;
 mod tills;
 
-use std::{fs, io::Read, path::Path, process::Command, time::Duration};
+use std::{cell::Cell, fs, io::Read, path::Path, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
 use fencepost_check::{Rule, Verdict};
 use fencepost_client::{At, Client};
 use fencepost_cluster::{Cluster, Process};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt, future::try_join};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3;
 
 use self::tills::{Counter, Tills};
 use crate::checks::Checks;
 use crate::clock;
+use crate::latencies::Latencies;
 use crate::rig::{Needs, Rig};
+use crate::stores::sql::Statement;
 use crate::usage::Meter;
 use crate::{Options, Report};
 
@@ -28,6 +30,10 @@ const SHOP: &str = "shop";
 const FORK: &str = "shop-fork";
 
 pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
+    let options = &mut options.clone();
+    if !options.own.node_arg.iter().any(|arg| arg.starts_with("--report-time")) {
+        options.own.node_arg.push("--report-time=10m".into());
+    }
     let rig = Rig::own(options, Needs::default()).await?;
     let cluster = rig.cluster().expect("the rig is its own");
     let (client, mut verdict) = (rig.client(rig.urls.len() - 1)?, Verdict::default());
@@ -40,6 +46,8 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     let last_sale = shop::make(&file, bytes)?;
     let imported = hash_file(&file)?;
     stage.report.mib("shop_mib", file.metadata()?.len());
+    let query = shop::report(last_sale);
+    let totals = stage.run("report_on_file", async { shop::ask_file(&file, &query) }).await?;
     let mut import = cluster.command();
     import.args(["import", SHOP]).arg(&file).env("FENCEPOST_NODE", &rig.urls[0]);
     stage.command("import", import).await?;
@@ -51,6 +59,14 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     stage.sell("cold", &mut tills, options.warmup.unwrap_or(WARMUP_S), &mut verdict).await?;
     stage.run("warming", counter.look_up_every_item()).await?;
     stage.sell("warm", &mut tills, options.seconds, &mut verdict).await?;
+    let (query, has_ended) = ([Statement::new(query, &[])], Cell::new(false));
+    let ask = async || Ok(counter.run(0, &query).await?.integers());
+    let first_totals = stage.run("first_report", ask()).await?;
+    let second_report = ask().inspect(|_| has_ended.set(true));
+    let selling = tills.sell(|| !has_ended.get(), &mut verdict);
+    let (second_totals, waits) =
+        stage.run("second_report", try_join(second_report, selling)).await?;
+    stage.report_sales("second_report", &waits);
     let lines = counter.lines_after(last_sale).await?;
     shop::audit(last_sale, &lines, &tills.sold, tills.in_doubt, &mut verdict);
 
@@ -60,6 +76,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
             verdict.report(Rule::Snapshot, format!("{what} differs"));
         }
     };
+    check("a report", first_totals == totals && second_totals == totals);
     let exported = stage.run("export", hash_volume(&client, SHOP, At::Lsn(first.lsn))).await?;
     check("the export of the import", exported == imported);
     let head = client.latest(SHOP).await?;
@@ -152,10 +169,14 @@ impl Stage<'_> {
     ) -> Result<()> {
         let end = clock::now() + clock::micros(seconds);
         let waits = self.run(name, tills.sell(|| clock::now() < end, verdict)).await?;
+        self.report_sales(name, &waits);
+        Ok(())
+    }
+
+    fn report_sales(&mut self, name: &str, waits: &Latencies) {
         self.report.figure(format!("{name}_sale_p50_ms"), waits.ms(0.5));
         self.report.figure(format!("{name}_sale_p99_ms"), waits.ms(0.99));
         self.report.put(format!("{name}_failed_sales"), waits.never());
-        Ok(())
     }
 }
 

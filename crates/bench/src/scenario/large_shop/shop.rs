@@ -66,6 +66,19 @@ pub fn look_up(item: i64) -> Statement {
     Statement::new(sql, &[item])
 }
 
+/// Sorts all lines up to that sale.
+pub fn report(last_sale: i64) -> String {
+    format!("SELECT count(*), sum(price) FROM lines WHERE sale <= {last_sale} GROUP BY name")
+}
+
+/// The numbers that a query gives on the file itself.
+pub fn ask_file(path: &Path, query: &str) -> Result<Vec<i64>> {
+    let db = Connection::open(path)?;
+    let mut query = db.prepare(query)?;
+    let rows = query.query_map([], |row| Ok([row.get(0)?, row.get(1)?]))?;
+    Ok(rows.collect::<Result<Vec<[i64; 2]>, _>>()?.concat())
+}
+
 /// The sale and the item of each line of some sales.
 pub fn lines_of(sales: std::ops::Range<i64>) -> Statement {
     let sql = "SELECT sale, item FROM lines WHERE sale >= ? AND sale < ? ORDER BY sale, line";

@@ -23,7 +23,7 @@ use fencepost_core::{Error, Lane};
 use fencepost_engine::{Config, Disk, Engine, Tuning};
 use fencepost_log::Manifest;
 use fencepost_node::{Membership, Parts, PeerNetwork, Server, hear_of_ended_tokens};
-use fencepost_sql::{modes, time_zone};
+use fencepost_sql::{modes, reports, time_zone};
 use futures::future::try_join;
 use tokio::task::JoinHandle;
 
@@ -105,6 +105,9 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
     if args.exclusive_address {
         tokio::spawn(predecessors::strike(store.clone(), address.clone(), membership.mark()));
     }
+    if let Some(time_max) = args.report_time {
+        reports::allow(time_max, args.cache_dir.clone());
+    }
     server.open(Parts {
         service,
         peer,
@@ -140,7 +143,15 @@ async fn serve(args: Args, memory: memory::Plan) -> anyhow::Result<()> {
 
 fn keep_mark(address: &str, id: u128, store: &Store, engine: &Arc<Engine>) -> JoinHandle<()> {
     let (mark, store, engine) = (Mark::new(address), store.clone(), engine.clone());
-    tokio::spawn(async move { mark.keep(&store, id, |it| engine.clone().forget_erased(it)).await })
+    let forget = move |volumes: Vec<_>| {
+        let forgotten = engine.clone().forget_erased(volumes.clone());
+        async move {
+            forgotten.await?;
+            reports::end_erased(&volumes).await;
+            Ok(())
+        }
+    };
+    tokio::spawn(async move { mark.keep(&store, id, forget).await })
 }
 
 fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity) -> Config {

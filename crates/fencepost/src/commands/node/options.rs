@@ -82,6 +82,14 @@ pub struct Args {
     #[arg(value_parser = crate::commands::values::duration)]
     pub drain: std::time::Duration,
 
+    /// How long a read in SQL may run on spare CPU, with its sorts in --cache-dir. Without this it
+    /// fails at a request's limits.
+    // It lets a GROUP BY over a whole shop finish. It is off until it has had its independent check,
+    // and should then be 10m. See journal/reports.md.
+    #[arg(long, hide = true, env = "FENCEPOST_REPORT_TIME")]
+    #[arg(value_parser = crate::commands::values::duration)]
+    pub report_time: Option<std::time::Duration>,
+
     /// Threads that serve requests [default: one for each core, up to 16. More than 4 only
     /// with 2GiB of --memory for each].
     #[arg(long, env = "FENCEPOST_THREADS")]

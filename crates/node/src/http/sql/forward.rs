@@ -10,7 +10,7 @@ use fencepost_core::{Commit, CommitId, Error, Lsn};
 use fencepost_forward::{Arrival, Errand, Passable, Trip};
 use fencepost_outcome::{Forwarding, Permit, forwarding::Held};
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
-use fencepost_sql::{Baton, Failure, Terms, only_reads};
+use fencepost_sql::{Baton, Failure, Terms, only_reads, reports::AsReport};
 use fencepost_wire::encoding::Added;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -37,6 +37,8 @@ struct Question {
     /// The part of the call's time that has passed.
     spent: Duration,
     may_drop_stream: Added<bool>,
+    /// Whether the sender would run it again as a report.
+    may_be_report: Added<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +107,7 @@ impl Passable for Outgoing<'_> {
             purpose,
             spent: self.began.elapsed(),
             may_drop_stream: Added(self.call.may_drop_stream),
+            may_be_report: Added(self.call.as_report == AsReport::IfNeeded),
         });
         let is_beyond_recall = matches!(errand, Errand::Resume(None));
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
@@ -231,8 +234,9 @@ impl Sql {
     }
 
     async fn run_for_peer(self: &Arc<Self>, question: Question) -> Result<Answered, Failure> {
-        let Question { call, purpose, spent, may_drop_stream } = question;
-        let call = Call { may_drop_stream: may_drop_stream.0, ..call };
+        let Question { call, purpose, spent, may_drop_stream, may_be_report } = question;
+        let as_report = if may_be_report.0 { AsReport::IfNeeded } else { AsReport::Never };
+        let call = Call { may_drop_stream: may_drop_stream.0, as_report, ..call };
         let began = Instant::now().checked_sub(spent).unwrap_or_else(Instant::now);
         if let Purpose::End(baton) = purpose {
             self.runner.end(&call.volume, baton);

@@ -29,6 +29,7 @@ use fencepost_bucket::{again_if_unfit, leave_loop};
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::{At, Deferrable, Service};
 use fencepost_sql::hrana::PipelineReqBody;
+use fencepost_sql::reports::{self, AsReport};
 use fencepost_sql::{
     Baton, Failure, Reply, Request, Runner, Terms, intent, limits::BODY_BYTES_MAX, plainly_writes,
     will_write,
@@ -90,6 +91,9 @@ struct Call {
     /// It travels at the end of a question, where an older node ignores it.
     #[serde(skip)]
     may_drop_stream: bool,
+    /// So does this.
+    #[serde(skip)]
+    as_report: AsReport,
     id: CommitId,
     body: Bytes,
 }
@@ -212,6 +216,7 @@ impl Sql {
             author: caller.grant().subject().cloned(),
             shows_unsaved: options.ends_with("unsaved"),
             may_drop_stream,
+            as_report: reports::time_max().map_or(AsReport::Never, |_| AsReport::IfNeeded),
             id,
             body: Bytes::new(),
         };
@@ -274,7 +279,14 @@ impl Sql {
             }
         };
         let body = call.body.clone();
-        let answered = self.route(call, admitted, arrived_at).await;
+        let may_be_report = call.as_report == AsReport::IfNeeded && outline.is_some();
+        let again = may_be_report.then(|| Box::new(call.clone()));
+        let answered = match (self.route(call, admitted, arrived_at).await, again) {
+            (Err(Refused::Ended(failure)), Some(call)) if failure.needs_report() => {
+                Box::pin(self.run_report(&caller, *call, arrived_at)).await.map_err(Refused::Ended)
+            }
+            (answered, _) => answered,
+        };
         let responded = answered.and_then(|it| self.respond(&caller, &volume, it, began));
         unanswered.answer(match responded {
             Ok(response) => response,
@@ -290,6 +302,21 @@ impl Sql {
                     .into_response()
             }
         })
+    }
+
+    /// It runs here, and not at the volume's home, so that it ends with its client or its token.
+    async fn run_report(
+        self: &Arc<Self>,
+        caller: &Caller,
+        call: Call,
+        began: Instant,
+    ) -> Result<Answered, Failure> {
+        let call = Call { as_report: AsReport::Now, ..call };
+        let admitted = Admitted::Undecoded(self.admit(&call, None, Priority::PassedOn).await?);
+        tokio::select! {
+            answered = self.run(call.endpoint, self.decode(&call, admitted).await?, began) => answered,
+            ended = caller.ended() => Err(ended.into()),
+        }
     }
 
     /// A till makes its ids from the last LSN that it was told. If that is of no use, as after a
@@ -401,6 +428,7 @@ impl Sql {
             will_write,
             shows_unsaved: call.shows_unsaved,
             may_drop_stream: call.may_drop_stream,
+            as_report: call.as_report,
             id: baton.commit_id().unwrap_or_else(|| call.id.clone()),
             baton,
             requests,
