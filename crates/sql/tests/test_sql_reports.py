@@ -1,7 +1,6 @@
 """Reads that pass a request's limits, and run again on spare CPU with their sorts on disk."""
 
 import json
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -36,7 +35,7 @@ def spills(cluster, node=0):
     names = []
     for link in Path(f"/proc/{cluster.nodes[node]._process.pid}/fd").iterdir():
         with suppress(FileNotFoundError):
-            names.append(os.readlink(link))
+            names.append(str(link.readlink()))
     folder = str(cluster.folder / f"node-{node}")
     return [name for name in names if name.startswith(folder) and name.endswith("(deleted)")]
 
