@@ -171,7 +171,9 @@ pub fn register(registry: &mut Registry) {
         gauge.set(bytes as i64);
         sql.register(name, help, gauge);
     };
-    gauge("reports", "Long reads that are running", crate::reports::count());
+    if crate::reports::time_max().is_some() {
+        gauge("reports", "Long reads that are running", crate::reports::count());
+    }
     gauge("memory_bytes", "Memory in connections and answers", memory::node_bytes());
     let limit = crate::limits::node_bytes_max();
     gauge("memory_limit_bytes", "Past this, only small requests are served", limit);

@@ -20,6 +20,7 @@ from ._errors import (
     FeedGap,
     Invalid,
     NoSuchVolume,
+    TooLarge,
     Unavailable,
     Unreachable,
     from_failure,
@@ -37,6 +38,8 @@ DETAILS = {"numbers": pb.DETAIL_NUMBERS, "changes": pb.DETAIL_CHANGES, "pages": 
 _DAMAGE_PAUSE_S = 0.5
 # The cursors that one request can save.
 _SAVED_CURSORS_MAX = 100_000
+# The writes of one event, which is held whole. A fork or an import has all of its volume's pages.
+_EVENT_BYTES_MAX = 2 << 30
 
 
 class _Outdated(Exception):
@@ -65,6 +68,14 @@ class _Due(NamedTuple):
 
 def _open(node: Node, request: pb.FollowRequest) -> Stream[pb.FeedMessage]:
     return node.stream("Follow", [request], pb.FeedMessage)
+
+
+def _check_size(part: pb.Event, gathered_bytes: int) -> None:
+    if gathered_bytes > _EVENT_BYTES_MAX:
+        raise TooLarge(
+            f"{part.volume}: the commit at LSN {part.state.lsn} writes more than 2 GiB, which is "
+            "too much for one event; follow with detail='numbers' or rows=True"
+        )
 
 
 def _noted(report: pb.Event, what_waits: str) -> Error:
@@ -338,6 +349,7 @@ class Feed:
         partial: dict[str, pb.Event] = {}
         self._check_share()
         rows_received: Counter[str] = Counter()
+        bytes_gathered: Counter[str] = Counter()
         has_passed_over = False
         yield None
         for message in self._stream:
@@ -357,7 +369,7 @@ class Feed:
                     continue
                 if part.HasField("trouble"):
                     partial.pop(part.volume, None)
-                    del rows_received[part.volume]
+                    del rows_received[part.volume], bytes_gathered[part.volume]
                     yield from self._note_trouble(part)
                     if has_passed_over:
                         raise _Outdated
@@ -373,12 +385,15 @@ class Feed:
                 elif self._request.HasField("rows") and part.volume not in partial:
                     raise Invalid(f"{self._stream.node.url} is too old to send rows; upgrade it")
                 whole = partial.setdefault(part.volume, part)
+                if part.more or whole is not part:
+                    bytes_gathered[part.volume] += sum(len(write.data) for write in part.writes)
+                    _check_size(part, bytes_gathered[part.volume])
                 if whole is not part:
                     whole.pages.extend(part.pages)
                     whole.writes.extend(part.writes)
                 if not part.more:
                     whole.more = False
-                    del rows_received[part.volume]
+                    del rows_received[part.volume], bytes_gathered[part.volume]
                     yield _Due(event_of(partial.pop(part.volume)))
                     self._check_share()
                     if has_passed_over:

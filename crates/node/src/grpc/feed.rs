@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use fencepost_consumers::Cursors;
+use fencepost_core::limits::NARROW_PAGES_MAX;
 use fencepost_core::{Changes, Cursor, Error, Lsn, Result, Share, VolumeName};
 use fencepost_proto::{self as proto, EventEncoder, FeedMessage, encode_rows, status_of};
 use fencepost_rows::Tables;
@@ -109,6 +110,8 @@ pub fn encoded_event(part: &Part, attached: Option<&[u8]>, is_packed: bool) -> B
         writes_bytes + rows.map_or(0, <[u8]>::len),
     );
     event.put_pages(&part.numbers());
+    // A client of release 0.6 would take a wide buffer for a node's fault, and try again for ever.
+    let is_packed = is_packed && part.commit.changes.end() <= NARROW_PAGES_MAX;
     match part.carried() {
         Some(Changes::Inline(writes)) if is_packed => event.put_packed(writes),
         _ => part.writes().for_each(|write| event.put_write(write)),

@@ -103,6 +103,20 @@ def test_a_read_past_2_gib_conflicts_with_a_later_write(start_cluster):
     assert get(f"{cluster.urls[0]}/v1/volumes/v/pages/0")[:1] == b"b"
 
 
+def test_a_python_feed_refuses_a_commit_that_is_too_large_to_gather(start_cluster, monkeypatch):
+    monkeypatch.setattr("fencepost._feed._EVENT_BYTES_MAX", 8 << 20)
+    cluster = start_cluster(nodes=1)
+    open_shop(cluster, 4096)
+    cluster.run("fork", "shop", "copy")
+    with fencepost.Client(cluster.urls) as client:
+        with client.follow({"copy": 0}) as feed:
+            for _ in range(2):
+                with pytest.raises(fencepost.TooLarge, match=r"LSN 1 .* detail='numbers'"):
+                    next(feed)
+        with client.follow({"copy": 0}, detail="numbers") as feed:
+            assert next(feed).lsn == 1
+
+
 def run_old(cluster, *command):
     env = {"FENCEPOST_NODE": cluster.urls[0], "PYTHONPATH": f"{RELEASE}/python"}
     env["FENCEPOST_EXTENSION"] = f"{RELEASE}/libfencepost_sqlite.so"
@@ -142,3 +156,5 @@ def test_the_limit_rises_with_the_format_and_old_clients_are_then_refused(
     assert "Error" in old_python(sale)
     old_command = RELEASE / "fencepost"
     assert run_old(cluster, old_command, "sql", "shop", RECEIPTS).split()[-1] == "abc"
+    follow = ["follow", "shop", "--after", "3", "--limit", "1", "--detail", "changes", "--json"]
+    assert json.loads(run_old(cluster, old_command, *follow)) == json.loads(cluster.run(*follow))
