@@ -1,6 +1,6 @@
 //! Sales over SQL, open loop. A few items are in most of them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use fencepost_check::{Rule, Verdict};
@@ -16,6 +16,8 @@ use crate::latencies::{Latencies, NEVER};
 use crate::stores::hrana::{Connections, HranaTill};
 use crate::stores::sql::{Cause, Outcome, Statement};
 
+/// A report takes minutes.
+const PATIENCE: Duration = Duration::from_secs(620);
 const LOOK_UPS_AT_ONCE: usize = 32;
 const SALES_IN_ONE_READ: i64 = 2000;
 /// It has no factor in common with the number of items, and scatters the popular ones.
@@ -32,7 +34,11 @@ pub struct Counter {
 impl Counter {
     pub fn new(urls: &[String], access: &fencepost_client::Options, volume: &str) -> Result<Self> {
         let urls = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
-        Ok(Self { connections: Connections::new(access, None), urls, volume: volume.parse()? })
+        Ok(Self {
+            connections: Connections::new(access, Some(PATIENCE)),
+            urls,
+            volume: volume.parse()?,
+        })
     }
 
     pub async fn run(&self, node: usize, batch: &[Statement]) -> Outcome {
