@@ -64,7 +64,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A dead pod leaves the list on its supervisor's word](dead-pods.md)
 - [Packaging, and narrower tokens](packaging.md)
 - [Format 6, and who may write it](format-6.md), and [the code for old programs that went, and that stayed](old-programs.md)
-- [Listings and cold reads among a million volumes](million-volumes.md), [writes past 2 GiB](wide-writes.md), and [shops of 32 GiB](large-shops.md)
+- [Listings and cold reads among a million volumes](million-volumes.md), [writes past 2 GiB](wide-writes.md), [shops of 32 GiB](large-shops.md), and [reads that take minutes](reports.md)
 - [Collection compares, and erasing has a command](collection-compares.md)
 - [Rotation, subjects and a till's token](keys.md)
 - [A backup beside running nodes](backup.md), and a faster `verify`. It replaced the copy for which all nodes had to stop.

@@ -170,6 +170,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 
 Stored bytes and messages outlive the build that wrote them, so list what all versions agree on and refuse the rest.
 
+- [A feed of 0.6 tried a write past 2 GiB for ever](old-feed-retries-a-wide-write.md)
 - [drizzle-kit's `ALTER COLUMN` got a bare syntax error](alter-column-of-libsql.md)
 - [`fencepost_error()` failed in an outage with SQLite 3.54](cause-cannot-be-asked-for.md)
 - [An integrity check called a sound FTS5 index corrupt, in the extension](check-of-fts5-in-the-extension.md)
@@ -368,6 +369,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
+- [A Python feed gathered a whole large fork in memory](python-feed-gathers-a-fork.md)
 - [An open attempt kept commits that nothing counted](attempts-keep-uncounted-commits.md)
 - [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
 - [A burst of commits on one base stopped the lane](burst-on-one-base-stops-the-lane.md)

@@ -69,7 +69,16 @@ struct FeedPage {
 
 impl Http {
     pub fn new(access: &fencepost_client::Options) -> anyhow::Result<Self> {
-        let mut builder = reqwest::Client::builder().no_proxy().read_timeout(SILENCE_MAX);
+        Self::waiting(access, None)
+    }
+
+    /// It may bear a longer silence than usual.
+    pub fn waiting(
+        access: &fencepost_client::Options,
+        patience: Option<Duration>,
+    ) -> anyhow::Result<Self> {
+        let patience = patience.unwrap_or_default().max(SILENCE_MAX);
+        let mut builder = reqwest::Client::builder().no_proxy().read_timeout(patience);
         // Either would copy each request.
         builder = builder.redirect(redirect::Policy::none()).retry(retry::never());
         if let Some(token) = &access.token {

@@ -41,7 +41,7 @@ impl Connections {
     }
 
     async fn post(&self, url: Url, body: Vec<u8>) -> Result<bytes::Bytes, Failure> {
-        let pool = self.pools.get_or_try(|| Http::new(&self.access));
+        let pool = self.pools.get_or_try(|| Http::waiting(&self.access, self.silence_max));
         let request = pool.map_err(|why| Failure::new(Cause::Refused, why))?.post(url);
         let mut request =
             request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));

@@ -1,0 +1,45 @@
+# Reads that take minutes
+
+**This is off until it has had its independent check.** A node's hidden option `--report-time 10m` turns it on.
+
+## The problem
+
+A `GROUP BY` over 120 MiB failed over HTTP, where `sqlite3` took 2.6 s. A request's SQL has 5 s and at most 256 MiB, and sorts in memory. Those limits protect sales, so they cannot simply be raised.
+
+## When a read becomes a report
+
+| option | verdict |
+|---|---|
+| Every connection may spill, and a long read goes on in place | SQLite decides where a sort lives before it starts. Sales would then touch the disk too. A thread also cannot get its priority back. |
+| The client asks, by another URL | Stock clients would go on failing until somebody reads the manual. |
+| **A read that comes near a limit runs again** | Chosen. What works today takes the same path as before, unless it needs over 64 MiB. |
+
+A request qualifies if it only reads, and neither finds nor leaves a transaction open. Its first run ends at twice the size of a connection's cache, so a large sort wastes little.
+A read that only computes wastes its first 5 s. So one that needs 5 to 10 s takes up to twice the time of `sqlite3`. A shorter first run would move that loss to reads of 1 to 5 s, which work today.
+
+A read also runs out of time when the bucket is down, and must then still be answered in 8.5 s. So it becomes a report only if it has computed for 2.5 s, or has waited for pages 16 times. A report ends when one read of pages takes 8 s.
+
+## Where it runs
+
+It runs on the node that its client has reached, and not at the shop's home. A node that passes a request on waits 9 s for it and cannot call it off, so a report at the home would need a protocol for both.
+The price is a cache that may be cold. A report reads 2 MiB at a time, as a read of a past state does.
+
+## Spare CPU
+
+The SQL runs at nice 19, on a thread that ends with it. [Such a thread must hold no lock that a sale needs](spare-cores.md). So it has its own connection, and a second thread of ordinary priority reads its pages and does the work before and after it.
+It skips the profile of costly statements, which has one lock for the node. It still takes the watchdog's locks a few times as it starts, and whatever the allocator and the kernel take.
+
+A node runs one report for each core at most, and fewer if they would usually take over half of its memory for SQL. Up to 64 more wait, and that counts towards their time.
+
+## Files
+
+They lie in `--cache-dir` and have no names, so a crash leaves none. A report may have 32 GiB, and leaves free twice what the disk cache does.
+When its client leaves, its token ends or its node stops, the watchdog interrupts it, and so does each further use of a page or a file. A node confirms an [erasure](roll-call.md) only after its reports on that volume have ended.
+
+## What is left
+
+- One volume or token can take all of a node's places.
+- A read inside an open transaction keeps the usual limits.
+- `fencepost sql` waits for a read for `--timeout`, which is 30 s unless it is given. Python's `dbapi` gives up after 12 s.
+- Once sales are 1,024 commits ahead of a report's snapshot, it gets pages from memory or the bucket, and no longer from the disk cache.
+- Each page that is not read ahead costs two changes of thread. We have not measured a report that jumps about in a large table.
