@@ -27,6 +27,8 @@ A feed pays before it reads, so nothing that was fetched has to wait. No thread 
 
 The floor is 30,000 commits a second. At the peak a node's feeds get 44,000 new ones, so over the first minute of a queue the floor grows by what the waiting feeds' volumes commit.
 [An early release](catch-up-reads.md#a-cheaper-cold-node) had such a pace, with a floor of 64,000.
+Turns go by their finish times, as in self-clocked fair queueing, and each waits only for its own cost. A volume that lacks at most four commits needs none.
+[Decoding rows and long batches](worst-day.md#four-causes) take turns too.
 
 ## Measurements
 
@@ -65,6 +67,15 @@ A feed counted as current only if no commit was waiting at the very moment of it
 
 The host withheld much CPU late in the second run. **The target of 30 s for the backlog is missed.** For the first 9 s the nodes take their lanes and load their pages on full cores, and save a third of what comes.
 The rest then drains at 70,000 to 87,000 sales a second against 60,000 new ones, even with feeds nearly stopped. So the start has to get cheaper. A node cannot see its clients' backlog, and so feeds do not give way to that as such.
+
+Two later runs had chained turns, the present pace and `--warmup 15 --seconds 3`. They were stopped about 30 s after the kill, with no sale failed. Each saved 74,000 to 86,000 sales a second from the twelfth second on, with 25 cores busy.
+
+| the client's lead | the worst second's p99 | sales that still waited |
+|---|---|---|
+| 150 ms | 9.3 s | 76,000 after 29 s, and 38,000 after 32 |
+| 200 ms | 10.8 s | 59,000 after 29 s, and draining more slowly |
+
+So a longer lead (`client/src/starts/replay.rs`) gains little, and lengthens the longest wait. It stays at 150 ms.
 
 ## Pages past capacity
 

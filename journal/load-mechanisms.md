@@ -53,7 +53,7 @@ These 63 mechanisms decide when work is done, where, or whether it is refused. A
 | Hand-overs | who wrote a consumer last | passes saves to that node | `consumers/src/handover.rs` |
 | Order of saves | how lately a node wrote a consumer | delays or hurries its next write | `consumers/src/turn.rs` |
 | Feed wake-ups | new commits | wakes feeds in rounds | `engine/src/replicas/mod.rs` |
-| The pace | how long the node's tasks wait to run | sets the commits a second of late feeds | `engine/src/feeds/pace.rs` |
+| The pace | how long the node's tasks wait to run | sets the commits a second of late feeds and their rows, and starts long batches | `engine/src/feeds/pace.rs` |
 | Feed credit | what a client has read | pauses one feed of a stream | `node/src/grpc/feeds.rs` |
 | Row decoders | whether a commit is new and small | decodes it once for all feeds, and any other on separate threads | `node/src/api/rows/shared.rs` |
 | Attached rows | whether a follower has lately asked for rows | decodes them once, where the SQL ran | `node/src/api/rows/attached.rs` |

@@ -1,6 +1,6 @@
 # The worst day
 
-`fencepost bench --scenario worst-day` is [in the manual](../docs/benchmark.md#the-worst-day). This entry has the choices behind it, its first figures, and what an earlier run on 400 nodes had failed from.
+`fencepost bench --scenario worst-day` is [in the manual](../docs/benchmark.md#the-worst-day). This entry has the choices behind it, its figures, the causes of its misses, and what an earlier run on 400 nodes had failed from.
 
 ## Choices
 
@@ -52,6 +52,51 @@ The bold figures miss the targets, which are a p99 of 150 ms without the cut, an
   One hot shop among 60 did keep up, in a debug build on six nodes: its sales had a p99 of 100 to 130 ms in each usual second, and none failed in a cut of 14 s, where the longest took 5.4 s.
 - **The cut ended in a collapse,** to 1,400-2,600 sales a second with 6,000 reads of the bucket, and 15 s of healing did not end it. The generator was short of CPU then too, and it carries the nodes' links.
   The reads suggest the small caches. But the two runs differ in both the sales and the caches, so the next run should have batches with the small caches.
+
+## Four causes
+
+These runs had 2,500 shops on 32 quiet cores, in release builds without a profile or link-time optimisation. Their phases were shorter, and they were stopped before their audits. Each is one run, and its p99s are those of single seconds.
+
+**The subscribers' return.** [The pace](late-feeds-pace.md) counted a commit as the 8 µs that sending it takes, so its floor alone let eight nodes decode 240,000 commits a second. Decoding took about 250 µs each, with the pages that it needs.
+A decoder of old commits now takes turns too. A commit counts eight times, and a new decoder counts by its shop's size. A late feed also goes on asking for rows to be attached, which it had stopped doing.
+
+**The push.** 32 batches of 2,000 statements filled the cores, with the followers' decoding of them. A batch of 256 statements or more now waits for a turn at the same pace, before it takes any lock, and for at most 1 s.
+Running it at a low priority was rejected, as its shop's sales wait for it. The push takes 30 to 45 s in place of 10.
+
+**The cut, with small caches.** The shops of the lost zone are cold at their new homes, on full cores. By the threads' waits and by reading, these held them up:
+
+| cause | change |
+|---|---|
+| Prefetch runs had nice 5, and waited 29 s for a core for each 2.7 that they ran. A miss was decoded at nice 10, and keeps its place in the queue of fetches meanwhile. That queue has an eighth of the cache. | Both run at the usual priority, as sales wait for them. |
+| A shop was copied from a sibling only while memory was under 90% full, which a full node never is. So it was rebuilt from segments. | The copy goes to the disk. |
+| Subscribers that moved started up to 30 cold decoders a second on each node. | A cold decoder of 2 MiB counts as 3,000 commits, and not 1,000. |
+
+These three went in together, so **what each gains by itself is not known.** Our first guess was that eviction, which wrote one volume at a time, could not keep up. It now writes 32 at once, and memory was full in 3% of the seconds. But the cut collapsed all the same, so that change has no measured gain.
+
+| batches, and the small caches | push | return | cut |
+|---|---|---|---|
+| Before, but with caches that hold every shop | 205 ms | 3,363 ms | none failed |
+| Paced decoding and batches, and quicker eviction | 108 to 126 ms | 240 ms at first, then 101 to 121. It took 83 s after 25 s away. | 3,621 failed in 18 s, and 50,000 waited. 4,900 reads a second. |
+| And the three changes, with SQL near the loop | 175 ms at first, then 113 to 138 | 194 ms, after 2 s away | None failed. The p99 was up to 3.7 s for 8 s, and then 100 ms. 1,070 reads a second. |
+
+**Interactive hot shops fall behind for lack of CPU. That is not cured.** No cap on open transactions is met, and it is not only the cold start's backlog.
+A shop has 40 tills, so 300 sales a second allow 133 ms for each. The commit takes 55 to 75. A sale has 9.5 requests, and commits after all that began before it, so it waits for the longest basket, of 15. That leaves about 4 ms for a request.
+Seven of eight requests are passed to the home, and so cross six sockets, of which two are the generator's proxy.
+
+| interactive sales, in the usual phase | cores of the nodes, and of the generator | the hot shops' sales a second, of 300 |
+|---|---|---|
+| Two hot shops among 60, on eight cores | 4.2 and 1.3 | 300, at a p99 of 102 to 140 ms |
+| Nine among 2,500, with three threads for the tills | 22 and 4 | under 100 |
+| The same with `--threads=2` on the nodes; with 4 | 16 and 4; 21 and 5 | under 100; about 170 |
+| Six threads for the tills, and SQL near the loop | 23 and 5 | about 100 |
+| The same with `--threads=4` | 21 and 5 | about 150 |
+
+The rates of the full runs are estimates, from the growth of the backlog. With batches the nodes take 14 to 15 cores. So an interactive sale costs about 4 ms against a batch's 1.4, and all of them would take about 26 cores, and the generator 6 more.
+The profile is flat. SQL is a quarter of the pool's time, and the kernel's sockets and wake-ups are a third. We had suspected the tills' three threads, which were 80% busy. Six gained nothing that we could see.
+
+On those full cores the cut still collapses: 77,539 sales failed in 23 s, the rate fell to 2,000 a second, and 8 s of healing did not end it. Some 1,800 runs were waiting for pages at any time, as each cold sale makes a prefetch run of its own.
+
+The next things to try are a build with a profile, one prefetch run at a time for a small shop, and tills that send a stream's later requests straight to its home, as Hrana's `base_url` allows.
 
 ## Why the chain in SQL failed on 400 nodes
 
