@@ -98,6 +98,9 @@ def run_locally(args: argparse.Namespace) -> int:
         if args.extension:
             target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
         journal, sinks, streams, office = record.Journal(target.folder, "faults"), None, None, None
+        if args.serial:
+            if rig.spawn("transactions", "transactions", "serial", "--store", STORE).wait():
+                raise RuntimeError(f"transactions are not serial: see the log in {args.folder}")
         if args.extension:
             from .lakes import Sinks  # Only this needs pyarrow.
             from .streams import Streams  # And this confluent-kafka.
@@ -133,6 +136,8 @@ def run_locally(args: argparse.Namespace) -> int:
             node.kill()
             shutil.rmtree(node.cache)
         backups.audit()
+        if args.serial:
+            journal.add("serial")
         rig.spawn("verify", "verify", "--json", "--store", STORE).wait()
         journal.add("verify", report=rig.result("verify"))
     return judge(record.load(target.folder))
@@ -171,6 +176,7 @@ def main() -> int:
     local.add_argument("--nodes", type=int, default=4, help="relays form with over 10")
     local.add_argument("--guard", action="store_true", help="nodes demand tokens and TLS")
     local.add_argument("--log-buckets", action="store_true", help="on MinIO; they fail too")
+    local.add_argument("--serial", action="store_true", help="SQL then leaves no gaps in ids")
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
     # The benchmark's audit reads whole histories, which a retention would have cut.
     either = local.add_mutually_exclusive_group()

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import closing
 from functools import lru_cache
 
-from .banks import BALANCES, accounts_of, fingerprint, schema
+from .banks import BALANCES, SLIPS, accounts_of, fingerprint, schema
 from .model import Findings, Model
 from .record import Entry
 from .shop_checks import EXCUSED, next_id
@@ -40,7 +40,9 @@ class Bank:
         wanted = {seen["lsn"] for seen in self.exports + self.mirrored if "sum" in seen}
         by_note = {f"teller {transfer['key']}": transfer for transfer in self.transfers}
         self.lsns: dict[str, list[int]] = {transfer["key"]: [] for transfer in self.transfers}
+        self._model = model
         self.sums: dict[int, str] = {}
+        self.slips: dict[int, str] = {}
         self.results: dict[str, list[Entry]] = {}
         with closing(sqlite3.connect(":memory:", isolation_level=None)) as db:
             db.create_function("fencepost_note", 1, lambda _: None)
@@ -51,6 +53,7 @@ class Bank:
                     self._run(db, transfer)
                 if lsn in wanted:
                     self.sums[lsn] = fingerprint(db.execute(BALANCES))
+                    self.slips[lsn] = fingerprint(db.execute(SLIPS))
 
     def _run(self, db: sqlite3.Connection, transfer: Entry) -> None:
         self.results[transfer["key"]] = [self._step(db, step) for step in transfer["steps"]]
@@ -62,7 +65,7 @@ class Bank:
         """A slip's number may skip some."""
         true = result_of(db, told["sql"])
         if "rowid" in true and "rowid" in told and told["sql"].startswith("INSERT INTO slips"):
-            number = next_id(told["rowid"], true["rowid"] - 1, len(self.results) + 1)
+            number = next_id(self._model, told["rowid"], true["rowid"] - 1, len(self.results) + 1)
             db.execute("UPDATE slips SET number = ? WHERE number = ?", (number, true["rowid"]))
             true["rowid"] = number
         return true
@@ -99,6 +102,8 @@ def banks_are_whole_at_every_lsn(model: Model) -> Findings:
         for export in bank.exports:
             if (export["integrity"], export["sum"]) != ("ok", bank.sums.get(export["lsn"])):
                 yield "unsound, or not the rows at its LSN", export
+            elif export["slips"] != bank.slips[export["lsn"]]:
+                yield "not the slips, with the numbers that their tellers were told", export
 
 
 def mirrors_are_exact(model: Model) -> Findings:

@@ -24,6 +24,7 @@ from .wire import NO_ANSWER, Wire
 
 COLUMNS = ("account", "balance", "last")
 BALANCES = f"SELECT {', '.join(COLUMNS)} FROM accounts"
+SLIPS = "SELECT * FROM slips"
 SERIES = "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i + 1 < {})"
 NOTE = "SELECT fencepost_note('teller {}')"
 # What each depends on: rows, a range, a count, an error, a new row's id, or undone writes.
@@ -187,6 +188,7 @@ def inspect(file: bytes) -> Entry:
             return {
                 "integrity": db.execute("PRAGMA integrity_check").fetchone()[0],
                 "sum": fingerprint(db.execute(BALANCES)),
+                "slips": fingerprint(db.execute(SLIPS)),
                 "scripts": [script for [script] in db.execute("SELECT script FROM scripts")],
                 "indexes": [name for [name] in db.execute(indexes)],
             }

@@ -24,7 +24,7 @@ def entered(event: Entry) -> list[Entry]:
 class Ledger(Timeline):
     """Which sending made each commit, and the last entry after it, by the audit's feed."""
 
-    def __init__(self, events: list[Entry], sendings: list[Entry]) -> None:
+    def __init__(self, model: Model, events: list[Entry], sendings: list[Entry]) -> None:
         self.events = [{}, *events]
         self._by_key = {sending["key"]: sending for sending in sendings}
         self._empty = {sending["lsn"]: sending for sending in sendings if is_empty(sending)}
@@ -44,7 +44,7 @@ class Ledger(Timeline):
             for change in changes:
                 number = change["key"]["number"]
                 is_new = change["op"] == "insert" and not event.get("origin")
-                if is_new and number != next_id(number, max(rows, default=0), event["lsn"]):
+                if is_new and number != next_id(model, number, max(rows, default=0), event["lsn"]):
                     self.with_wrong_ids.append(event)
                 rows.pop(change["key"]["number"], None)
                 rows |= {change["key"]["number"]: change["after"]} if change["after"] else {}
@@ -77,7 +77,9 @@ def ledgers_of(model: Model) -> dict[str, Ledger]:
     in_order = sorted(model.of("sending"), key=lambda sending: sending["t0"])
     return {
         name: Ledger(
-            audited_events(model, "entries", name), [s for s in in_order if s["volume"] == name]
+            model,
+            audited_events(model, "entries", name),
+            [s for s in in_order if s["volume"] == name],
         )
         for name in model.run["ledgers"]
     }

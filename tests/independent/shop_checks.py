@@ -35,17 +35,18 @@ def key_of(event: Entry) -> str:
     return " and ".join(keys)
 
 
-def next_id(claimed: int, last: int, commits: int) -> int:
-    """The id that a new row must have. It may skip some, but ids rise, and at most four for each
-    commit. For a claim that breaks this, it is the one after the last."""
-    return claimed if last < claimed <= 4 * commits else last + 1
+def next_id(model: Model, claimed: int, last: int, commits: int) -> int:
+    """The id that a new row must have. Unless transactions are serial it may skip some, but ids
+    rise, and at most four for each commit. For a claim that breaks this, it is the next."""
+    return claimed if last < claimed <= 4 * commits and not model.of("serial") else last + 1
 
 
 class Shop(Timeline):
     """Every row at every LSN. The audit's feed gives only the order of the sales, and the gaps
     between their numbers."""
 
-    def __init__(self, events: list[Entry], sales: list[Entry]) -> None:
+    def __init__(self, model: Model, events: list[Entry], sales: list[Entry]) -> None:
+        self._model = model
         sent = {sale["plan"]["key"]: sale for sale in sales}
         self.events = [{}, *events]
         self.sales: list[Entry] = [{}, {}, *(sent.get(key_of(event), {}) for event in events[1:])]
@@ -94,7 +95,7 @@ class Shop(Timeline):
         else:
             changes = self.events[self.head + 1]["rows"]
             added = [row["after"][0] for row in changes if row["table"] == "sales" and row["after"]]
-            number = next_id(max(added, default=0), self.lasts[-1], self.head)
+            number = next_id(self._model, max(added, default=0), self.lasts[-1], self.head)
             items = {*range(plan["low"], min(plan["high"] + 1, ITEMS)), plan["other"]}
             sale = [number, *(plan[column] for column in SALE_COLUMNS)]
             rows = self._stocked(plan, items, sold=1) | {("sales", number): sale}
@@ -124,6 +125,7 @@ def audited_events(model: Model, kind: str, volume: str) -> list[Entry]:
 def shops_of(model: Model) -> dict[str, Shop]:
     return {
         name: Shop(
+            model,
             audited_events(model, "rows", name),
             [sale for sale in model.of("sale") if sale["volume"] == name],
         )

@@ -61,6 +61,16 @@ def a_replay_changes_other_rows(model):
     step_with(model, "count")["count"] += 1
 
 
+@caught_by(bank_checks.replayed_transactions_are_serial)
+def an_id_falls(model):
+    step_with(model, "rowid")["rowid"] = -1
+
+
+@caught_by(bank_checks.banks_are_whole_at_every_lsn)
+def a_slip_is_stored_under_another_number(model):
+    model.of("statement", status=200)[0]["slips"] = "others"
+
+
 @caught_by(bank_checks.banks_are_whole_at_every_lsn)
 def an_index_lacks_a_row(model):
     model.of("statement", status=200)[0]["integrity"] = "row 7 missing from index by_1"

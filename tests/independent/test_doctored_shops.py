@@ -43,19 +43,25 @@ def the_last_sale_is_lost(model):
     feed(model, "sales").pop()
 
 
-def renumber_last_sale(model, number):
+def renumber_last_sale(model, renumber):
     row = next(event for event in reversed(feed(model, "sales")) if event["rows"])["rows"][0]
-    row["key"]["number"] = row["after"][0] = number
+    row["key"]["number"] = row["after"][0] = renumber(row["after"][0])
 
 
 @caught_by(shop_checks.row_events_are_ordered_and_exact)
 def an_id_falls(model):
-    renumber_last_sale(model, -1)
+    renumber_last_sale(model, lambda _: -1)
 
 
 @caught_by(shop_checks.row_events_are_ordered_and_exact)
 def an_id_leaps(model):
-    renumber_last_sale(model, 10**9)
+    renumber_last_sale(model, lambda _: 10**9)
+
+
+@caught_by(shop_checks.row_events_are_ordered_and_exact)
+def a_serial_shop_skips_an_id(model):
+    renumber_last_sale(model, lambda number: number + 1)
+    return {"kind": "serial"}
 
 
 @caught_by(shop_checks.saved_sales_survive)

@@ -23,7 +23,7 @@ def test_every_promise_holds_through_every_fault(binary, extension, tmp_path):
 
 @pytest.mark.long
 def test_retention_spares_consumers_through_every_fault(binary, extension, tmp_path):
-    clients = ("--retention=2", "--extension", extension)
+    clients = ("--retention=2", "--serial", "--extension", extension)
     step("local", tmp_path / "run", "--binary", binary, "--seconds=0", *clients)
 
 
