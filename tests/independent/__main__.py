@@ -99,8 +99,7 @@ def run_locally(args: argparse.Namespace) -> int:
             target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
         journal, sinks, streams, office = record.Journal(target.folder, "faults"), None, None, None
         if args.serial:
-            if rig.spawn("transactions", "transactions", "serial", "--store", STORE).wait():
-                raise RuntimeError(f"transactions are not serial: see the log in {args.folder}")
+            rig.keep_serial()
         if args.extension:
             from .lakes import Sinks  # Only this needs pyarrow.
             from .streams import Streams  # And this confluent-kafka.

@@ -104,6 +104,14 @@ class Rig(ExitStack):
             self.token = (self.folder / "token.out").read_text().strip()
             self.ca_file = str(self.folder / "ca.out")
 
+    def keep_serial(self) -> None:
+        """No node has read the setting yet, so this need not wait while they would follow it."""
+        command = self.spawn("transactions", "transactions", "serial", "--store", STORE)
+        while "Waiting" not in (self.folder / "transactions.log").read_text():
+            if command.poll() is not None:
+                raise RuntimeError(f"transactions are not serial: see the log in {self.folder}")
+            time.sleep(0.02)
+
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             node.start()
