@@ -113,6 +113,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [A time that a query had told took no place in the order](told-time-has-no-place.md)
 - [Two programs in one shop deadlocked steadily](two-programs-deadlock-steadily.md)
 - [A transaction that only read got SQLITE_BUSY](concurrent-reader-fails.md)
+- [What concurrent transactions still got wrong before they became the default](concurrent-sql-before-the-default.md)
 - [A replayed transaction was saved on a volume that had been deleted and made again](replay-crosses-a-deletion.md)
 - [A till was told "unpaid" while the extension held the shop](admitted-without-a-reservation.md)
 - [Old pages past a database's end hid updates from the feed](stale-pages-hide-updates.md)

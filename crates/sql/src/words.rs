@@ -208,18 +208,19 @@ pub fn leave_open(requests: &[StreamRequest]) -> bool {
         return false;
     }
     let (mut has_begun, mut has_ended) = (false, false);
-    let mut note = |sql: &Option<String>| {
+    let mut note = |sql: &Option<String>, is_certain: bool| {
         let verb = verb(sql.as_deref().unwrap_or_default());
         has_begun |= matches!(verb, Verb::Begin | Verb::Savepoint);
+        has_begun &= !(is_certain && verb == Verb::Rollback);
         has_ended |= verb == Verb::Commit;
     };
     for request in requests {
         match request {
-            StreamRequest::Execute(execute) => note(&execute.stmt.sql),
+            StreamRequest::Execute(execute) => note(&execute.stmt.sql, true),
             StreamRequest::Batch(batch) => {
-                batch.batch.steps.iter().for_each(|step| note(&step.stmt.sql));
+                batch.batch.steps.iter().for_each(|it| note(&it.stmt.sql, it.condition.is_none()));
             }
-            StreamRequest::Sequence(sequence) => note(&sequence.sql),
+            StreamRequest::Sequence(sequence) => note(&sequence.sql, true),
             _ => {}
         }
     }

@@ -381,6 +381,7 @@ def test_such_a_reader_keeps_no_writer_waiting_though_it_goes_on(shop):
         # Any transaction loses its locks after 5 s.
         while not writer.done() and time.monotonic() < until:
             assert reader.run(IS_UNPAID.format(99)) == [[(1,)]]
+            time.sleep(0.02)
         assert writer.done()
     writer.result()
     reader.run("COMMIT")

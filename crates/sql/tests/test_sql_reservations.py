@@ -148,6 +148,16 @@ def test_a_shop_is_concurrent_only_while_writers_queue_and_its_setting_allows(st
     assert is_concurrent("shop-70", overlaps=True)
 
 
+def test_transactions_that_each_come_in_one_request_are_never_concurrent(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    shop = stream(on=cluster).script(SCHEMA)
+    cluster.make_busy(shop.volume)
+    before = reservations(cluster)
+    for ending in "ROLLBACK", "COMMIT":
+        shop.run("BEGIN", SALE, ending)
+    assert reservations(cluster) == before
+
+
 def test_a_program_may_write_through_a_second_connection_inside_its_transaction(shop, stream):
     [told] = shop.run("BEGIN IMMEDIATE", LOG)[1]
     stream().run(SALE)
