@@ -61,22 +61,7 @@ Of 142 MiB/s between its nodes, 104 crossed zones. With eight nodes no volume ha
 - The cut itself has seconds of 3,000 reads, as the other zones load the lost homes' shops. Only busy shops have a standby.
 - The status does not show a node's zone.
 
-## A draft for the manual
+## Its independent check
 
-This goes into `docs/operations.md`, after "Lanes", once somebody else has checked the feature.
-
-> ### Zones
->
-> Give each node its availability zone with `--zone eu-west-1a`, or `FENCEPOST_ZONE`. A name has up to 63 letters, digits and any of `- _ . / :`, and its case does not matter.
-> Zones affect speed and cost, but never an answer. With them:
->
-> - Lanes are spread evenly over the zones that have idle hubs. A zone that was lost gets its share back about a minute after its return.
-> - A lane's standby is in another zone than its sequencer, and a busy shop's standby home is in another zone than its home, if the shop has tills there.
-> - A home gives a shop up if all its requests come from other zones.
-> - A busy volume's commits cross to a zone about once for each ten nodes that need them there, and nodes copy cached pages from their own zone first.
->
-> To bear the loss of one of three zones, put hubs in each, and size any two for the whole load. Give each client nodes in at least two zones. The lost zone's lanes are usually back within two seconds.
->
-> `sum(rate(fencepost_peer_bytes_total{zone="other"}[5m]))` gives the bytes that cross zones. To lower it, send most of each shop's tills and its subscribers to nodes of one zone.
->
-> You can name zones one node at a time, and during an upgrade. A node without one works as before, and no node prefers or avoids it.
+A model that did not write it ran six nodes, with a network namespace for each zone. It cut a zone off, froze it, and killed it with its disks, also beside nodes of 0.6 and nodes without a zone.
+Its records of 11,853 sales, 6,224 reads, 6,064 page commits and 24 feeds held, and the longest sale at a healthy node took 1.5 s. So zones are [in the manual](../docs/operations.md#zones).
