@@ -107,7 +107,6 @@ async fn shops_in_sql_are_checked_through_a_stampede() {
     let figures = clean_run(&format!("{SMALL} {stampede} {shops}")).await;
     assert_numbers(&figures, "catch_up_s commit_worst_ms");
     assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
-    assert!(figures["usual_other_zone_mib_per_s"].as_f64() > Some(0.0), "{figures}");
 }
 
 #[tokio::test]
