@@ -58,7 +58,7 @@ These are single runs of a debug build on eight quiet cores, with three nodes an
 ## How it was tested
 
 `tests/admission.rs` runs seeded tills and another writer against the machine, with stalls, lost tips and lost reservations. It catches eight planted faults. It first missed two, as its sales asked again without being woken, and as its tills left gaps in which the other writer got through anyway.
-The sequencer's rules have tests of their own, but the simulator makes no reservations.
+The sequencer's rules have tests of their own. The simulator's seeds from 3,000,000,000 on make reservations under every fault, and check that no other writer's commit gets into one.
 
 With the reservation left out, seven of the twelve tests that `test_sql_reservations.py` then had failed. The older tests of SQL were also run with every transaction forced to be concurrent.
 That showed one needless `SQLITE_BUSY`, for a request that reads, commits and then writes. Nine other tests expect a wait, a limit or an error that only the serial path has. They now ask for that mode, or run in both.
@@ -71,6 +71,5 @@ That showed one needless `SQLITE_BUSY`, for a request that reads, commits and th
 
 ## What is left
 
-- **Patience is the shop's, and not a client's.** After one pause of 3 s by any writer, a stall in the next minute stops the shop for 5 s, as on the serial path. So does a session that sends a trifle now and then, or is too large to replay. Eight that stall at once on one row are waited for in turn, which took 4.1 s.
-- A transaction that changes the schema after it was told something under a lock stays inside the reservation, as does one that outgrows its transcript then. Either can fail open sales.
+- Patience [has since become each client's](patience.md), and a change of the schema [waits for open sales](latches.md#being-the-only-one-open).
 - The first transactions under a new reservation wait for the commits before it to be saved, even if they read other pages.

@@ -84,6 +84,7 @@ At first only a URL that ended in `/sql/concurrent/` began such transactions. [A
 
 `test_sql_concurrent_random.py` runs all saved transactions again on a local SQLite, in the order of their LSNs, and matches each other one to a saved state. Pollers of ids and times run beside it,
 also with serial tills, and the extension, and while a home or a sequencer is killed, paused or cut off. With the replay's comparison taken out, five of its six cases failed. With locks and the gate taken out, all passed.
+One case now always runs so, by `FENCEPOST_TEST_NO_LOCKS`, which only a debug build reads.
 
 The older tests of SQL were run once under the new URL too. That found [a stale read](bugs/stale-read-after-a-concurrent-reader.md). Of the 18 other failures one lacked the extension.
 The rest expect an error at the write that now comes at COMMIT, or a wait or a time limit that is gone, or show a needless `SQLITE_BUSY` that is listed below.

@@ -80,7 +80,7 @@ The first such basket may also fail, if at least 16 even ones came before it. Id
 
 The model caught two faults in that last rule before any node ran it, both after a lost tip. A commit without a place passed commits that were in doubt, and one that was made again ignored the times of those that were lost behind it.
 
-A blind write still locks nothing. `UPDATE mutex SET n = n + 1` cannot be told from `count = count - 1`, and `SET updated_at = CURRENT_TIMESTAMP` on a busy row mostly changes nothing either.
+A blind write then locked nothing, which [latches](latches.md) have changed. `UPDATE mutex SET n = n + 1` cannot be told from `count = count - 1`, and `SET updated_at = CURRENT_TIMESTAMP` on a busy row mostly changes nothing either.
 
 ## The gate
 
@@ -154,14 +154,12 @@ We win where writers share a row blindly, as PostgreSQL holds that through its c
 `batch-and-trips` is there to show the least that A's requests can cost. We have no figure for it yet.
 
 **Deferred B is slower than under the old URL,** where it made 118 and 48 with the short gap. From 10 ms, 14 to 21 tries in a run got `OVERLOADED`. On a busy machine, a sale there waited 0.6 s for the turn, and only 20 ms for locks.
-That began with the reservation. The likely cause, not confirmed: tills that begin by reading show no writer under way, so all 40 begin as serial ones, and the concurrent ones then queue behind those.
+That began with the reservation. The cause, [since confirmed and mended](bugs/concurrent-sql-before-the-default.md): tills that begin by reading show no writer under way, so all 40 begin as serial ones, and the concurrent ones then queue behind those.
 
 SQLite's own tests were run again with the new observer. They fail none but the 56 that [were known](sqlites-own-tests.md).
 
 ## What is left
 
-- A request that reads, ends its transaction and then writes fails if what it read has changed. One that begins with the `COMMIT` no longer does.
 - `PRAGMA page_count` and `dbstat` fail their transaction if a commit comes between.
 - A long batch that draws an id behind open sales runs twice.
-- A transaction that names a very high id, draws the next and deletes both, keeps drawing from there.
 - Two programs can deadlock once, when one of them first takes its locks in a new order.
