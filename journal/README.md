@@ -87,6 +87,8 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A disk cache that stays current](disk-cache.md). **Replaced in part:** memory and disk now [make room by one rule](cold-loads.md#the-design).
 - [The CPU cost of a commit](cpu.md). **Replaced in part:** a node now has [a loop](commit-path.md#the-loop), and the Rust client [plain frames](frames.md). Its ticks [were removed](fewer-mechanisms.md).
 - [The path of a sale in SQL: one thread, small connections, cheap calls and the allocator](sale-in-sql.md)
+- [SQL near the loop, and side loops](sql-near-the-loop.md)
+- [A release build that is optimised by a profile](profile-guided-build.md)
 
 ## Interfaces and clients
 
