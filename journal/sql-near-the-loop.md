@@ -55,3 +55,49 @@ The first test of stalls passed even without the guards. It sent the long statem
 
 ## Results
 
+These are from a quiet machine of 32 cores. The build is `scripts/build-release` of `6ce7495b`, with the three shares read from the environment, so all its rows are one program. 0.6 is a plain release build.
+**Each figure is one run.** No sale failed, and no audit found a wrong answer.
+
+Shops are `--scenario stores --sql-over-http --rows --median-mib 2 --largest-mib 16 --hot-mib 32 --patience 10 --stores 3500 --warmup 25 --seconds 15`. A is `benches/transactions/main.js --unpolled --seconds 5 A`.
+
+| | shops: µs; p99 | A: ms; a second; p99 | A with 150 tills: ms; a second |
+|---|---|---|---|
+| Target | 820; 94 | 1.5; 550; 120 | |
+| 0.6 | 1,195; 101.5 | | |
+| The profile alone, with no SQL on any loop | 994; 92.9 | 2.04; 616; 100 | 2.67; 1,468 |
+| Moving from 60% to 45% | | 1.54; 626; 100 | |
+| **From 80% to 65%, as released** | **859; 95.0** | **1.50; 592; 105** | **2.37; 1,371** |
+| From 92% to 82%, with the pool at 99% | 820; 97.2 | 1.21; 622; 106 | 1.94; 1,409 |
+| No side loops, with the pool at 80% | | 1.29; 598; 108 | |
+
+So the loops by themselves gain 14% for shops and 26% for A, and add 2 ms to the shops' p99. Tighter packing trades 2 ms more for another 5%. No row meets both of the shops' targets.
+The row without loops used a profile that was trained with them. During the released row, the machine's cores waited 68 s for their host, against 3-8 s in the others.
+
+**Side loops have not shown their worth on this build.** With 40 tills, A nearly fits the loop, and did better without them. They are for larger loads, which were not run without them.
+With `batch` at 0.39 ms, A's roofline on this build is about 1.0 ms, and `batch-and-trips` took 1.42 at 212 sales a second.
+
+| pages, on the same build | µs | a second | p99 |
+|---|---|---|---|
+| `--scale 1 --warmup 30 --seconds 15` | 167, against 155 | 59,897 | 79.2 |
+| `--scale 1.75 --pages 64`, with the same times | 169 | 93,572 of 105,000 | 14 s |
+
+The second came into its timed part with a backlog, and the longest waits fell from 19 s to 8 s there. Its cores waited 118 s for their host. What made that backlog was not traced, and 0.6 was not run beside either.
+
+Cold starts were compared only in two pairs on a busy machine, with a slower build of this design beside a plain one without it. The longest waits were 3.4 s against 3.1, and 2.3 s against 2.9.
+
+## What stands in the way
+
+The rest is flat. These shares are from `perf`, on a build without link-time optimisation or a profile:
+
+| | A | shops |
+|---|---|---|
+| Runs of SQLite, with the replay | 30% | 26% |
+| Writes to sockets | 11% | 6% |
+| The lock and the work of the scheduler of transactions | 8% | |
+| Decoding the rows of a commit | | 12% |
+| Decoding requests | 5% | 3% |
+| Reading pages again after a new snapshot | 2.5% | 2% |
+| Compiling statements | 2% | |
+
+So keeping SQLite's cache across snapshots could gain 2.5% at most, and was not built. With 150 tills, runs of SQL take three times as long as with 40. That points to the locks that they share, and is the next thing to measure.
+

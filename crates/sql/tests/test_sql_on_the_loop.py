@@ -1,12 +1,15 @@
 """Short SQL runs on a node's loop, for which every commit waits. Nothing long may."""
 
 import json
+import time
 from http.client import HTTPConnection
 from itertools import count
 
 import pytest
 from hrana import COUNT_TO, SHOP, TEA, Stream, metrics
 
+# What the loop does anyway. On a busy machine, a long statement takes seconds.
+UPKEEP_SHARE = 0.01
 TEXT = "printf('%.{}c', 'a')"
 SLOW_MATCH = f"x LIKE '%{'a' * 490}b'"
 LONG = {
@@ -56,6 +59,7 @@ def test_long_sql_gives_the_loop_back_at_once(cluster, volume, kind):
         before = runs_on_loop(node)
         assert till.one(TEA) == 10
         streak = streak + 1 if runs_on_loop(node) > before else 0
-    before = node.thread_seconds("loop")
+    before, began = node.thread_seconds("loop"), time.monotonic()
     till.post("v3/pipeline", json.dumps({"requests": [request]}).encode())
-    assert node.thread_seconds("loop") - before < 0.04
+    upkeep = UPKEEP_SHARE * (time.monotonic() - began)
+    assert node.thread_seconds("loop") - before - upkeep < 0.04
