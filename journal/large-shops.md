@@ -49,3 +49,26 @@ The second rule let its misses bring chunks while memory was half empty. That le
 
 A lane may hold a million volumes, so nothing may scan them each second. Each shard keeps its volumes of 256 MiB or more in order of size, and updates that for the volumes that are awake.
 A lane's report names its ten largest, so any node's status has the cluster's.
+
+## Measurements
+
+`fencepost bench --scenario large-shop --nodes 2 --node-arg=--memory=4GiB` ran once at each size, in a debug build. No answer was wrong.
+The large run had a disk cache of 1 GiB, on a machine whose load was about three times its cores. The small one had 512 MiB. Its sales are from eight quiet cores, and its transfers from an earlier run on the busy machine.
+
+| | 1.3 GiB | 12.8 GiB |
+|---|---|---|
+| Import, s; the command's memory, MiB | 24; 41 | 45; 71 |
+| A node's memory in the import, MiB | 236 | 234 |
+| 300 warm sales a second: p50; p99, ms | 64; 97 | 68; 101 |
+| Sales that failed in the first 10 s, of about 3,000 | 0, and 183 in another run | **818** |
+| Export, s | 7 | 25 |
+| Fork, s; its export, s | 0.17; 9 | 0.17; 36 |
+| Backup, s; its memory, MiB | 6; 304 | 7; 722 |
+| Recovery, s; its memory, MiB | 2; 200 | 3; 387 |
+| A node's memory in the export of the recovered shop, MiB | 263 | 251 |
+
+*Warm* means that each node has looked every item up once. The shop's receipts compress very well, which flatters the backup and the recovery.
+
+**A cold shop cannot take 300 sales a second at once.** Its writers queue while each fetches its pages, and those past the queue's limit are refused. On the busy machine the small shop failed 2,049 sales so.
+
+A sparse volume of 32 GiB was imported, forked, restored, verified, erased and exported. The node stayed under 180 MiB, and each command under 140.

@@ -36,10 +36,28 @@ A node runs one report for each core at most, and fewer if they would usually ta
 They lie in `--cache-dir` and have no names, so a crash leaves none. A report may have 32 GiB, and leaves free twice what the disk cache does.
 When its client leaves, its token ends or its node stops, the watchdog interrupts it, and so does each further use of a page or a file. A node confirms an [erasure](roll-call.md) only after its reports on that volume have ended.
 
+## Measurements
+
+These are single runs of a debug build on eight quiet cores, with a node of 4 GiB. Every answer was the same as on the file.
+
+| read | on the file, s | as a report, s |
+|---|---|---|
+| `GROUP BY` over 3.2 million lines in `large-shop`, beside 300 sales a second | 1.8 | 2.4 |
+| The same before its pages were cached | 1.8 | 6.4 |
+| `GROUP BY` over 110 MiB, with a group for each row | 1.1 | 1.9 |
+| A window function over that table | 1.7 | 2.3 |
+| `count(DISTINCT ...)` | 8.3 | 8.4 |
+| A join on an automatic index | 12.7 | 12.5 |
+| A join that looks up 900,000 rows at random | 2.8 | **32.7** |
+
+The first two files were read by the nodes' own SQLite, and the others by the older one of Python. Sales had a p99 of 94 ms beside the first report, and 97 without it.
+On a shop of 12.8 GiB and a full machine, that report took 91 s against 18, and sales had a p99 of 104 ms against 101.
+
 ## What is left
 
 - One volume or token can take all of a node's places.
 - A read inside an open transaction keeps the usual limits.
 - `fencepost sql` waits for a read for `--timeout`, which is 30 s unless it is given. Python's `dbapi` gives up after 12 s.
 - Once sales are 1,024 commits ahead of a report's snapshot, it gets pages from memory or the bucket, and no longer from the disk cache.
-- Each page that is not read ahead costs two changes of thread. We have not measured a report that jumps about in a large table.
+- A report that jumps about in a table larger than its cache is 12 times slower than on a file. As we read it, that is the two changes of thread for each page, at about 30 µs.
+  A report could hold references to all pages that the node has in memory anyway, which we have not tried.
