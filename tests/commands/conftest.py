@@ -34,7 +34,8 @@ class Commands:
         """The values of all rows, one after another."""
         code, printed = self.run("sql", self.volume, "--json", typed=sql)
         assert code == 0, printed
-        return [value for line in printed.splitlines() for value in json.loads(line).values()]
+        rows = [line for line in printed.splitlines() if not line.startswith("Warning: the index")]
+        return [value for line in rows for value in json.loads(line).values()]
 
     def migrate(self, scripts: dict[str, str], *options: str) -> tuple[int, str]:
         """Runs a folder that has just these files."""

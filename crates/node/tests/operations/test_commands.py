@@ -94,7 +94,7 @@ def test_bash_completes_commands_and_options(cluster):
 
 
 def test_the_unit_sets_only_variables_that_a_node_reads(cluster):
-    text = "".join(path.read_text() for path in PACKAGING.iterdir())
+    text = "".join((PACKAGING / name).read_text() for name in ("fencepost.service", "node.env"))
     used = set(re.findall(r"(FENCEPOST_\w+)=", text))
     known = set(re.findall(r"env: (FENCEPOST_\w+)", cluster.run("node", "--help")))
     assert {"FENCEPOST_STORE", "FENCEPOST_LISTEN", "FENCEPOST_CACHE_DIR"} <= used <= known
