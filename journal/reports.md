@@ -1,6 +1,9 @@
 # Reads that take minutes
 
-**This is off until it has had its independent check.** A node's hidden option `--report-time 10m` turns it on.
+**This is off by default.** A node's `--report-time 10m` turns it on.
+
+An independent test, by a model, found every answer equal to `sqlite3`'s beside sales, and no thread or file left after a client's exit or a kill. Sales had a p99 of 27 ms beside twelve reports, and 26 alone.
+But a node of 2 GiB has one place. One shop's endless query held it, and another shop's `GROUP BY` of 0.6 s waited for 13 s, which would have been 10 minutes. Places must be shared fairly before this can be the default.
 
 ## The problem
 

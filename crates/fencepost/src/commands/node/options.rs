@@ -84,9 +84,10 @@ pub struct Args {
 
     /// How long a read in SQL may run on spare CPU, with its sorts in --cache-dir. Without this it
     /// fails at a request's limits.
-    // It lets a GROUP BY over a whole shop finish. It is off until it has had its independent check,
-    // and should then be 10m. See journal/reports.md.
-    #[arg(long, hide = true, env = "FENCEPOST_REPORT_TIME")]
+    // It lets a GROUP BY over a whole shop finish. It is off because one endless query holds a
+    // place for all that time, and other shops' long reads wait. Turn it on for nodes that serve only
+    // trusted analysts. See journal/reports.md.
+    #[arg(long, env = "FENCEPOST_REPORT_TIME", value_name = "TIME")]
     #[arg(value_parser = crate::commands::values::duration)]
     pub report_time: Option<std::time::Duration>,
 
