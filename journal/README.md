@@ -178,6 +178,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [An independent check of log buckets](check-of-log-buckets.md)
 - [An independent check of cursors and feeds](check-of-cursors-and-feeds.md)
 - [An independent check of chained turns](check-of-chained-turns.md)
+- [An independent check of large volumes, zones and three other changes](check-of-large-volumes-and-zones.md)
 - [An independent check of head office's commands, and of deploying](check-of-head-office-and-deploying.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)
 - [An hour of shops](an-hour-of-shops.md)
