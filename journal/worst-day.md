@@ -96,7 +96,9 @@ The profile is flat. SQL is a quarter of the pool's time, and the kernel's socke
 
 On those full cores the cut still collapses: 77,539 sales failed in 23 s, the rate fell to 2,000 a second, and 8 s of healing did not end it. Some 1,800 runs were waiting for pages at any time, as each cold sale makes a prefetch run of its own.
 
-The next things to try are a build with a profile, one prefetch run at a time for a small shop, and tills that send a stream's later requests straight to its home, as Hrana's `base_url` allows.
+**No audited run of the whole day has these changes.** We began one on ad0c32e3, built with a profile, but gave it only 300 s, and its figures were lost. It kept 27 cores busy on average.
+
+The next things to try are that run again, one prefetch run at a time for a small shop, and tills that send a stream's later requests straight to its home, as Hrana's `base_url` allows.
 
 ## Why the chain in SQL failed on 400 nodes
 
