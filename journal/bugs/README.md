@@ -699,6 +699,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A node took the wrong server for a wiped log bucket](wrong-endpoint-taken-for-a-wipe.md)
 - [`revert` changed later sales, and `--then` gave partial totals](revert-changes-later-sales.md)
 - [`erase` failed in the chart's pods](chart-has-no-tmp.md)
+- [Sales got `OUTCOME_UNKNOWN` just after a node had restarted](closed-line-passes-for-open.md)
 
 ## A check that let things pass
 

@@ -88,6 +88,8 @@ pub struct Health {
 struct State {
     /// When it was first asked, of the times since it was last heard.
     owes_since: Option<Duration>,
+    /// Whether this silence has outlasted a call's grace.
+    has_had_grace: bool,
     delay: Delay,
     is_pinged: bool,
     /// When it last said that it had lost the store, while this node had it.
@@ -117,7 +119,9 @@ impl Health {
 
     pub fn asked(&self) {
         let (now, mut state) = (self.now(), self.state.lock());
-        state.owes_since = Some(now - state.silence(now).unwrap_or_default());
+        let silence = state.silence(now);
+        state.has_had_grace &= silence.is_some();
+        state.owes_since = Some(now - silence.unwrap_or_default());
     }
 
     pub fn heard(&self) {
@@ -269,12 +273,17 @@ impl Detector {
 
     /// Ends when a peer that owes an answer is silent.
     pub async fn suspect(&self, address: &str) {
-        self.suspect_after(address, Duration::ZERO).await;
+        self.watch(address, Health::is_silent).await;
     }
 
-    /// Ends when it has been for `grace`. Calls that follow each other share that time.
+    /// Ends when it has been for `grace`. Once one call has watched it for so long, later ones need not.
+    /// A silence that nobody has watched proves little, as it may be that of a node that has restarted.
     pub async fn suspect_after(&self, address: &str, grace: Duration) {
-        self.watch(address, |health| health.is_silent_past(grace)).await;
+        let (health, began) = (self.health(address), self.own.now());
+        let is_watched =
+            |health: &Health| health.state.lock().has_had_grace || health.now() - began >= grace;
+        self.watch(address, |health| health.is_silent_past(grace) && is_watched(health)).await;
+        health.state.lock().has_had_grace = true;
     }
 
     /// Ends when such a peer is unfit, for work that another can do in its place.

@@ -147,3 +147,19 @@ fn a_frozen_holder_has_its_grace_only_once() {
         cluster.process(others[0]).resume();
     });
 }
+
+/// As when it has restarted, and a `COMMIT` there takes a while.
+#[test]
+fn a_holder_is_not_given_up_for_an_earlier_silence() {
+    script(three_nodes, async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (holder, node) = (format!("n{}", others[0]), cluster.node(others[1]));
+        let homes = node.engine.homes().unwrap();
+        cluster.process(others[0]).pause();
+        node.wait(homes.give_up(&holder)).await;
+        tokio::time::sleep(ms(1500)).await;
+        cluster.process(others[0]).resume();
+        let suspected = node.wait(homes.suspect(&holder, ms(1000)));
+        assert!(tokio::time::timeout(ms(3000), suspected).await.is_err());
+    });
+}
