@@ -69,6 +69,44 @@ That showed one needless `SQLITE_BUSY`, for a request that reads, commits and th
   Now nobody is admitted without one. The test is `test_no_sale_is_told_anything_while_another_writer_keeps_the_volume`.
 - **"Writers queue on one node."** Six tills on six nodes of a small shop never met each other there, and stayed at 16 sales a second.
 
+## As the default
+
+This is the profiled release build of d79ad595, with default settings, on 32 quiet cores of an AMD EPYC, three runs each. Rows have 40 tills unless they say otherwise, and were timed for 4 or 5 s, or for 10 s from 10 ms away.
+A is not among the workloads that train the profile, but B and C are. No audit was wrong, no poller missed a row, and no transaction under `BEGIN IMMEDIATE` failed in this table.
+
+| workload | target | a second | p99, ms | the nodes' CPU for each, ms |
+|---|---|---|---|---|
+| A | 550, at a p99 of 120 | 581; 556; 610 | 104; 108; 99 | 1.4 to 1.6 |
+| A, with no pollers | 1.5 ms of CPU | 576; 570; 587 | 109; 106; 100 | **1.52**; 1.43; **1.61** |
+| A, with Node's own transport | | 371; 368; 373 | 161; 152; 168 | 1.7 to 1.9 |
+| C | 550, at a p99 of 120 | **549**; 555; **544** | 118; 112; 118 | 1.8 to 1.9 |
+| A, 150 tills | 1,200 | 1,328; 1,344; 1,350 | 179; 166; 165 | 2.3 to 2.4 |
+| A, 64 tills at 10 ms | 300 | **298**; 323; 316 | 862; 1,998; 357 | 1.6 to 2.0 |
+| B | 60 | 96; 113; 100 | 3,746; 3,870; 2,371 | 2.8 to 3.6 |
+| B, deferred | 90 | 101; 102; 107 | 3,666; 4,004; 2,671 | 3.1 to 3.3 |
+| B, deferred, at 10 ms | 35 | 46; 38; 36 | 6,913; 8,350; 5,054 | 4.5 to 5.4 |
+| Rows that rarely collide | 450 | 734; 754; 728 | 87; 86; 89 | 0.6 |
+| One of 20 counters | 250 | 266; 270; 285 | 544; 442; 534 | 0.9 |
+| The Django sale | 500 | 571; 575; 594 | 113; 105; 108 | 1.2 to 1.5 |
+| The same from 20 ms | 200 | 240; 234; 244 | 226; 253; 230 | 1.3 to 1.9 |
+| A, beside a session that stalls for 12 s | a delay of 1 s | 501; 507; 522 | the longest took 607; 574; 624 | |
+
+Deferred B got up to four `SQLITE_BUSY` in a run. From 10 ms, up to three tries also got `UNAVAILABLE`, probably as the queue for the best seller comes near a request's 8.5 s.
+The idioms were not timed again, and neither was a quiet shop.
+
+PostgreSQL 15 ran alternately on the same machine. *Mixed* is `--rtt 10 --near 30 --stalling 2 --seconds 8`. Its pollers missed 16 to 4,096 rows in each run. Ours missed none, but two to six tries in a mixed run got `SQLITE_BUSY`, which is about as many as stalled.
+
+| a second | ours | PostgreSQL | ours before, in one run |
+|---|---|---|---|
+| A and B in one shop | 145; 151; 125 | 113; 107; 92 | 81 |
+| `bank` | **689; 680; 683** | 729; 737; 724 | 622 |
+| A, mixed | 212; 210; 174 | 105; 102; 64 | 57 |
+| D, mixed | 68; 112; 83 | 33; 84; 61 | 7 |
+| `bank`, mixed | **249; 319; 422** | 577; 621; 588 | 159 |
+
+So only mixed A makes twice PostgreSQL's rate, and `bank` makes less. [Each stall stops all who are behind it](patience.md#what-stands-in-the-way) for 0.5 s. In its two slower mixed runs the p99 was 2 s, so the shop once waited for a whole stall.
+That happens if a next try stalls too, or if two stalls come close together. We did not trace which.
+
 ## What is left
 
 - Patience [has since become each client's](patience.md), and a change of the schema [waits for open sales](latches.md#being-the-only-one-open).
