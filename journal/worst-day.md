@@ -100,6 +100,11 @@ On those full cores the cut still collapses: 77,539 sales failed in 23 s, the ra
 
 The next things to try are that run again, one prefetch run at a time for a small shop, and tills that send a stream's later requests straight to its home, as Hrana's `base_url` allows.
 
+### A whole run with batches
+
+The runs above had short phases. One whole run of a315597e, with `--interactive no --seconds 15` and no profile, **did not hold.** In its last second, 2,447 sales failed and 28,997 waited, while the nodes took 24 cores and read the bucket 3,145 times.
+The failures that it listed then were all of hot shops. Its audit found no violation in 20.2 million answers. We lost its figures by phase, as our script expected JSON and had not asked for it.
+
 ## Why the chain in SQL failed on 400 nodes
 
 [That run](where-the-time-goes.md) failed 140,247 sales in 45 s, and more in its warm-up, most with `sqlite_busy`. We suspected homes on starved nodes, and SQL's threads. Its files bear out neither.
