@@ -4,7 +4,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
 Each bug has a note of its own, and [their index](bugs/README.md) sorts them by cause.
-The first fixes of 0.7 had [two independent checks](first-checks-of-0.7.md).
+The first fixes of 0.7 had [two independent checks](first-checks-of-0.7.md), and its manual had [a second reader](second-reader-of-the-manual.md).
 See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) cost, the last checks [of 0.4](final-checks.md) and [of 0.5](outside-check-of-0.5.md), [where the manual disagreed with itself](disagreements.md), [what became of its warnings](warnings.md) and [of 0.5's weaker promises](promises-settled.md), [what steers load](load-mechanisms.md), the second reading of [loosened tests](loosened-tests.md) and of [four faults](faults-of-the-sql-tests.md), [tests with their fixes taken out](fixes-taken-out.md), and [the leads that are left](open-leads.md).
 
 ## The log and its commits
@@ -64,6 +64,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A dead pod leaves the list on its supervisor's word](dead-pods.md)
 - [Packaging, and narrower tokens](packaging.md)
 - [Format 6, and who may write it](format-6.md), and [the code for old programs that went, and that stayed](old-programs.md)
+- [The scripts of earlier bugs, run on 0.7](earlier-bugs-in-0.7.md)
 - [Listings and cold reads among a million volumes](million-volumes.md), [writes past 2 GiB](wide-writes.md), [shops of 32 GiB](large-shops.md), and [reads that take minutes](reports.md)
 - [Collection compares, and erasing has a command](collection-compares.md)
 - [Rotation, subjects and a till's token](keys.md)
@@ -88,6 +89,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [The CPU cost of a commit](cpu.md). **Replaced in part:** a node now has [a loop](commit-path.md#the-loop), and the Rust client [plain frames](frames.md). Its ticks [were removed](fewer-mechanisms.md).
 - [The path of a sale in SQL: one thread, small connections, cheap calls and the allocator](sale-in-sql.md)
 - [SQL near the loop, and side loops](sql-near-the-loop.md)
+- [The CPU of an interactive sale on the worst day](cpu-of-an-interactive-sale.md)
 - [A release build that is optimised by a profile](profile-guided-build.md)
 
 ## Interfaces and clients
@@ -122,6 +124,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A shop has a home](homes.md), and how a request is recalled from one that falls silent. The next entry moved those rules into one crate.
 - [What became of an SQL request: pure machines, modelled and simulated](outcomes.md)
 - [One machine for an SQL stream, and forwarding in the simulator](stream-machine.md)
+- [One tokenizer for SQL](one-tokenizer.md)
 - [Interactive transactions side by side](concurrent-transactions.md)
 - [The locks, ids and waits of concurrent transactions](locks-and-ids.md)
 - [Concurrent transactions beside other writers, and by default](concurrent-by-default.md)
@@ -155,6 +158,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 ## Testing and measuring
 
 - [Model checking the protocol](model-checking.md)
+- [Assertions in the core](assertions.md)
 - [The simulator](simulator.md), and [the peak in it](simulated-peak.md)
 - [One build for all planted faults, fuzzing, and the time of CI](tests-of-0.5.md)
 - [Fault tests on real processes](process-fault-tests.md)
@@ -174,14 +178,17 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [An independent check of concurrent SQL](check-of-concurrent-sql.md)
 - [An independent check of concurrent SQL under faults](check-of-concurrent-sql-under-faults.md)
 - [A second check of concurrent SQL](second-check-of-concurrent-sql.md)
+- [A third check of concurrent SQL, with the Python driver and `revert`](third-check-of-concurrent-sql.md)
 - [An independent check of the Python driver](check-of-the-python-driver.md)
 - [An independent check of log buckets](check-of-log-buckets.md)
 - [An independent check of cursors and feeds](check-of-cursors-and-feeds.md)
 - [An independent check of chained turns](check-of-chained-turns.md)
 - [An independent check of large volumes, zones and three other changes](check-of-large-volumes-and-zones.md)
 - [An independent check of head office's commands, and of deploying](check-of-head-office-and-deploying.md)
+- [The independent record of 0.7](record-of-0.7.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)
 - [An hour of shops](an-hour-of-shops.md)
+- [The figures of 0.7, beside 0.6 and its peers](figures-of-0.7.md), and [those of 0.5](figures-of-0.5.md)
 - [The figures of builds between 0.2 and 0.5](earlier-figures.md)
 - [Measuring release 0.2 against 0.1](round-figures.md), and [the figures of 0.1](figures-0.1.md)
 - [6,000 consumers that start at once](many-consumers.md)

@@ -1,7 +1,7 @@
 # An independent check of chained turns
 
 A model that had written none of [chained turns](chained-turns.md) tried to break them, with real nodes as separate processes and a program of its own on the Rust client of 4252524d.
-It had the brief, the manual and that entry, and read the code for leads.
+It had the requirements, the manual and that entry, and read the code for leads.
 
 **No record showed a loss or a wrong answer.** The two finds about chains are of speed, and both need a closure that takes some milliseconds.
 

@@ -31,7 +31,7 @@ All four need no fault, and showed on the last build. The scripts of [the first 
 
 | find | how it showed |
 |---|---|
-| **A home that is also the sequencer, and loses only the bucket, stops its shop for up to 10 s.** [The guarantees](../docs/guarantees.md#what-a-failure-costs) give 2 s for a commit, and no error at other nodes. | Six tills on healthy nodes saved nothing for 8.6 s in four runs of four, and each got `UNAVAILABLE` or `OUTCOME_UNKNOWN`. The serial path stopped for 2 to 10 s, and for about 10 in eight runs of ten. Release 0.6 stopped for 2 to 10 s in eight runs. A home that is not the sequencer cost 0.2 s. |
+| **A home that is also the sequencer, and loses only the bucket, stops its shop for up to 10 s.** [The guarantees](../docs/guarantees.md#what-a-failure-costs) give 2 s for a commit, and no error at other nodes. | Six tills on healthy nodes saved nothing for 8.6 s in four runs of four, and each got `UNAVAILABLE` or `OUTCOME_UNKNOWN`. The serial path stopped for 2 to 10 s, and for about 10 in eight runs of ten. Release 0.6 stopped for 2 to 10 s in eight runs. A home that is not the sequencer cost 0.2 s. [Fixed since](bugs/home-without-bucket-waits-for-a-ban.md). |
 | **A stall of 12 s often delays the others by 5 s,** where the target is one. | One pause of 3 s by an earlier writer teaches the shop patience, and the stall then stopped it for 5.1 s. So did a stall with over 256 KiB of statements, and a client that sent `SELECT 1` every 0.3 s. Eight that stalled on one row cost 4.1 s. Two clients that often stalled and one that vanished took a shop to 1-5 sales a second. |
 | `BEGIN IMMEDIATE` is no lock across a failover, and the manual does not say so. | Two tills were both told "unpaid" when the sequencer was killed or stopped cleanly, and when the home was cut off. Only one committed. A program that charges a card between the two needs a key of its own. |
 | A frozen or cut-off home costs its open transactions over 3 s. The manual says that a takeover usually takes one. | With concurrent transactions all six tills had one open, so the shop stopped for 3.1 s. On the serial path it stopped for 0.6 to 3.4 s. |

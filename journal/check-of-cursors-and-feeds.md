@@ -88,7 +88,7 @@ Spills were tried only on the stand-in. The pace was not compared with 0.6, whos
 
 ## Why lanes stayed on starved hubs
 
-This is from the logs of find 5 and from `sequencer/src/plan/hubs.rs`. No change was tried.
+This is from the logs of find 5 and from `sequencer/src/plan/hubs.rs`. It describes the code before [the fix](bugs/lanes-stay-on-few-starved-hubs.md).
 
 With three to five hubs, only one can be shunned. Another gets that place only when the first is pardoned.
 

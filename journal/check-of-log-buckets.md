@@ -1,7 +1,7 @@
 # An independent check of log buckets
 
 A model that had written none of [the log on two of three buckets](log-buckets.md) tried to break it, at c8d948f0, with the real program as separate processes.
-It had the brief, the promises and that entry, and read the code of the commands for leads. The machine was very busy, so the times below are rough.
+It had the requirements, the promises and that entry, and read the code of the commands for leads. The machine was very busy, so the times below are rough.
 
 **No record of clients' requests showed a broken promise.** The losses and wrong answers are all in what an operator does around the log.
 [The entry](log-buckets.md#after-the-check) says what became of them.

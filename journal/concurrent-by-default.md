@@ -105,7 +105,8 @@ PostgreSQL 15 ran alternately on the same machine. *Mixed* is `--rtt 10 --near 3
 | `bank`, mixed | **249; 319; 422** | 577; 621; 588 | 159 |
 
 So only mixed A makes twice PostgreSQL's rate, and `bank` makes less. [Each stall stops all who are behind it](patience.md#what-stands-in-the-way) for 0.5 s. In its two slower mixed runs the p99 was 2 s, so the shop once waited for a whole stall.
-That happens if a next try stalls too, or if two stalls come close together. We did not trace which.
+We traced that in one later run of 62 s, which had 36 stalls and five such waits. In four, the next try of a failed transfer stalled too, and a next try is waited for by design. The fifth came 0.1 s after one of those, while the shop still expected long silences at that statement.
+So the shop stood still for about 31 x 0.5 + 5 x 2 = 25 s, which explains its 330 a second against 680. Without the five whole waits it would make about 450, which is still below PostgreSQL. What remains is the price of saving ids in their order.
 
 ## What is left
 

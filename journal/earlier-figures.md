@@ -1,6 +1,6 @@
 # The figures of builds between 0.2 and 0.5
 
-Each was the newest of its case until 0.5 was released, and names the build that was measured. [Performance](../docs/performance.md) has the release's own.
+Each was the newest of its case until 0.5 was released, and names the build that was measured. [Another entry](figures-of-0.5.md) has the release's own.
 Unless another command is given, a figure is from `fencepost bench` with the options shown. It found no wrong answer, and checked every volume but for those that a run calls unchecked. A figure that misses its target is in **bold**.
 
 ## On 400 nodes

@@ -121,7 +121,7 @@ Three changes since then were made for what these machines showed, and were trie
 2. Does a lane that refuses sales now leave its hub in time at twice the peak?
 3. Do hot shops keep up for five minutes of SQL, now that a home can give way to its standby?
 
-Three runs of a2ec354d shared one set of machines, and [Performance](../docs/performance.md#on-400-nodes) has their figures. Twice the peak was not run again, so the second question is open.
+Three runs of a2ec354d shared one set of machines, and [another entry](figures-of-0.5.md#on-400-nodes) has their figures. Twice the peak was not run again, so the second question is open.
 The hosts withheld less than before, 4.2 to 5.9%, so no gain below is the code's alone.
 
 **The peak** had a p99 of 102 ms without contended volumes and 182 on them, against 134 and 437.

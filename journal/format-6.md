@@ -41,6 +41,19 @@ A review listed the unlabelled large blocks of the log as code for 0.5. But 0.6 
 
 `test_data_of_0_6.py` opens a bucket and a backup that the binary of 0.6 wrote, with every tail in use.
 
-## Not frozen
+`test_finish.py` finishes an upgrade while six tills queue for one row, so that some nodes run that shop serially and some concurrently. Nodes are paused, killed, and kept from the identity or the whole bucket. The command is killed before its put, and run again on a failing bucket.
+In one case the command hangs after its look at the nodes, and a node goes back to 0.6 meanwhile. That node stops once the put lands. In each case the shop must have exactly the sales that tills were told of, numbered without a gap.
 
-More is added to format 6 until 0.7 is released. Its fixture is written then.
+## The fixtures
+
+Format 6 is frozen with 0.7, by two fixtures.
+
+| fixture | written by | what it has beyond that of format 5 |
+|---|---|---|
+| `format-6` | The simulator, [as before](format-freeze.md). | A volume whose writes and shifts lie on both sides of 4 GiB, in slots and in segments. A consumer with a spill, and one cursor that has moved since. Ten small volumes in one shard, so that a search of a leaf passes a signpost. |
+| `format-6-settings` | The binary, through `write_data_of_0_7.py`. | Three log buckets, with sales that are only there, in an epoch that has ended and in its successor. The time zone, the rules for transactions, a count of partitions and a backup. What were tails in format 5, as plain fields. |
+
+Searchable leaves changed only how a node keeps a leaf in memory, so they have no bytes of their own.
+
+A log bucket is known by the date of its identity, which no fixture can keep. So the test opens that one as a user would open any copy, by `log-buckets --salvage`. That reads the layout, the setting and the slots, but a plain takeover of an old epoch on log buckets has no fixture.
+Nor have a slot under `kept/`, or the marker of a recovery that was cut short.

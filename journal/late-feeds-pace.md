@@ -86,3 +86,10 @@ At 54,800 sales a second it saved 15,800, with a worst second of 11,700. At 109,
 ## What it costs
 
 A lone replay begins at the floor, and its rate doubles about every half second. On a full machine it stays slow: 30,000 commits a second, or about 900 quiet volumes.
+
+## Rows on a core that stays full
+
+An independent record of the promises, by a model, kept an edge's one core full with 300 tills that never paused, at 2,500 sales a second on four shops. Current subscribers stayed current, and late feeds of pages became level.
+Twelve late subscribers of rows never waited over 18 s for a commit, but their backlog grew from 254,000 commits to 980,000 in 180 s. Their decoder ran for under 8% of the time.
+So the floor of the rate is not enough there. By the code, it grows only by the feeds that wait at that moment, and starts again whenever none does. A feed waits in turn for its read and for its decoder, so the two are seldom counted together.
+That was not traced, and is not fixed. [The worst day](worst-day.md#what-stands-in-the-way) seems to meet the same.

@@ -20,7 +20,7 @@ These 63 mechanisms decide when work is done, where, or whether it is refused. A
 | Short lapses | round trip; lost turns | ends a silent node's turn early | the same |
 | Kept places | a waiter's deadline; a resend through the bucket | keeps its place in the queue for a moment | the same |
 | Peeks | run time; losses; the queue | shows the tip without a turn | `edge/src/attempt.rs` |
-| Foresight | pages on which attempts have lately conflicted | starts an attempt on the tip | `engine/src/replicas/foresight.rs` |
+| Conflict prediction | pages on which attempts have lately conflicted | starts an attempt on the tip | `engine/src/replicas/predictor.rs` |
 | Loans | what a link was granted | sends each commit once | `sequencer/src/loans.rs` |
 | Excerpts | whether a node is relayed or behind | grants only its pages' changes | `sequencer/src/excerpts.rs` |
 | Previews | a caching client's wait | sends commits before its turn | `engine/src/edge/preview.rs` |
@@ -40,7 +40,7 @@ These 63 mechanisms decide when work is done, where, or whether it is refused. A
 | Back-off | how long a node has asked in vain; how many ask | spaces dials, questions and polls of the bucket | `engine/src/transport/backoff.rs` |
 | Stalled lane | the bucket's silence | gives the lane up | `engine/src/lanes/watch.rs` |
 | Misplaced lane | most nodes on detours | moves it to them | the same |
-| Ailing lane | segments that cannot be written or read | offers the lane to its standby | `engine/src/lanes/ailments.rs` |
+| Ailing lane | segments that cannot be written or read | offers the lane to its standby | `engine/src/lanes/segment_errors.rs` |
 | **Caches and feeds** | | | |
 | Peer cache | the failure detector | asks another writer for pages, and the shard's reader for young segments | `engine/src/readers.rs` |
 | Read-ahead | what a volume's misses have cost; writers that queue | has the whole volume loaded | `engine/src/pages/warming.rs` |

@@ -143,3 +143,42 @@ Another second reader, also a model, judged the changes that followed. Where a v
 - `test_an_open_transaction_still_keeps_other_programs_out` lists the open files, and one was closed between two calls. It now passes over a file that has just been closed.
 
 A second reader, a model, accepted both by reading. The first no longer covers cheap sales that are refused for their wait, and it does not bound that wait.
+
+## Tests of 0.6 that are gone or changed
+
+A second reader, a model that wrote none of these changes, compared each old body with its replacement. No test of stored data is simply gone: a bucket of each format, 0.6's tails and the sinks' old targets still have their fixtures.
+
+| test of 0.6 | verdict |
+|---|---|
+| `a_block_that_release_0_5_merges_unread_is_sound_in_any_object` | Stricter. `blocks_that_merges_copy_unread_get_labels_only_once_release_0_6_is_shut_out` makes the same comparison in format 5, verifies after each merge, and goes on into format 6. |
+| `a_users_own_folder_named_blocks_is_left_alone` | **It had no replacement, and is back.** Only its other half stays out, which demanded that the cache files of 0.1 be deleted. The changelog has that as a step. |
+| `test_a_sink_of_0_5_gets_the_snapshot_that_a_skip_has_moved` | The same body runs the sink of 0.6. That is an easier case after a reconnection, since this sink names its consumer. The harder one [went by design](old-programs.md), and the changelog says to upgrade such a sink. |
+| `test_a_node_of_its_that_has_crashed_is_named_as_gone_only_once` and `test_erase_waits_for_the_upgrade` | As strict. One test has all their steps, and demands "nothing was erased" at each refusal. The crashed node is no longer restarted first, since 0.6 would then take its own mark away. |
+| `test_a_node_without_the_bucket_asks_past_its_hub_which_tokens_have_ended` | **It had become easier,** with the same body. A hub of 0.5 could not answer, and one of 0.6 can, so nobody had to ask further. A second case now keeps the hub from reading the list, so that it must ask another member. |
+| `test_a_rebuild_that_can_lose_no_sale_may_pause` | Narrower, with cause. All eight cases were run again. One passes, and is kept. The shell refuses the other seven by [its one rule](bugs/rebuild-is-sent-in-pieces.md), with exit code 1, and the changelog says so. |
+| `a_lasting_overload_is_refused_early_until_it_ends` | Looser on the wait, with cause: the queue may hold 6 s of work where it held 0.6 s, as the manual says. The new load is six times capacity and not twice, for 60 s and not 10. It still demands that the node is never idle, and that no trace is left. |
+| `in_an_overload_busy_volumes_get_their_windows_but_no_more_than_half` | Stricter. The floor for two volumes is 30% again, and that for forty is 49%. |
+| `an_overload_uses_every_place_with_short_waits_and_leaves_no_trace` | **It was looser than it had to be.** The wait of 0.3 s became 2 s [by design](sql-waits-and-is-refused.md), but the new test bounded no wait of new work, and passed a third as much work on. `an_overload_of_both_kinds_uses_every_place_and_keeps_nothing_waiting_past_a_burst` has the old load, with the bound of 2 s. |
+| `work_that_is_passed_on_is_refused_too_if_it_alone_is_too_much` | Stricter. It has the same load and bound, and new work must get its share beside it. |
+| `a_volume_waits_for_clients_as_slow_as_those_it_has_had_lately` | Its main demand is reversed [by design](patience.md): one slow client no longer teaches a volume to wait for all. **But two checks had gone with it,** that a patience is one volume's, and that a much shorter silence does not renew it. Both are back, within the new limit of 0.8 s. |
+| `steps` | No test, but a generator inside `test_one_that_is_left_between_its_inner_blocks_saves_neither`. Its inner blocks are now refused, which `test_so_is_a_generators_block_inside_another` and `test_and_a_block_inside_a_wrappers` demand. |
+| `test_each_receipt_is_of_a_saved_sale`, for the outside script on a bare `.get()` | It has the script's tills, kills and comparison. It cannot demand receipts from a bare `.get()`, as the script does, since that is refused. **But it did not demand the refusal either,** and so noticed a receipt only if a kill met it. Now no till may get one before its first refusal. |
+
+These tests are new in 0.7, and changed after they were written. Those verdicts rest on reading alone.
+
+| test | verdict |
+|---|---|
+| `a_chained_page_works_off_its_backlog_twice_as_fast_as_round_trips_allow` | As strict on the product. The half that went ran with chains switched off, and that switch is gone. Round trips of 10 ms allow 100 sales a second, and the floor is still 200. |
+| The test of a salvage, in the log's `upkeep.rs` | Stricter. It has the same late put, wipes and refusals, on real chains of commits, and another volume must outlive the gap. It no longer reads the log before the takeover, but `two_wiped_log_buckets_are_damage_until_the_third_is_salvaged` runs `verify` there. |
+| The test of a copy, in the same file | Stricter. It also has a twin with the original's dates. Only that twin is now disowned there, and `test_data_of_0_7.py` salvages a copy with other dates. |
+| `ample_stock` and `copied_price` in `test_sql_locks.py` | Narrower, with cause. A first `UPDATE` is now a mutex, and a row that is read is locked until a crowd has queued for it. So each old case must now wait, which other tests in that file demand. |
+| `patient_shop`, with a pause of 0.4 s for 1 s | Right. It only prepares a shop, and 0.4 s teaches the longest patience that a volume still has for all. Tests that use it now bear a machine's pause of 0.8 s, where they bore 2 s. |
+| `test_long_sql_gives_the_loop_back_at_once`, with 1% for upkeep | Slightly looser, and still sharp. A statement that stayed on the loop would take all of its time there. |
+| `values()` in the commands' tests | As strict. It skips only the lines that begin with the new warning of an index. |
+
+## A failed fork in the outside check
+
+A long record with a retention failed `forks_are_exact` and `feeds_of_forks_are_exact`. A fork had been refused as `expired`, and nodes later put a deletion at its LSN 1, as [the manual says](../docs/forks.md#what-a-fork-keeps). The checks did not know that case.
+They now allow a deletion there, but only under a retention, and only in place of a fork that had been sent, was never acknowledged, and was never seen in an export or a feed. `test_only_a_failed_fork_may_become_a_deletion` falsifies each condition.
+
+A second reader, a model, found the first form looser than it had to be: a fork that a reader had seen could still become a deletion at the same LSN. With that closed, the reader accepted it. The checks do not ask whether the parent's state had really expired.

@@ -29,8 +29,8 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 
 ## Tests
 
-- Two of the ignored tests on 400 nodes fail. `half_the_bytes_by_loss_on_400_nodes` keeps 0.78, under its floor of 0.8.
-  `half_the_packets_by_delay_on_400_nodes` saves 0.926 of quiet volumes' sales, under its 0.93. [Four attempts](bugs/planner-prolongs-a-fault.md#full-links-on-400-nodes-not-fixed) failed.
+- Two of the ignored tests on 400 nodes fail. `half_the_bytes_by_loss_on_400_nodes` keeps 0.60, under its floor of 0.8, and refuses 14 sales after they have read.
+  `half_the_packets_by_delay_on_400_nodes` saves 0.901 of quiet volumes' sales, under its 0.93. [Four attempts](bugs/planner-prolongs-a-fault.md#full-links-on-400-nodes-not-fixed) failed.
 - `test_commits_that_a_takeover_loses_stay_out_of_the_cache[cold]` got `database is locked` once on a busy machine, and not in 32 more runs. Its node had probably left the lane by then.
 - `every_scenario_on_400_nodes` takes hours, and was [not finished](final-checks.md#the-slow-tests) for this release.
 - The fault tests in `network.rs` miss their 2 s when CPU is short. With main and d8fcd482 side by side on four cores of a busy machine, six failed in each, and main's `a_frozen_machine_of_the_store_fails_no_commit_and_deposes_nobody` saw its sequencer leave the lane. With CPU to spare, a cut edge's longest commit takes 1.2 s in both. `the_sequencer_loses_every_peer` has the least room, at 1.3 to 1.8 s.

@@ -96,7 +96,7 @@ A commit of [SQL over HTTP](../docs/sql.md) is decoded once, by the node that ra
 It leaves out commits that change the schema, write over 128 KiB, or have rows that outweigh their writes, and feeds that name a table of SQLite's own.
 
 A node decodes any other commit once for all its subscribers that want the same tables. Only a commit with over about 4 MiB of rows is decoded for each subscriber.
-Ten subscribers of a node get such a commit at a time, and the rest wait. [Limits](../docs/limits.md#one-node) has the memory that all this takes.
+Ten subscribers of a node get such a commit at a time, and the rest wait. [Limits](../docs/node-limits.md) has the memory that all this takes.
 
 Up to 256 volumes of one feed catch up at once. A subscriber that is behind does not slow the volume's writers. The node decodes its commits on a separate copy of the pages, and fetches those that
 the copy lacks from the bucket, many at a time. Commits older than 2 s, and those that need many pages or cold ones, are decoded on separate threads, of which a node has half as many as its `--threads`.

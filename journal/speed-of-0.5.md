@@ -144,7 +144,7 @@ Each run checked over 17 million answers. None had a wrong answer or an unchecke
 
 ## The release
 
-a2ec354d and 0.4 took turns on a quiet host, with the commands in [Performance](../docs/performance.md#on-one-machine). At the peak it takes 176-184 µs, against 159-167 with the loop's pause, and its p99 is 4 ms lower by the medians.
+a2ec354d and 0.4 took turns on a quiet host, with the commands in [another entry](figures-of-0.5.md#on-one-machine). At the peak it takes 176-184 µs, against 159-167 with the loop's pause, and its p99 is 4 ms lower by the medians.
 
 Interactive sales over HTTP that opt in to unsaved commits are close to the 300 a second that a hot shop needs. a2ec354d made 213 while the test suite ran, and 287, 262 and 317 on eight cores beside other benchmarks.
 We suspected the fetch of likely pages, which had just come back. But 97deb773, which lacks it, made 151 between those runs, and 299, 382 and 396 on another day. So the machine decides it.

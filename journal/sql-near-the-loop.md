@@ -73,7 +73,7 @@ Shops are `--scenario stores --sql-over-http --rows --median-mib 2 --largest-mib
 So the loops by themselves gain 14% for shops and 26% for A, and add 2 ms to the shops' p99. Tighter packing trades 2 ms more for another 5%. No row meets both of the shops' targets.
 The row without loops used a profile that was trained with them. During the released row, the machine's cores waited 68 s for their host, against 3-8 s in the others.
 
-**Side loops have not shown their worth on this build.** With 40 tills, A nearly fits the loop, and did better without them. They are for larger loads, which were not run without them.
+**Side loops have not shown their worth on this build.** With 40 tills, A nearly fits the loop, and did better without them. They are for larger loads, on which [later runs](cpu-of-an-interactive-sale.md#the-loops-shares) gave mixed results.
 With `batch` at 0.39 ms, A's roofline on this build is about 1.0 ms, and `batch-and-trips` took 1.42 at 212 sales a second.
 
 | pages, on the same build | µs | a second | p99 |

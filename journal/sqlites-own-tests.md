@@ -19,6 +19,8 @@ Each took under four minutes with five jobs, at the lowest priority on a busy ma
 The 55 come from [splitting a page alone](split-pages-alone.md): with the other five patches, their nine files have no failure. All but one count or list pages.
 `crates/sqlite-build/suite/expected-differences` lists them, and the script fails on any other.
 
+The script was run again for the release of 0.7, after the last change to `prelude.h`. The patched builds failed the same 56 tests, and no other that the control passes.
+
 The default set leaves out most tests of failed allocations. So we also ran twelve files with the observer, among them `malloc`, `fkey_malloc`, `returningfault`, `indexfault` and `corruptC`. None of their 152,821 tests failed.
 
 ## What it found

@@ -8,7 +8,7 @@ One machine cannot run 400 nodes at the peak, and its loopback has no delay. Ear
 2. Which machines have the slow sales, and why?
 3. What gives way first past the peak, and when the whole chain sells in SQL?
 
-The smallest fleet that answers them is the brief's own: [the large layout](../docs/benchmark.md#a-fleet-of-machines).
+The smallest fleet that answers them is the one in the requirements: [the large layout](../docs/benchmark.md#a-fleet-of-machines).
 
 ## The table
 

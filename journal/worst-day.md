@@ -105,6 +105,47 @@ The next things to try are that run again, one prefetch run at a time for a smal
 The runs above had short phases. One whole run of a315597e, with `--interactive no --seconds 15` and no profile, **did not hold.** In its last second, 2,447 sales failed and 28,997 waited, while the nodes took 24 cores and read the bucket 3,145 times.
 The failures that it listed then were all of hot shops. Its audit found no violation in 20.2 million answers. We lost its figures by phase, as our script expected JSON and had not asked for it.
 
+## Why the day did not recover
+
+The runs of 2,500 shops here are release builds without a profile or link-time optimisation, on 32 quiet cores. Each is one run, and none was audited: we stopped three before their audits, and the fourth's had not ended after 107 s.
+A failure counts in the second in which it happened, and not in the phase in which its sale fell due.
+
+With batches, the cut left 1,600 runs a second waiting for pages, on nodes whose memory for pages stood at exactly its limit. [Eviction had fallen behind, and new pages were dropped](bugs/eviction-behind-the-pool.md).
+We had blamed the prefetch run that each cold sale makes. With the fix there are under 10 of those a second from the cut's sixth second on, so one run for each shop was not built.
+
+| `--interactive no --seconds 15` | before, bd66b6d9 | after, ff5c6814 |
+|---|---|---|
+| Failed before the cut | 0 | 0 |
+| The worst second's p99, in ms: usual; push; return | 105; 843; 3,912 | 102; 609; 647 |
+| Subscribers level within 180 s | no | no |
+| Failed in the cut and after it: hot shops | 118,000 | 94,000 |
+| The same, other shops | 234,000 | 2,370 |
+| Saved a second in the last 15 s, of 10,700 | 1,000 to 2,000 | 6,500 to 9,200 |
+
+**So the day still misses its target.** With interactive sales, and `--behind 1 --cut-for 20`, the hot shops' sales fail in every phase, before and after. The other shops failed none before the cut.
+From the cut on they had failed 6,131, and more with each second. They now failed 2,590, and fewer towards the end. The second run also asks the sequencer less often in a concurrent transaction.
+
+**What each change gains** was tried on eight cores, with `--stores 700 --nodes 3 --interactive no --seconds 5 --warmup 10 --behind 1 --cut-for 20`. About 230 shops lose their home there.
+
+| | failed | chunks fetched from the cut on |
+|---|---|---|
+| Before | 14,800 | 5,500 |
+| The disk's queue, the reserve in memory, and writing a page before it leaves | 0 | 265 |
+| And a thread for eviction | 0 | 186 |
+
+The three changes of the second row were not tried apart. **The thread has no clear gain on quiet cores.** We added it after a run of the second row in which a compiler took about a third of the cores, and memory filled all the same. That run was not repeated with the thread.
+
+### What stands in the way
+
+**Late feeds of rows take the CPU that the cut needs.** Two minutes into the return, the nodes still decoded 28,000 commits a second, where 10,700 are made, and took 23 cores in place of 14.
+Rows are not stored, so a feed that is behind its node's window has to decode them. By that rate, each of the eight nodes was decoding the nine hot shops for itself. A node's 3,500 a second are about what [the pace's floor](late-feeds-pace.md#rows-on-a-core-that-stays-full) allows, and those shops make 2,700.
+
+The cut then moves a third of the subscribers, and their new decoders read past pages. The nodes decoded 14,000 commits a second and read the bucket 8,000 times, on full cores. A batch took 180 ms, where a hot shop's 40 tills allow 133. So those shops' queues grew until their sales came too late.
+A till takes the oldest customer first, so about half of what a hot shop then saves is too late, and a node cannot know that.
+
+The next things to try are one node that decodes a late hot shop for all, or rows that are kept on disk for some minutes. Either would leave the cut about 8 more cores.
+Holding back a hot shop's new transactions on a late node might spare the other shops. It was not built, as it would also slow a lone hot shop that has a node to itself.
+
 ## Why the chain in SQL failed on 400 nodes
 
 [That run](where-the-time-goes.md) failed 140,247 sales in 45 s, and more in its warm-up, most with `sqlite_busy`. We suspected homes on starved nodes, and SQL's threads. Its files bear out neither.

@@ -1,10 +1,11 @@
-// The stock drivers of both servers, behind one interface. Each request first waits for the till's round trip.
+// The drivers of all servers, behind one interface. Each request first waits for the till's round trip.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClient } from "@libsql/client";
 import pg from "pg";
 
 import { lightFetch } from "./light-fetch.js";
+import { toWorkerd } from "./workerd.js";
 
 /**
  * @typedef {string | number} Value
@@ -24,12 +25,13 @@ import { lightFetch } from "./light-fetch.js";
  * @property {(statements: Statement[]) => Promise<Row[][]>} batch A transaction in one request.
  * @property {() => unknown} close
  *
- * @typedef {{rtt: number, deferred: boolean, "own-fetch": boolean}} Settings
+ * @typedef {{rtt: number, deferred: boolean, "own-fetch": boolean, workerd?: string}} Settings
  */
 
 /** @param {string} url @param {Settings} settings @returns {Promise<Connection>} */
 export async function connect(url, settings) {
   const travel = async () => settings.rtt && (await sleep(settings.rtt));
+  if (settings.workerd) return toWorkerd(url, travel, settings["own-fetch"]);
   return url.startsWith("postgres:") ? toPostgres(url, travel) : toFencepost(url, travel, settings);
 }
 

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "./drivers.js";
 import { parseOptions } from "./options.js";
 import { startFencepost, startPostgres } from "./servers.js";
+import { startWorkerd } from "./workerd.js";
 import { value } from "./workload.js";
 import { WORKLOADS } from "./workloads.js";
 
@@ -111,6 +112,11 @@ async function measure(name, server) {
   };
 }
 
+function startServer() {
+  if (options.postgres) return startPostgres(options.postgres, options.tills);
+  return options.workerd ? startWorkerd(options.workerd, options) : startFencepost(options);
+}
+
 if (options.help || options.workloads.length === 0) {
   const list = Object.entries(WORKLOADS).map(([name, { about }]) => `  ${name.padEnd(17)}${about}`);
   console.log(`${options.usage}\n\nWorkloads:\n${list.join("\n")}`);
@@ -119,9 +125,10 @@ if (options.help || options.workloads.length === 0) {
 for (const name of options.workloads) {
   if (!WORKLOADS[name]) throw new Error(`there is no workload "${name}"; --help lists them`);
   if (options.postgres && WORKLOADS[name].isSqliteOnly) throw new Error(`PostgreSQL cannot run ${name}`);
+  if (options.workerd && name !== "batch") throw new Error(`workerd cannot run ${name}, as it takes a transaction only in one request`);
 }
 for (const name of options.workloads) {
-  const server = await (options.postgres ? startPostgres(options.postgres, options.tills) : startFencepost(options));
+  const server = await startServer();
   const figures = await measure(name, server).finally(server.stop);
   console.log(JSON.stringify(figures));
   // PostgreSQL does not promise that ids are saved in their order.

@@ -17,6 +17,7 @@ Its each_ms has one transaction's mean time, the nodes' CPU for it, its runs of 
   --spread         Tills use all three nodes, and not only the shop's home
   --own-fetch      Tills use Node's fetch, which takes more CPU than the nodes do
   --postgres DIR   Times the PostgreSQL whose programs are there, with commits of 50 ms
+  --workerd PATH   Times three instances of that workerd on the same bucket. It runs only "batch".
   --tills N        Each begins its next transaction when the last has ended [40]
   --rtt MS         The round trip from a till to the server [0]
   --near N         So many of the tills have no such round trip [0]
@@ -45,6 +46,7 @@ export function parseOptions(args) {
       spread: { type: "boolean", default: false },
       "own-fetch": { type: "boolean", default: false },
       postgres: { type: "string" },
+      workerd: { type: "string" },
       tills: { type: "string", default: "40" },
       rtt: { type: "string", default: "0" },
       near: { type: "string", default: "0" },

@@ -108,7 +108,7 @@ export async function listen(server) {
 }
 
 /** @param {import("node:child_process").ChildProcess} child @param {NodeJS.Signals} signal */
-async function stop(child, signal) {
+export async function stop(child, signal) {
   if (child.kill(signal)) await once(child, "exit");
 }
 
@@ -128,7 +128,7 @@ async function secondsOf(nodes) {
 }
 
 /** @param {string} pid */
-function cpuSecondsOf(pid) {
+export function cpuSecondsOf(pid) {
   const fields = readFileSync(`/proc/${pid}/stat`, "utf8").split(") ")[1].split(" ");
   return (Number(fields[11]) + Number(fields[12])) / CLOCK_TICKS_PER_SECOND;
 }

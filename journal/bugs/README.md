@@ -114,6 +114,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [Two programs in one shop deadlocked steadily](two-programs-deadlock-steadily.md)
 - [A transaction that only read got SQLITE_BUSY](concurrent-reader-fails.md)
 - [What concurrent transactions still got wrong before they became the default](concurrent-sql-before-the-default.md)
+- [A deadlock let a second till act on a row under `BEGIN IMMEDIATE` (partly open)](deadlock-lets-a-second-till-act.md)
 - [A replayed transaction was saved on a volume that had been deleted and made again](replay-crosses-a-deletion.md)
 - [A till was told "unpaid" while the extension held the shop](admitted-without-a-reservation.md)
 - [Old pages past a database's end hid updates from the feed](stale-pages-hide-updates.md)
@@ -133,6 +134,9 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 
 - [The DB-API driver saved half a block](driver-saves-half-a-block.md)
 - [The DB-API driver ignored `isolation_level`](driver-ignores-isolation-level.md)
+- [The DB-API driver's `transact` took an async function, and saved nothing](driver-takes-an-async-function.md)
+- [The DB-API driver ignored `PRAGMA foreign_keys` after a query](driver-ignores-foreign-keys-pragma.md)
+- [Django's `atomic` returned well from a sale that was rolled back](django-hides-a-lost-block.md)
 - [Python's `autocommit` mode was guessed wrongly](autocommit-mode-was-guessed.md)
 - [A backup into a busy volume resolved, and copied nothing](backup-copies-nothing.md)
 - [A backup into an empty volume could fail inside a savepoint](backup-in-a-savepoint-of-an-empty-volume.md)
@@ -142,6 +146,7 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [Another thread's `commit()` saves half of a block, as on a file](commit-of-another-thread-saves-half-a-block.md)
 - [The guard broke sound programs](connect-breaks-sound-programs.md)
 - [A node that was cut off refused a statement, and the rest was saved](cut-off-node-leaves-a-transaction-open.md)
+- [The `END` of some triggers was taken for a commit](end-of-a-trigger-taken-for-a-commit.md)
 - [Leaving a loop over a generator undid blocks that had ended well](generator-undoes-finished-blocks.md)
 - [Go's client lost `PRAGMA foreign_keys = OFF`, and with it rows](go-client-loses-the-pragma.md)
 - [Before SQLite 3.39, a volume and a file could commit apart](half-a-commit-in-old-sqlite.md)
@@ -428,6 +433,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 
 A shared queue, link or turn goes to whoever asks most, unless each kind of work has its own share.
 
+- [A busy node dropped its new pages, and never recovered](eviction-behind-the-pool.md)
 - [A backlog failed sales that the nodes had time for](backlog-fails-its-sales.md)
 - [An overloaded client saved nothing](overloaded-client-saves-nothing.md)
 - [Open transactions committed one by one after a change of sequencer](bans-are-read-in-the-turn.md)
@@ -513,6 +519,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A subscriber that paused for a minute got a false `unavailable`](paused-subscriber-is-dropped.md)
 - [The planner made faults last longer](planner-prolongs-a-fault.md)
 - [Lanes refused sales on starved hubs, beside idle ones](lanes-stay-on-starved-hubs.md)
+- [With few hubs, a lane stayed on a starved one beside idle ones (partly open)](lanes-stay-on-few-starved-hubs.md)
 - [The stand-in's puts seemed far slower than it was set to be](put-times-count-paced-segments.md)
 - [Python's streams never left a frozen node behind a proxy](python-hangs-behind-a-proxy.md)
 - [Python's second try on a slow link could fail like its first](python-keeps-a-clogged-connection.md)
@@ -664,6 +671,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A program's variable broke the extension's load](program-variable-breaks-the-load.md)
 - [A proxy's limit on bodies stopped merges and retention](proxy-limit-stops-merges.md)
 - [Python's import failed without `dd` on the path](python-import-needs-dd-on-the-path.md)
+- [The Python package misread some names, and let a `DROP TABLE` delete other tables' rows](python-misreads-a-name.md)
 - [A restore to a deletion made an empty volume](restore-of-a-deletion.md)
 - [The sink ignored a web hook's `Retry-After`](hook-ignores-retry-after.md)
 - [The Kafka sink had only Zstandard](kafka-sink-has-one-codec.md)
@@ -684,6 +692,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A clone of a disk hid a running node from `erase` and `upgrade`](clone-hides-a-running-node.md)
 - [A volume's URI was taken for a local file's name](uri-taken-for-a-file.md)
 - [A `VACUUM` that lost its turn gave `SQLITE_BUSY`](vacuum-shortens-its-code.md)
+- [Some words were cut where SQLite does not cut them](words-cut-unlike-sqlite.md)
 - [With a wrong region a node waited for ever](wrong-region-waits.md)
 - [With the bucket's name in its endpoint a node waited for ever](endpoint-with-the-buckets-name.md)
 - [A bucket that caps a key's versions stopped cursors, and then sales](versioned-bucket-runs-out.md)
@@ -698,6 +707,9 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [One bucket passed for two log buckets](one-log-bucket-under-two-endpoints.md)
 - [A node took the wrong server for a wiped log bucket](wrong-endpoint-taken-for-a-wipe.md)
 - [`revert` changed later sales, and `--then` gave partial totals](revert-changes-later-sales.md)
+- [`revert` wrote to a table that had taken another's name, and passed over a change of an R-tree](revert-misses-a-rename-and-an-r-tree.md)
+- [`revert` deleted a later sale, and put rows back under strangers](revert-deletes-a-sale-by-an-untyped-key.md)
+- [A node could panic as it stopped](panic-as-a-node-stops.md)
 - [`erase` failed in the chart's pods](chart-has-no-tmp.md)
 - [Sales got `OUTCOME_UNKNOWN` just after a node had restarted](closed-line-passes-for-open.md)
 
@@ -725,3 +737,6 @@ A failing test is a bug in the product until the test itself is shown to be at f
 - [A test of floods failed on a loaded machine](flood-test-misses-pings.md)
 - [Load tests that were ignored or loosened (partly open)](load-tests-that-miss.md)
 - [The test of upgrades failed when its own tills stood still](paused-tills-fail-the-upgrade-test.md)
+- [The test of a closed pipe failed now and then](closed-pipe-test-races-bash.md)
+- [An open transaction got `SQLITE_BUSY` in a rolling upgrade (open)](busy-in-a-rolling-upgrade.md)
+- [`deserialize` inside a read gets past the check of attachments (open)](deserialize-passes-the-check-of-attachments.md)

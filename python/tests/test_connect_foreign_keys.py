@@ -24,7 +24,7 @@ def sales(db):
     return len(db.execute("SELECT * FROM sales").fetchall())
 
 
-@pytest.mark.parametrize("off", [OFF, 'pragma main."Foreign_Keys"(0);'])
+@pytest.mark.parametrize("off", [OFF, 'pragma main."Foreign_Keys"(0);', "PRAGMA foreign_keys==0"])
 @pytest.mark.parametrize("isolation_level", ["IMMEDIATE", None])
 def test_a_block_may_start_by_turning_keys_off(db, off, isolation_level):
     db.isolation_level = isolation_level
@@ -77,3 +77,13 @@ def test_where_a_file_ignores_it_too_no_table_is_dropped(db, begin):
     db.execute("DROP TABLE sales")
     db.rollback()
     db.execute(DROP)
+
+
+@pytest.mark.parametrize("name", ["माल", '"5"" nails"'])
+def test_nor_is_one_with_a_mark_or_a_quote_in_its_name(db, name):
+    db.executescript(f"ALTER TABLE stock RENAME TO {name}")
+    db.execute("BEGIN IMMEDIATE")
+    db.execute(OFF)
+    with pytest.raises(sqlite3.OperationalError, match="still on"):
+        db.execute(f"DROP TABLE {name}")
+    assert sales(db) == 1

@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing, nullcontext
 import pytest
 
 import fencepost
+from fencepost import _statements
 
 
 @pytest.fixture
@@ -228,9 +229,11 @@ def test_a_setting_is_no_read(connect, elsewhere, setting):
 
 
 def test_a_script_is_not_parsed_again_at_each_semicolon_in_its_texts(connect, monkeypatch):
-    db, parsed, is_complete = connect(), [], sqlite3.complete_statement
+    db, parsed, is_trigger = connect(), [], _statements._is_trigger
     stock(db)
-    monkeypatch.setattr(sqlite3, "complete_statement", lambda s: parsed.append(s) or is_complete(s))
+    monkeypatch.setattr(
+        _statements, "_is_trigger", lambda *at: parsed.append(at) or is_trigger(*at)
+    )
     db.executescript(
         """INSERT INTO stock SELECT 'a;'';' AS "b;" /* ; ' */ -- ; '\n; SELECT 1 [;];"""
     )

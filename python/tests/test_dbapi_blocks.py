@@ -113,3 +113,57 @@ def test_a_block_that_closes_its_connection_raises(db, saved):
         db.execute(ADD, ["tea"])
         db.close()
     assert saved() == []
+
+
+async def _coroutine(db):
+    db.execute(ADD, ["tea"])
+
+
+def _generator(db):
+    yield db.execute(ADD, ["tea"])
+
+
+async def _async_generator(db):
+    yield db.execute(ADD, ["tea"])
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("function", [_coroutine, _generator, _async_generator])
+def test_transact_refuses_a_function_whose_body_would_run_after_the_commit(db, saved, function):
+    def sell(db):
+        db.execute(ADD, ["rice"])
+        return function(db)
+
+    with pytest.raises(TypeError, match="plain function"):
+        db.transact(sell)
+    assert (db.in_transaction, saved()) == (False, [])
+
+
+@pytest.mark.parametrize(("old", "new"), [("ON", "0"), ("OFF", "true")])
+def test_a_change_of_foreign_keys_that_sqlite3_would_heed_is_not_ignored(db, old, new):
+    db.autocommit = False
+    db.execute(f"PRAGMA foreign_keys = {old}")
+    db.execute("PRAGMA foreign_key_check")
+    db.execute(f"PRAGMA foreign_keys = {old}")
+    with pytest.raises(dbapi.ProgrammingError, match="commit or roll back first"):
+        db.execute(f"PRAGMA foreign_keys = {new}")
+    db.rollback()
+    with pytest.raises(dbapi.ProgrammingError, match="before any block"), db:
+        db.execute(f"PRAGMA foreign_keys = {new}")
+    db.execute(f"PRAGMA foreign_keys = {new}")
+    assert db.execute("PRAGMA foreign_keys").fetchall() == [(old == "OFF",)]
+
+
+@pytest.mark.parametrize("first", ["BEGIN", "SAVEPOINT one", "DELETE FROM line"])
+def test_one_that_sqlite3_would_ignore_is_ignored(db, first):
+    db.autocommit = False
+    db.execute(first)
+    db.execute("PRAGMA foreign_keys = OFF")
+    assert db.execute("PRAGMA foreign_keys").fetchall() == [(1,)]
+
+
+def test_a_mode_that_is_set_later_is_read_as_that_of_connect_is(db, saved):
+    db.mode = "readonly"
+    with pytest.raises(dbapi.OperationalError):
+        db.execute(ADD, ["tea"])
+    assert saved() == []

@@ -4,6 +4,7 @@ import os
 import random
 import statistics
 import time
+from contextlib import closing, suppress
 from datetime import date, datetime, timedelta, timezone
 from zoneinfo import ZoneInfo, available_timezones
 
@@ -11,9 +12,18 @@ import django
 import pytest
 from django.conf import settings
 from django.core.exceptions import ImproperlyConfigured
-from django.db import IntegrityError, NotSupportedError, connection, models, transaction
+from django.db import (
+    IntegrityError,
+    NotSupportedError,
+    OperationalError,
+    connection,
+    models,
+    transaction,
+)
 from django.db.models import F, Max, StdDev, Value, Variance, Window, functions
 from django.db.utils import ConnectionHandler
+
+from fencepost import dbapi
 
 settings.configure(DATABASES={"default": {"ENGINE": "fencepost.django"}}, USE_TZ=True)
 django.setup()
@@ -159,6 +169,28 @@ def test_a_failed_migration_is_undone_and_leaves_foreign_keys_on():
     with pytest.raises(IntegrityError):
         Event.objects.create(parent_id=99)
     assert Event.objects.count() == 0
+
+
+@pytest.mark.parametrize("step", ["ROLLBACK TO", "RELEASE"])
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_block_that_is_lost_while_an_inner_one_is_undone_raises(cluster, volume, step, goes_on):
+    def let_a_rival_in(execute, sql, *rest):
+        # It gets the lock once this client has been silent for long enough.
+        if sql.startswith(step):
+            with closing(dbapi.connect(volume, cluster.urls, autocommit=True)) as rival:
+                rival.execute("UPDATE shop_event SET number = 1")
+        return execute(sql, *rest)
+
+    Event.objects.create(id=1, number=0)
+    wrapper = connection.execute_wrapper(let_a_rival_in)
+    with wrapper, pytest.raises(OperationalError) as lost, transaction.atomic():
+        Event.objects.create(number=Event.objects.get(id=1).number + 10)
+        with suppress(IntegrityError), transaction.atomic():
+            Event.objects.create(id=1)
+        if goes_on:
+            Event.objects.create(number=20)
+    assert isinstance(lost.value.__cause__, dbapi.RolledBack)
+    assert column("number") == [1]
 
 
 def test_a_test_case_may_outlast_a_nodes_limit_for_a_transaction(sql_path):

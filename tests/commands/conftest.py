@@ -11,6 +11,9 @@ import pytest
 class Commands:
     """The binary, pointed at a cluster, and one volume of it."""
 
+    # `values` passes over lines that start so, and fails at any other that is no row.
+    expected_warnings: tuple[str, ...] = ()
+
     def __init__(self, binary: Path, env: dict[str, str], volume: str, folder: Path) -> None:
         self.binary, self.env, self.volume, self.folder = binary, env, volume, folder
 
@@ -34,7 +37,9 @@ class Commands:
         """The values of all rows, one after another."""
         code, printed = self.run("sql", self.volume, "--json", typed=sql)
         assert code == 0, printed
-        rows = [line for line in printed.splitlines() if not line.startswith("Warning: the index")]
+        rows = [
+            line for line in printed.splitlines() if not line.startswith(self.expected_warnings)
+        ]
         return [value for line in rows for value in json.loads(line).values()]
 
     def migrate(self, scripts: dict[str, str], *options: str) -> tuple[int, str]:

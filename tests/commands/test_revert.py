@@ -234,6 +234,108 @@ def test_a_name_that_has_gone_to_another_column_is_refused(shop):
     assert "renamed or dropped" in shop.refusal()
 
 
+def test_rows_do_not_go_into_a_new_table_that_has_taken_the_name(shop):
+    shop.sql(ITEMS)
+    shop.push("DELETE FROM item WHERE sku = 4")
+    create = ITEMS.split(";")[0]
+    shop.sql(f"BEGIN; ALTER TABLE item RENAME TO last_year; {create}; COMMIT")
+    assert "renamed since, to last_year" in shop.refusal()
+
+
+def test_a_table_that_was_rebuilt_or_vacuumed_is_still_the_same(shop):
+    shop.sql(f"CREATE TABLE first(a); {ITEMS} CREATE TABLE last(a)")
+    shop.push("UPDATE item SET price = 1")
+    create, copy = ITEMS.split(";")[0], "INSERT INTO item SELECT * FROM old"
+    shop.sql(f"BEGIN; ALTER TABLE item RENAME TO old; {create}; {copy}; DROP TABLE old; COMMIT")
+    shop.sql("DROP TABLE first")
+    shop.sql("VACUUM")
+    assert shop.revert()[0] == 0
+    assert shop.sql("SELECT price FROM item") == [100, 200, 300, 400]
+
+
+def test_a_direct_change_of_an_r_tree_is_not_passed_over(shop):
+    shop.sql(
+        "CREATE TABLE shelf(id INTEGER PRIMARY KEY, x);"
+        "CREATE VIRTUAL TABLE r USING rtree(id, a, b);"
+        "CREATE TRIGGER i AFTER INSERT ON shelf BEGIN "
+        "INSERT INTO r VALUES (new.id, new.x, new.x); END;"
+        "CREATE TRIGGER d AFTER DELETE ON shelf BEGIN DELETE FROM r WHERE id = old.id; END;"
+    )
+    shop.push("INSERT INTO shelf VALUES (1, 5); INSERT INTO r VALUES (2, 7, 7)")
+    assert "the R-tree r" in shop.refusal()
+    assert shop.revert("--table=shelf")[0] == 0
+    assert shop.sql("SELECT id FROM r") == [2]
+
+
+def test_a_number_that_refers_to_a_text_keeps_its_sale(shop):
+    shop.sql(
+        "CREATE TABLE item(code TEXT PRIMARY KEY);"
+        "CREATE TABLE sale(id INTEGER PRIMARY KEY, code REFERENCES item ON DELETE CASCADE)"
+    )
+    shop.push("INSERT INTO item VALUES ('5012345'), ('tea')")
+    shop.sql("INSERT INTO sale VALUES (1, 5012345)")
+    assert shop.revert()[2] == [("item", "5012345", "referred")]
+    assert shop.sql("SELECT code FROM sale") == [5012345]
+
+
+@pytest.mark.parametrize("slip", ["DELETE FROM line", "UPDATE line SET Bill = NULL"])
+def test_a_line_does_not_go_into_a_later_bill_with_its_bills_id(shop, slip):
+    shop.sql(
+        "CREATE TABLE Bill(id INTEGER PRIMARY KEY, name); INSERT INTO bill VALUES (1, 'Bob');"
+        "CREATE TABLE line(id INTEGER PRIMARY KEY, bill REFERENCES bill);"
+        "INSERT INTO line VALUES (1, 1)"
+    )
+    shop.push(slip)
+    shop.sql("DELETE FROM bill")
+    shop.sql("INSERT INTO bill(name) VALUES ('Cy')")
+    assert "referred to one of bill that has been deleted" in shop.refusal()
+
+
+def test_nor_to_the_customer_who_has_been_given_its_card(shop):
+    shop.sql(
+        "CREATE TABLE guest(id INTEGER PRIMARY KEY, card UNIQUE);"
+        "CREATE TABLE line(id INTEGER PRIMARY KEY, card REFERENCES guest(card));"
+        "INSERT INTO guest VALUES (1, 'A'), (2, 'B'); INSERT INTO line VALUES (1, 'A')"
+    )
+    shop.push("DELETE FROM line")
+    shop.sql("UPDATE guest SET card = 'C' WHERE id = 1; UPDATE guest SET card = 'A' WHERE id = 2")
+    assert "changed its key" in shop.refusal()
+
+
+def test_a_sale_does_not_move_to_the_item_that_had_the_id_before_a_reload(shop):
+    shop.sql("CREATE TABLE item(id INTEGER PRIMARY KEY, name UNIQUE, count)")
+    shop.sql("INSERT INTO item VALUES (1, 'jam', 10), (2, 'tea', 10)")
+    shop.push("DELETE FROM item; INSERT INTO item(name, count) VALUES ('rum', 10), ('fig', 10)")
+    shop.sql("UPDATE item SET count = 9 WHERE name = 'rum'")
+    assert shop.revert()[2] == [("item", 1, "changed", "name")]
+    assert shop.sql("SELECT name || count FROM item ORDER BY id") == ["rum9", "tea10"]
+
+
+def test_a_table_that_the_commit_left_alone_does_not_use_it_up(shop):
+    shop.sql(f"{ITEMS} CREATE TABLE other(a)")
+    shop.push("UPDATE item SET price = 1")
+    assert "changed no row" in shop.refusal("--table=other")
+    assert shop.revert()[1]["rows"]["updated"] == 4
+
+
+def test_a_table_with_another_primary_key_is_refused(shop):
+    shop.sql(ITEMS)
+    shop.push("DELETE FROM item WHERE sku = 4")
+    shop.sql(
+        "BEGIN; CREATE TABLE new(sku, price INTEGER PRIMARY KEY, count);"
+        "INSERT INTO new SELECT * FROM item; DROP TABLE item;"
+        "ALTER TABLE new RENAME TO item; COMMIT"
+    )
+    assert "another primary key" in shop.refusal()
+
+
+def test_rows_whose_keys_are_null_come_back(shop):
+    shop.sql("CREATE TABLE t(k TEXT PRIMARY KEY, n); INSERT INTO t VALUES (NULL, 1), ('a', 2)")
+    shop.push("UPDATE t SET n = 0")
+    assert shop.revert()[0] == 0
+    assert shop.sql("SELECT n FROM t ORDER BY k") == [1, 2]
+
+
 def test_a_commit_that_may_have_expired_is_not_taken_for_none(start_cluster, binary):
     cluster = start_cluster(1)
     cluster.run("sql", "shop", "BEGIN; SELECT fencepost_note('push'); CREATE TABLE t(a); COMMIT")

@@ -20,6 +20,7 @@ from . import (
     record,
     recorder,
     shop_checks,
+    strain_checks,
     stream_checks,
 )
 from .analysts import HeadOffice
@@ -34,10 +35,12 @@ from .migrations import migrating
 from .model import Model
 from .part_checks import large_commits, large_commits_come_in_parts
 from .rig import NODES_MIN, STORE, Rig
+from .strains import Strains
 from .wire import Target
 
 # Under faults a trim may never come. A lane that is left in peace makes a pass each minute.
 RETENTION_WAIT_S = 60 + RECOVERY_S
+STARVED_S = (4, 12)
 
 
 def record_cluster(args: argparse.Namespace) -> int:
@@ -70,6 +73,7 @@ def judge(entries: list[record.Entry]) -> int:
     counts, checks = tally(model), [*CHECKS, *fork_checks.CHECKS, large_commits_come_in_parts]
     counts["commits in parts"] = sum(len(parts) > 1 for parts in large_commits(model))
     parts = [shop_checks, ledger_checks, bank_checks, analyst_checks] if model.run["shops"] else []
+    parts += [strain_checks] if model.run["crowd"] else []
     for part in parts + ([lake_checks, stream_checks] if model.of("sink") else []):
         counts, checks = counts | part.tally(model), [*checks, *part.CHECKS]
     print(json.dumps(dict(sorted(counts.items()))))
@@ -91,10 +95,13 @@ def run_locally(args: argparse.Namespace) -> int:
     with rig_kind(
         args.binary.resolve(), args.folder, max(args.nodes, NODES_MIN), args.guard
     ) as rig:
+        if args.strain:
+            rig.prepare_strains()
         rig.start(args.latency, args.retention)
         urls = [node.url for node in rig.nodes]
         access = (rig.token, rig.ca_file)
         target = Target(urls, args.folder / "record", "promise-", *access, True, args.retention)
+        target = replace(target, is_strained=args.strain)
         if args.extension:
             target = replace(target, extension=args.extension, replica=args.folder / "replica.db")
         journal, sinks, streams, office = record.Journal(target.folder, "faults"), None, None, None
@@ -112,6 +119,8 @@ def run_locally(args: argparse.Namespace) -> int:
         with recorder.clients(target, args.seed, args.processes, args.transact) as met_retention:
             companions = Companions(rig, target)
             faults = faults_kind(rig, journal, args.seed, companions)
+            if args.strain:
+                faults.add(Strains(rig, target, args.seed, STARVED_S))
             backups, handler = Backups(rig, target, args.seed), Handler(rig, target, args.seed)
             with (
                 backups.running(),
@@ -175,6 +184,7 @@ def main() -> int:
     local.add_argument("--nodes", type=int, default=4, help="relays form with over 10")
     local.add_argument("--guard", action="store_true", help="nodes demand tokens and TLS")
     local.add_argument("--log-buckets", action="store_true", help="on MinIO; they fail too")
+    local.add_argument("--strain", action="store_true", help="starved nodes, stopped clocks, zones")
     local.add_argument("--serial", action="store_true", help="SQL then leaves no gaps in ids")
     local.add_argument("--latency", default="5-30", help="of the store, in milliseconds")
     # The benchmark's audit reads whole histories, which a retention would have cut.

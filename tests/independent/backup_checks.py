@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from datetime import UTC
 
+from .cursor_checks import Cursors
 from .ledger_checks import ledgers_of
 from .model import Findings, Model, Timeline
 from .record import Entry, moment
@@ -39,6 +40,19 @@ def a_recovery_is_a_prefix_of_each_history(model: Model) -> Findings:
                 yield f"{name} is in a state that it never had", told
             if entry["asked"] and any(moment(c["time"]) > moment(entry["asked"]) for c in last):
                 yield f"{name} has a commit after the time that was asked for", about
+
+
+def recovered_consumers_can_resume(model: Model) -> Findings:
+    saves = Cursors(model).saves
+    for entry in model.of("recovered_consumer"):
+        as_of = on_record(model, entry["as_of"])
+        for volume, sent in saves[entry["consumer"]].items():
+            due = [save["lsn"] for save in sent if save["status"] == 200 and save["t1"] < as_of]
+            if entry["cursors"].get(volume, -1) < max(due, default=-1):
+                yield f"the cursor in {volume} was saved at {max(due)} by then", entry
+        for volume, error in entry["errors"].items():
+            if error not in (None, "no_such_volume"):
+                yield f"the state at its cursor in {volume} is {error}", entry
 
 
 def the_backup_keeps_up(model: Model) -> Findings:

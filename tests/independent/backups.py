@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -45,9 +46,18 @@ class Backups:
         backup = Command(self.rig, "backup", *self._once, "--follow", "--every=1s")
         while not stop.is_set():
             stop.wait(self._rng.uniform(1, 25))
+            if self.wire.target.is_strained:
+                self._stall(backup, stop)
             self.wire.journal.add("backup", exit=backup.process.poll(), said=backup.log())
             backup.restart()
         backup.kill()
+
+    def _stall(self, backup: Command, stop: threading.Event) -> None:
+        """Consumers and retention go on, and overtake what its round has read."""
+        backup.process.send_signal(signal.SIGSTOP)
+        stop.wait(self._rng.uniform(3, 15))
+        backup.process.send_signal(signal.SIGCONT)
+        stop.wait(3)
 
     def audit(self) -> None:
         """Recovers the newest generation, and the one of some moment among the faults."""
@@ -79,5 +89,18 @@ class Backups:
             if insist(read)["status"] not in (200, 404):
                 raise RuntimeError(f"{node.name} does not export {volume}: see {self.rig.folder}")
         forks.audit(self.wire, node.url, recovered=as_of)
+        for consumer in "reader", "guard", "keeper":
+            self._resume(node.url, consumer, as_of)
         node.kill()
         shutil.rmtree(node.cache)
+
+    def _resume(self, node: str, consumer: str, as_of: str) -> None:
+        """Reads a recovered consumer's cursors, and the state at each."""
+        path = f"/v1/consumers/{self.wire.target.prefix}{consumer}"
+        told = insist(partial(self.wire.call, "recovered", node, path, "GET", None))["answer"]
+        cursors = {at["volume"]: at["after"] for at in told.get("positions", [])}
+        reads = [partial(self.wire.get, "recovered", node, v, lsn=cursors[v]) for v in cursors]
+        with ThreadPoolExecutor(16) as pool:
+            errors = {e["volume"]: e["answer"].get("error") for e in pool.map(insist, reads)}
+        about = {"consumer": consumer, "as_of": as_of}
+        self.wire.journal.add("recovered_consumer", cursors=cursors, errors=errors, **about)

@@ -404,6 +404,7 @@ CHECKS: tuple[Callable[[Model], Findings], ...] = (
     every_node_recovers,
     the_bucket_is_whole,
     backup_checks.a_recovery_is_a_prefix_of_each_history,
+    backup_checks.recovered_consumers_can_resume,
     backup_checks.the_backup_keeps_up,
     background_load_is_right,
     the_record_has_substance,

@@ -59,6 +59,7 @@ def keep_whole(user: User) -> None:
     """Cursors at 0 must keep all history of the other volumes, whatever the retention."""
     target = user.wire.target
     volumes = target.volumes + target.shops + target.ledgers + target.banks
+    volumes += [target.crowd] * target.is_strained
     insist(partial(save, user, "keeper", dict.fromkeys(volumes, 0)))
 
 

@@ -97,8 +97,8 @@ def expiries(model: Model) -> Iterator[tuple[Entry, str, float, int]]:
     """Each `expired` of one volume: the volume, the lowest LSN asked for, and the oldest."""
     for entry in (entry for entries in model.entries.values() for entry in entries):
         error = entry.get("ended") or entry.get("answer", {})
-        # The check of forks judges those of its own volumes.
-        if error.get("error") != "expired" or entry["kind"].startswith("family_"):
+        # The checks of forks and of recoveries judge their own.
+        if error.get("error") != "expired" or entry["kind"].startswith(("family_", "recovered")):
             continue
         if entry["kind"] in ("feed", "save"):
             cursors = entry["cursors"] | {e["volume"]: e["lsn"] for e in entry.get("events", [])}

@@ -14,6 +14,7 @@ from typing import Any
 from .companions import Companions
 from .record import Journal
 from .rig import Node, Rig
+from .strains import Strains
 
 
 class Faults:
@@ -21,6 +22,10 @@ class Faults:
         self.rig, self.journal = rig, journal
         self.companions, self.commands = companions, companions.all
         self.rng = random.Random(seed)
+        self.extra: dict[str, Callable[[Node], None]] = {}
+
+    def add(self, strains: Strains) -> None:
+        self.extra = strains.deck() | {"a zone is lost": self._lose_zone}
 
     def run(self, seconds: float) -> None:
         """One whole round, and then more faults until the time is up."""
@@ -52,6 +57,7 @@ class Faults:
             "lost replies": lambda _: self._store(kind="lose_reply", share=0.4),
             "store refuses": partial(self._store_down, "outage", 2),
             "store hangs": partial(self._store_down, "hang", 11),
+            **self.extra,
         }
 
     def _deal(self, name: str, fault: Callable[[Node], None]) -> None:
@@ -96,6 +102,13 @@ class Faults:
     def _kill_all(self, _: Node) -> None:
         with self.companions.latecomer():
             self.restart(self.rig.nodes, "corrupt")
+
+    def _lose_zone(self, node: Node) -> None:
+        nodes = [other for other in self.rig.nodes if other.zone == node.zone]
+        for lost in nodes:
+            lost.kill()
+        self._linger()
+        self.restart(nodes, "empty")
 
     def _swap_caches(self, node: Node) -> None:
         other = self.rng.choice([other for other in self.rig.nodes if other is not node])

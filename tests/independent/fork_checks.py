@@ -39,6 +39,10 @@ class Family:
         self.plans: dict[tuple[str, int], Entry] = {}
         self._acks: dict[str, list[tuple[float, int]]] = defaultdict(list)
         self._states: dict[tuple[str, int], bytes] = {}
+        self._has_retention = bool(model.run["retention"])
+        exports = model.of("family_export", status=200)
+        events = (event for feed in model.of("family_feed") for event in feed["events"])
+        self._seen = {e["volume"] for e in (*exports, *events) if not e.get("deleted")}
         for entry in model.of("family_commit"):
             plan = entry["plan"]
             place = entry["volume"], plan["base"] + 1
@@ -50,6 +54,12 @@ class Family:
 
     def floor(self, volume: str, at: float) -> int:
         return max((lsn for t1, lsn in self._acks[volume] if t1 < at), default=0)
+
+    def may_be_given_up(self, volume: str, lsn: int, at: float) -> bool:
+        """Whether a deletion may stand here, as retention's cleaning up after a failed fork."""
+        is_fork = "parent" in self.plans.get((volume, lsn), {}) and self.sent[volume, lsn] < at
+        has_failed = self.floor(volume, math.inf) < lsn and volume not in self._seen
+        return is_fork and has_failed and self._has_retention
 
     def pages(self, volume: str, lsn: int, at: float) -> list[str] | None:
         """None if nobody had sent that commit by then."""
@@ -73,6 +83,8 @@ def forks_are_exact(model: Model) -> Findings:
             lsn, as_of = answer["lsn" if status == 200 else "head"], entry.get("recovered")
             if lsn < family.floor(volume, on_record(model, as_of) if as_of else entry["t0"]):
                 yield "a read lacks an acknowledged commit", entry
+            if status == 404 and family.may_be_given_up(volume, lsn, entry["t1"]):
+                continue
             if answer.get("pages", []) != family.pages(volume, lsn, entry["t1"]):
                 yield "the pages are not those of its parent and its own commits", entry
         elif entry.get("last"):
@@ -90,6 +102,9 @@ def feeds_of_forks_are_exact(model: Model) -> Findings:
             if lsn != cursors.get(volume, 0) + 1:
                 yield f"it came after LSN {cursors.get(volume, 0)}", event
             cursors[volume] = lsn
+            is_deletion = event.get("deleted") and not size and not event["pages"]
+            if is_deletion and family.may_be_given_up(volume, lsn, event["at"]):
+                continue
             copy = dict(enumerate(family.pages(volume, lsn - 1, event["at"]) or []))
             copy |= {page["page"]: page["data"] for page in event["pages"]}
             true = family.pages(volume, lsn, event["at"])

@@ -87,13 +87,15 @@ class LogFaults(Faults):
     def run(self, seconds: float) -> None:
         """Each fault of a log bucket once, and then until the time is up, around one of a node."""
         deadline, deck = time.monotonic() + seconds, self._deck()
-        of_nodes = ["kill, old cache", "terminate", "pause", "no peers and no store"]
+        of_nodes = ["kill, old cache", "terminate", "pause", "no peers and no store", *self.extra]
         while True:
             for around in self._replace, self._freeze, self._wipe, self._kill_two:
                 name = self.rng.choice(of_nodes)
                 with self._noted("log_fault", name=around.__name__):
                     logs = self.rng.sample(self.rig.logs, 3)
                     around(logs, lambda name=name: self._deal(name, deck[name]))
+            for name in self.extra:
+                self._deal(name, deck[name])
             if time.monotonic() > deadline:
                 return
 

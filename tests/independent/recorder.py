@@ -10,9 +10,10 @@ from functools import partial
 from itertools import product
 from multiprocessing.synchronize import Event
 
-from . import analysts, banks, consumers, forks, ledgers, shops
+from . import analysts, banks, consumers, crowd, forks, ledgers, shops
 from .clients import User, insist, read_whole_log
 from .follower import Follower, follow_to_head
+from .record import Entry
 from .sql import load_extension
 from .wire import Target, Wire
 
@@ -106,8 +107,13 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
     target.folder.mkdir(parents=True)
     wire = Wire(target, "run")
     clock = time.time() - time.monotonic()
-    options = {"transact": transact, "consumers": target.consumers, "retention": target.retention}
+    options: Entry = {
+        "transact": transact,
+        "consumers": target.consumers,
+        "retention": target.retention,
+    }
     names = {"nodes": target.nodes, "volumes": target.volumes, "shops": target.shops}
+    options["crowd"] = target.is_strained and target.crowd
     wire.journal.add(
         "run", clock=clock, ledgers=target.ledgers, banks=target.banks, **names, **options
     )
@@ -122,6 +128,8 @@ def clients(target: Target, seed: int, processes: int, transact: bool) -> Iterat
         consumers.keep_whole(User(wire, "keeper", seed))
         args = (target, seed, stop, met_retention)
         workers.append(spawn.Process(target=work_tills, args=args, daemon=True))
+    if target.is_strained:
+        workers.append(spawn.Process(target=crowd.work, args=(target, seed, stop), daemon=True))
     if target.shops:
         shops.create(User(wire, "opener", seed), target.shops, shops.SCHEMA)
         shops.create(User(wire, "opener", seed), target.ledgers, ledgers.SCHEMA)
@@ -161,6 +169,14 @@ def read_back(wire: Wire, node: str, volume: str, seed: int) -> None:
         insist(partial(wire.get, "export", node, volume, "/export", lsn=lsn))
 
 
+def audit_crowd(user: User) -> None:
+    target = user.wire.target
+    seal(user, target.crowd)
+    read_whole_log(user.wire, user.node(), target.crowd)
+    for node in target.nodes:
+        insist(partial(user.wire.get, "export", node, target.crowd, "/export"))
+
+
 def audit(target: Target, seed: int) -> None:
     wire = Wire(target, "audit")
     wire.journal.add("audit", t0=time.monotonic())
@@ -175,6 +191,8 @@ def audit(target: Target, seed: int) -> None:
     with ThreadPoolExecutor(len(target.volumes)) as pool:
         list(pool.map(audit_volume, range(len(target.volumes)), target.volumes))
     forks.audit(wire, target.nodes[0])
+    if target.is_strained:
+        audit_crowd(User(wire, "audit-crowd", seed))
     for shop in target.shops:
         shops.audit(User(wire, f"audit-{shop[-4:]}", seed), shop)
     if target.shops:

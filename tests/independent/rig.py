@@ -12,10 +12,12 @@ from pathlib import Path
 from typing import Any
 from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
+from .clocks import Clocks
 from .proxy import Proxy
 
 STORE = "s3://promises/run"
 NODES_MIN = 3
+ZONES = "abc"
 
 
 def fetch(url: str, put: object = None, token: str | None = None, ca: str | None = None) -> Any:
@@ -37,9 +39,9 @@ class Server:
         self.port = holder.getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}"
 
-    def launch(self, probe: str, *args: str) -> None:
-        self._probe = probe
-        self.process = self.rig.spawn(self.name, *args, "--listen", f"127.0.0.1:{self.port}")
+    def launch(self, probe: str, *args: str, **variables: str) -> None:
+        self._probe, listen = probe, ("--listen", f"127.0.0.1:{self.port}")
+        self.process = self.rig.spawn(self.name, *args, *listen, **variables)
 
     def await_serving(self) -> None:
         deadline = time.monotonic() + 60
@@ -59,6 +61,7 @@ class Node(Server):
     def __init__(self, rig: "Rig", name: str, *options: str, store: str = STORE) -> None:
         super().__init__(rig, name)
         self._store = store
+        self.zone: str | None = None
         if rig.is_guarded:
             self.url, options = self.url.replace("http:", "https:"), (*options, "--guard")
         self.proxy = Proxy(self.port)
@@ -67,8 +70,10 @@ class Node(Server):
 
     def start(self) -> None:
         place = ("--store", self._store, "--cache-dir", str(self.cache))
+        variables = self.rig.clocks.variables(self.name) if self.rig.clocks else {}
+        variables |= {"FENCEPOST_ZONE": self.zone} if self.zone else {}
         # With so low a rate for each lane, this load makes lanes split and shards move.
-        self.launch("/healthz", "node", *place, "--lane-rate", "150", *self._options)
+        self.launch("/healthz", "node", *place, "--lane-rate", "150", *self._options, **variables)
 
 
 class Rig(ExitStack):
@@ -77,6 +82,7 @@ class Rig(ExitStack):
         self.binary, self.folder, self.is_guarded = binary, folder, is_guarded
         self.token: str | None = None
         self.ca_file: str | None = None
+        self.clocks: Clocks | None = None
         self.store = Server(self, "store")
         # Small caches and windows send reads and feeds to the disk and to the bucket.
         large, small = (
@@ -85,6 +91,12 @@ class Rig(ExitStack):
         )
         kinds = [large, large, small] + [(*small, "--no-lanes")] * (nodes - 3)
         self.nodes = [Node(self, f"node-{number}", *kind) for number, kind in enumerate(kinds)]
+
+    def prepare_strains(self) -> None:
+        """Gives the nodes zones, and clocks that can stop. They must not have started yet."""
+        self.clocks = Clocks(self.binary, self.folder)
+        for number, node in enumerate(self.nodes):
+            node.zone = ZONES[number % len(ZONES)]
 
     def start(self, latency: str, retention: int | None) -> None:
         self.store.launch("/_control/stats", "store", "--memory", "--latency", latency)
@@ -153,6 +165,13 @@ class Rig(ExitStack):
         logs = ((self.folder / f"{node.name}.log").read_text() for node in self.nodes)
         taken = [at for log in logs for at in re.findall(r'took a relay .*"(.+)"\n', log)[-1:]]
         return [node for at in taken for node in self.nodes if at.endswith(node.proxy.address)]
+
+    def sequencer_of(self, volume: str) -> Node | None:
+        with suppress(OSError):
+            url = f"{self.nodes[-1].url}/v1/volumes/{volume}/status"
+            address = str(json.loads(fetch(url, None, self.token, self.ca_file))["sequencer"])
+            return next((node for node in self.nodes if node.proxy.address in address), None)
+        return None
 
     def sequencers(self) -> list[Node]:
         """One for each lane, as the last node sees them."""

@@ -108,6 +108,23 @@ def a_recovery_fails(model):
     return recovery(model, told={}, report={})
 
 
+def recovered_guard(model, **fields):
+    as_of = recovery(model)["told"]["as_of"]
+    cursors = dict.fromkeys(model.volumes, 10**9)
+    about = {"consumer": "guard", "as_of": as_of, "cursors": cursors, "errors": {}}
+    return {"kind": "recovered_consumer", **about, **fields}
+
+
+@caught_by(backup_checks.recovered_consumers_can_resume)
+def a_recovery_lacks_a_saved_cursor(model):
+    return recovered_guard(model, cursors={})
+
+
+@caught_by(backup_checks.recovered_consumers_can_resume)
+def retention_has_passed_a_recovered_cursor(model):
+    return recovered_guard(model, errors={"till": "expired"})
+
+
 @caught_by(backup_checks.the_backup_keeps_up)
 def a_backup_gives_up(model):
     return {"kind": "backup", "exit": 1, "said": "Generation 1 is 6.6 s behind. Copied 2 MiB"}

@@ -7,6 +7,8 @@ from .model import ZERO_DIGEST, Model
 from .record import content, digest
 
 FIRST, SECOND = (digest(content(key, 0, None, 4096)) for key in ("k0", "k1"))
+FORK_OF_A = {"volume": "b", "lsn": 1, "page_count": 1, "note": "fork of a at LSN 1", "at": 6}
+FORK_OF_A["pages"] = [{"page": 0, "data": FIRST}]
 
 
 def entry(kind, t0, volume, answer, **fields):
@@ -70,10 +72,38 @@ def test_a_fork_that_is_refused_a_state_which_must_be_kept_is_caught(wrong):
 )
 def test_a_feed_that_gives_a_fork_wrongly_is_caught(wrong):
     def is_caught(event=(), **fields):
-        true = {"volume": "b", "lsn": 1, "page_count": 1, "note": "fork of a at LSN 1", "at": 3}
-        events = [true | {"pages": [{"page": 0, "data": FIRST}]} | dict(event)]
+        events = [FORK_OF_A | dict(event)]
         feed = entry("feed", 0, "", {}, cursors={}, events=events) | fields
         return any(feeds_of_forks_are_exact(family(feed)))
 
     assert not is_caught()
     assert is_caught(**wrong)
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        {"status": 200},
+        {"kept": None},
+        {"sent": 9},
+        {"parent": None},
+        {"seen": [entry("export", 5, "c", {"lsn": 1, "pages": [FIRST]})]},
+        {"seen": [entry("feed", 5, "", {}, cursors={}, events=[FORK_OF_A | {"volume": "c"}])]},
+    ],
+)
+def test_only_a_failed_fork_may_become_a_deletion(wrong):
+    def caught(status=504, kept=2, sent=4, parent="a", seen=()):
+        write = {"key": "k0", "writes": [[0, None, 4096]]}
+        plan = {"base": 0} | ({"parent": parent, "lsn": 1} if parent else write)
+        fork = entry("commit", sent, "c", {"lsn": 1}, plan=plan, status=status)
+        export = entry("export", 7, "c", {"head": 1}, status=404)
+        gone = {"volume": "c", "lsn": 1, "page_count": 0, "deleted": True, "pages": [], "at": 7}
+        feed = entry("feed", 0, "", {}, cursors={}, events=[gone | {"note": ""}])
+        model = family(fork, *seen, export, feed, retention=kept)
+        return [
+            any(evidence for _, evidence in check(model))
+            for check in (forks_are_exact, feeds_of_forks_are_exact)
+        ]
+
+    assert caught() == [False, False]
+    assert caught(**wrong) == [True, True]

@@ -4,7 +4,7 @@ import base64
 import json
 import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
@@ -34,6 +34,7 @@ class Target:
     retention: int | None = None
     extension: Path | None = None
     replica: Path | None = None
+    is_strained: bool = False
 
     @property
     def databases(self) -> str:
@@ -62,6 +63,16 @@ class Target:
     @property
     def shop_forks(self) -> str:
         return self.prefix.removesuffix("-") + "copy-"
+
+    @property
+    def crowd(self) -> str:
+        """The volume to which hundreds commit at once, in a strained run."""
+        return self.prefix.removesuffix("-") + "crowd"
+
+    @property
+    def probes(self) -> str:
+        """The prefix of the volumes that are read around a stopped clock."""
+        return self.prefix.removesuffix("-") + "probe-"
 
     @property
     def tills(self) -> str:
@@ -97,12 +108,18 @@ class Wire:
             else HTTPConnection(url.netloc, timeout=PATIENCE_S)
         )
         token = {"Authorization": f"Bearer {self.target.token}"} if self.target.token else {}
+        length = {"Content-Length": str(len(body))} if body else {}
         with closing(link):
-            link.request(method, path, body, token | (headers or {}))
+            link.request(
+                method, path, body and self.payload(body), token | length | (headers or {})
+            )
             times["sent"] = time.monotonic()
             with link.getresponse() as response:
                 times["t1"] = time.monotonic()
                 yield response
+
+    def payload(self, body: bytes) -> bytes | Iterable[bytes]:
+        return body
 
     def call(
         self, kind: str, node: str, path: str, method: str, body: Entry | None, **fields: Any

@@ -7,11 +7,19 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from commands.conftest import commands
+from commands.conftest import Commands
+from commands.conftest import commands as strict_commands
 
 import fencepost
 
-__all__ = ["commands"]
+__all__ = ["strict_commands"]
+
+
+@pytest.fixture
+def commands(strict_commands: Commands) -> Commands:
+    """These tests make indexes that only the nodes may use."""
+    strict_commands.expected_warnings = ("Warning: the index",)
+    return strict_commands
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@
 //! collations, which we lack.
 
 use anyhow::{Context, Result};
-use fencepost_dbfile::words::{tokens, unquoted};
+use fencepost_dbfile::words::{start_of, tokens, unquoted};
 use rusqlite::Connection;
 
 use crate::table::MALFORMED;
@@ -95,7 +95,7 @@ fn columns(db: &Connection, table: &str, sql: &str) -> Result<Vec<Column>> {
 fn items(sql: &str) -> Vec<&str> {
     let (mut items, mut depth, mut start) = (Vec::new(), 0, 0);
     for word in tokens(sql) {
-        let at = word.as_ptr().addr() - sql.as_ptr().addr();
+        let at = start_of(sql, word);
         if depth == 0 {
             start = at;
         }

@@ -38,6 +38,12 @@ pub trait Host: Send + Sync {
         self.spawn(task);
     }
 
+    /// Runs a task that must keep up however long the pool's queue is, as that queue would grow
+    /// without it. Such tasks share a thread of their own.
+    fn spawn_upkeep(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
     /// Runs work that needs much CPU, at a priority that leaves commits alone.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
 
@@ -133,6 +139,7 @@ pub struct SystemHost {
     background: Option<Runtime>,
     /// Only a node has these.
     urgent: Option<Runtime>,
+    upkeep: Option<Runtime>,
     /// Without them, every task runs on its caller's runtime.
     runtimes: Option<Arc<Runtimes>>,
 }
@@ -143,15 +150,17 @@ impl SystemHost {
 
     /// The host of a process that needs no loop of its own.
     pub fn shared() -> Arc<dyn Host> {
-        Self::on(None)
+        Self::on(None, None)
     }
 
     /// The host of a node. The current runtime is its pool, and its loop lasts as long as the process.
     pub fn with_loop() -> io::Result<Arc<dyn Host>> {
-        Ok(Self::on(Some(event_loop::start()?)))
+        let mut upkeep = Builder::new_multi_thread();
+        let upkeep = upkeep.worker_threads(1).thread_name("upkeep").enable_time().build()?;
+        Ok(Self::on(Some(event_loop::start()?), Some(upkeep)))
     }
 
-    fn on(runtimes: Option<Arc<Runtimes>>) -> Arc<dyn Host> {
+    fn on(runtimes: Option<Arc<Runtimes>>, upkeep: Option<Runtime>) -> Arc<dyn Host> {
         let threads = |name, on_start: fn()| {
             let mut builder = Builder::new_current_thread();
             builder.max_blocking_threads(Self::BACKGROUND_THREADS_MAX);
@@ -165,13 +174,13 @@ impl SystemHost {
             let _ = rustix::process::nice(10);
         });
         let urgent = runtimes.as_ref().and_then(|_| threads("urgent", || {}));
-        Arc::new(Self { background, urgent, runtimes })
+        Arc::new(Self { background, urgent, upkeep, runtimes })
     }
 }
 
 impl Drop for SystemHost {
     fn drop(&mut self) {
-        let runtimes = [self.background.take(), self.urgent.take()];
+        let runtimes = [self.background.take(), self.urgent.take(), self.upkeep.take()];
         runtimes.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }
@@ -204,6 +213,13 @@ impl Host for SystemHost {
     fn spawn_near_loop_on_request(&self, task: BoxFuture<'static, ()>) {
         match &self.runtimes {
             Some(runtimes) => near_loop::spawn(task, Terms::OnRequest, runtimes.clone()),
+            None => self.spawn(task),
+        }
+    }
+
+    fn spawn_upkeep(&self, task: BoxFuture<'static, ()>) {
+        match &self.upkeep {
+            Some(upkeep) => drop(upkeep.spawn(task)),
             None => self.spawn(task),
         }
     }
@@ -244,4 +260,25 @@ pub fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // The lower limit is enough for light use.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn upkeep_goes_on_while_the_pool_is_busy() {
+        let (host, (made_room, room)) =
+            (SystemHost::with_loop().unwrap(), std::sync::mpsc::channel());
+        let evict = async move {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            _ = made_room.send(());
+        };
+        let own = host.clone();
+        let sale = host.run(async move {
+            own.spawn_upkeep(evict.boxed());
+            room.recv_timeout(Duration::from_secs(30))
+        });
+        assert_eq!(sale.await, Ok(()));
+    }
 }

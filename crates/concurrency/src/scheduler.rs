@@ -23,7 +23,7 @@ use crate::order::{Order, Place};
 use crate::rivals::Rivals;
 use crate::{Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
 
-/// A deadlock's victim is of the first kind that it has, and the youngest of those.
+/// A deadlock's victim is of the first kind that it has. Of those it is the youngest, unless that may have acted on a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     /// It came as one request, so it can run again unseen.
@@ -125,6 +125,8 @@ struct Transaction {
     exposure: Exposure,
     /// Whether it has written what it [latched](latches).
     is_firm: bool,
+    /// The latches that have given way. It takes them back with its next locks, and so before its next answer.
+    lent: Claims,
     /// While its client has not sent its next request: until when others wait for that.
     awaited_until: Option<Duration>,
 }
@@ -161,6 +163,7 @@ impl Scheduler {
             passes_queue: false,
             exposure: Exposure::None,
             is_firm: false,
+            lent: Claims::default(),
             awaited_until: None,
         };
         self.transactions.insert(TransactionNo(self.last), transaction);
@@ -189,6 +192,7 @@ impl Scheduler {
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
         match &mut need {
             Need::Locks(wanted) => {
+                wanted.extend(&std::mem::take(&mut self.get(asker).lent));
                 wanted.retain(|item, claim| match self.grants_all {
                     true => item == Item::Volume,
                     false => !self.crowds.is_shared(item, claim.read),
@@ -218,7 +222,9 @@ impl Scheduler {
         let is_granted = self.try_grant(asker) || {
             self.break_deadlocks(asker);
             let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
-            granted.filter(|_| !leaves_place).and_then(|at| self.verdicts.remove(at)).is_some()
+            // One that has lent a latch meanwhile must run again, and so ask for it.
+            let may_go_on = !leaves_place && self.transactions[&asker].lent.is_empty();
+            granted.filter(|_| may_go_on).and_then(|at| self.verdicts.remove(at)).is_some()
         };
         if is_at_risk || !(is_granted || has_latch) {
             let own = self.get(asker);

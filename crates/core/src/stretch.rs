@@ -51,6 +51,7 @@ impl Stretch {
     /// Adds the next commit.
     pub fn push(&mut self, commit: Arc<Commit>) {
         assert_eq!(commit.lsn(), self.end.lsn.next(), "an LSN was skipped or repeated");
+        debug_assert!(commit.follows(&self.end), "each commit continues the chain of checksums");
         self.end = commit.head;
         self.commits.push_back(commit);
     }

@@ -19,7 +19,7 @@ use crate::schema::Entry;
 use crate::stored::{Rewrite, Stored};
 use crate::table::{Declaration, Owner};
 use crate::uses::Use;
-use crate::words::{is, lexemes, tokens};
+use crate::words::{is, token_list, tokens};
 
 const NAME_CHARS_MAX: usize = 1000;
 /// A word, and the value that it stands for in a list.
@@ -147,12 +147,12 @@ impl Catalog {
         }
         for table in entries.iter().filter(|entry| entry.kind == "table") {
             let Some(table_root) = table.root else { continue };
-            let declaration = Declaration::new(&lexemes(&table.sql));
+            let declaration = Declaration::new(&token_list(&table.sql));
             let indexes = indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default();
             for index in &indexes {
                 let Some(root) = index.root else { continue };
                 let [name, table, sql] = [&index.name, &table.name, &index.sql].map(String::clone);
-                let owner = match declaration.judge_index(&lexemes(&sql)) {
+                let owner = match declaration.judge_index(&token_list(&sql)) {
                     Err(owner) => owner,
                     Ok(risk) if decimals == Some(Decimals::Inexact) && risk.has(Use::Extract) => {
                         Owner::Nodes("the decimals in JSON, which some builds misread".into())
@@ -200,7 +200,7 @@ impl Catalog {
                 Ok(sources) => {
                     self.watched.extend(sources.into_iter().filter_map(|(name, uses)| {
                         let table = named[&name];
-                        let declare = || Declaration::new(&lexemes(&table.sql));
+                        let declare = || Declaration::new(&token_list(&table.sql));
                         watch(table, declarations.entry(name).or_insert_with(declare).held(uses))
                     }))
                 }
@@ -264,7 +264,7 @@ impl std::fmt::Display for Index {
 
 /// That of the index which a `CREATE INDEX` makes on a `CREATE TABLE`, unless it is shared.
 pub fn owner_of(table: &str, index: &str) -> Option<Owner> {
-    Declaration::new(&lexemes(table)).judge_index(&lexemes(index)).err()
+    Declaration::new(&token_list(table)).judge_index(&token_list(index)).err()
 }
 
 /// A query for the `CREATE TABLE` of that name.
@@ -275,12 +275,12 @@ pub fn query_of_table(name: &str) -> String {
 
 /// What the rows of a `CREATE TABLE` need before a `CREATE INDEX` on it, if anything.
 pub fn rewrite_for(name: &str, table: &str, index: &str) -> Option<Rewrite> {
-    Declaration::new(&lexemes(table)).stored?.rewrite_for(name, index)
+    Declaration::new(&token_list(table)).stored?.rewrite_for(name, index)
 }
 
 /// What to tell the writer of an `ALTER TABLE` that adds a column whose default versions read differently.
 pub fn refusal_of_column(sql: &str) -> Option<String> {
-    let words = lexemes(sql);
+    let words = token_list(sql);
     let add = words.iter().position(|word| is(word, "ADD")).filter(|_| is(words[0], "ALTER"))?;
     let rest = &words[add + 1..];
     let column = Column::new(&rest[usize::from(is(rest.first()?, "COLUMN"))..], false)?;

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use crate::lineage::{Lineage, Sources, Tangled};
 use crate::results::matched;
 use crate::schema::Entry;
-use crate::words::{folded, is, lexemes, list, quoted, tokens};
+use crate::words::{folded, is, list, quoted, token_list, tokens};
 
 /// The tables of FTS3, FTS4 and FTS5 in one schema. All names are in lower case.
 pub struct FullTexts<'a> {
@@ -21,7 +21,7 @@ impl<'a> FullTexts<'a> {
     pub fn new(entries: &'a [Entry]) -> Self {
         let mut inserts = HashMap::<_, Vec<_>>::new();
         for trigger in entries.iter().filter(|entry| entry.kind == "trigger") {
-            let words = lexemes(&trigger.sql);
+            let words = token_list(&trigger.sql);
             for (table, rest) in words.split(|word| *word == ";").filter_map(inserted) {
                 inserts.entry(table).or_default().push((&*trigger.table, rest.to_vec()));
             }
@@ -31,7 +31,7 @@ impl<'a> FullTexts<'a> {
 
     /// The table that holds its words, and what it does with other tables. `None` for any other table.
     pub fn judge(&mut self, table: &Entry) -> Option<(String, Result<Sources, Tangled>)> {
-        let (name, words) = (table.name.to_ascii_lowercase(), lexemes(&table.sql));
+        let (name, words) = (table.name.to_ascii_lowercase(), token_list(&table.sql));
         let (is_fts5, arguments) = module(&words)?;
         // FTS3 takes `tokenize` without an equals sign.
         let is_option = |item: &&[&str]| match item {
@@ -121,7 +121,7 @@ pub fn is_full_text(sql: &str) -> bool {
 /// A statement for the same index of FTS3 or FTS4 that is good only for merging its segments. It names
 /// no tokenizer, function or content, so any SQLite can open it.
 pub fn for_merging(name: &str, sql: &str) -> Option<String> {
-    let words = lexemes(sql);
+    let words = token_list(sql);
     let (_, arguments) = module(&words).filter(|(is_fts5, _)| !is_fts5)?;
     let module = words.iter().skip_while(|word| !is(word, "USING")).nth(1)?;
     let shapes_segments =

@@ -13,7 +13,7 @@ use crate::literal::is_number;
 use crate::results::{self, Row, is_star, matched, without_conditions};
 use crate::schema::Entry;
 use crate::uses::{Source, Use, Uses};
-use crate::words::{folded, is, lexemes, list, unquoted};
+use crate::words::{folded, is, list, token_list, unquoted};
 use sources::{Origin, joined, of_with};
 
 /// What makes one real of another.
@@ -144,7 +144,7 @@ impl<'a> Lineage<'a> {
             Origin::Stored(name) => {
                 let Some(entry) = self.named.get(&name).copied() else { return Ok(None) };
                 self.spend(entry.sql.len() / 2)?;
-                let words = lexemes(&entry.sql);
+                let words = token_list(&entry.sql);
                 if entry.kind == "view" {
                     return self.columns_of(Origin::Query(&words), &words, depth);
                 }
@@ -185,7 +185,7 @@ impl<'a> Lineage<'a> {
                 continue;
             };
             self.spend(entry.sql.len() / 2)?;
-            let words = lexemes(&entry.sql);
+            let words = token_list(&entry.sql);
             if entry.kind == "view" {
                 unseen.extend(names(&words));
                 queries.push(self.spelled_out(&words)?);

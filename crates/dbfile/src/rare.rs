@@ -250,7 +250,7 @@ fn rare_escape(text: &[u8]) -> Found {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{conversion::Probe, table::Declaration, words::lexemes};
+    use crate::{conversion::Probe, table::Declaration, words::token_list};
 
     struct Misreads(&'static str);
 
@@ -266,8 +266,8 @@ mod tests {
 
     #[test]
     fn a_long_number_is_rare_only_for_a_build_that_misreads_it() {
-        let table = Declaration::new(&lexemes("CREATE TABLE t(doc)"));
-        let risk = table.judge_index(&lexemes("CREATE INDEX i ON t(doc ->> 'a')")).unwrap();
+        let table = Declaration::new(&token_list("CREATE TABLE t(doc)"));
+        let risk = table.judge_index(&token_list("CREATE INDEX i ON t(doc ->> 'a')")).unwrap();
         let doc = Value::Text(br#"{"b": 1.000001, "a": 61133017.14981867}"#.into());
         let with = |number| risk.in_value(Use::Parse, &doc, Some(&Misreads(number)));
         assert_eq!(with("1.000001"), None);

@@ -7,7 +7,7 @@
 use crate::fulltext::inserted;
 use crate::schema::{Entry, Schema};
 use crate::stamps::is_made_up;
-use crate::words::{folded, is, lexemes, list, quoted};
+use crate::words::{folded, is, list, quoted, token_list};
 
 /// Modules that store nothing.
 const VIEWS: [&str; 4] = ["dbstat", "fts3tokenize", "fts4aux", "fts5vocab"];
@@ -46,7 +46,7 @@ pub fn indexes(schema: &Schema) -> Vec<Index> {
 }
 
 fn comparison(table: &Entry, entries: &[Entry]) -> Option<Result<Comparison, &'static str>> {
-    let words = lexemes(&table.sql);
+    let words = token_list(&table.sql);
     let using = words.iter().position(|word| is(word, "USING"))?;
     let module = folded(words.get(using + 1)?);
     let arguments = list(words.get(using + 3..).unwrap_or_default());
@@ -158,7 +158,7 @@ fn of_rows(name: &str, columns: &[String], stamps: &[usize], refill: String) -> 
 /// If `trigger` fills the index as rows are inserted, a script that does so for each row of its table,
 /// and the words of each statement that it runs.
 fn firing<'a>(trigger: &'a Entry, index: &str) -> Option<(String, Vec<Vec<&'a str>>)> {
-    let words = (trigger.kind == "trigger").then(|| lexemes(&trigger.sql))?;
+    let words = (trigger.kind == "trigger").then(|| token_list(&trigger.sql))?;
     let begin = 1 + words.windows(2).position(|it| it[0] != "." && is(it[1], "BEGIN"))?;
     let (header, body) = (&words[..begin], &words[begin + 1..]);
     header.windows(2).find(|it| is(it[0], "INSERT") && is(it[1], "ON"))?;

@@ -1,11 +1,11 @@
 //! How an R-tree stores its nodes.
 
-use crate::words::{folded, is, lexemes, list, quoted};
+use crate::words::{folded, is, list, quoted, token_list};
 
 /// If a `CREATE VIRTUAL TABLE` makes an R-tree, a statement that zeroes what lies behind each node's
 /// cells. A deleted row's cell can stay there.
 pub fn clear_unused(name: &str, sql: &str) -> Option<String> {
-    let words = lexemes(sql);
+    let words = token_list(sql);
     let using = words.iter().position(|word| is(word, "USING"))?;
     let columns = list(words.get(using + 3..).unwrap_or_default());
     let coordinates = match &*folded(words.get(using + 1)?) {

@@ -1,7 +1,7 @@
 //! The samples that `ANALYZE` takes of an index, each of which is a copy of one entry.
 
 use crate::changed::fields;
-use crate::words::{is, lexemes, list, quoted};
+use crate::words::{is, list, quoted, token_list};
 
 /// What one field of an index's entries holds.
 pub enum Field {
@@ -20,7 +20,7 @@ pub fn query_of_row(
     layout: &[Field],
     sample: &[u8],
 ) -> Option<String> {
-    let words = lexemes(index_sql);
+    let words = token_list(index_sql);
     let terms = words.splitn(2, |word| *word == "(").nth(1).map(list).unwrap_or_default();
     let condition = |(at, field)| {
         let term = match layout.get(at)? {

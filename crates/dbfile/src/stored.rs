@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use crate::words::{folded, lexemes, quoted};
+use crate::words::{folded, quoted, token_list};
 
 /// Those of one table.
 pub(crate) struct Stored {
@@ -45,7 +45,7 @@ impl Stored {
     /// `None` unless the statement of an index uses one. That of a constraint is empty, and may.
     pub fn rewrite_for(&self, table: &str, index: &str) -> Option<Rewrite> {
         let (Self { plain, condition, names }, table) = (self, quoted(table));
-        let words = lexemes(index);
+        let words = token_list(index);
         let mut terms = words.iter().skip_while(|word| **word != "(");
         (index.is_empty() || terms.any(|word| names.contains(&folded(word)))).then(|| Rewrite {
             query: format!("SELECT 1 FROM {table} NOT INDEXED WHERE {condition} LIMIT 1"),

@@ -304,6 +304,8 @@ impl Attempt {
     /// Acts on the outcome of its proposal.
     fn conclude(&mut self, outcome: Result<Sent>, volumes: &mut Volumes, step: &mut Step) {
         let State::Sending(sending) = &self.state else { unreachable!("it has a proposal") };
+        let is_true = outcome.as_ref().err().is_none_or(|error| sending.may_fail_with(error));
+        assert!(is_true, "a commit that may be saved is never called unsaved");
         let (proposal, purpose) = (sending.proposal.clone(), sending.purpose);
         if proposal.changes.bulk().is_some() && sending.is_refused_for_good(&outcome) {
             step.output(Output::DiscardUpload(proposal.clone()));

@@ -64,6 +64,10 @@ impl Sending {
 
     /// The next copy. `place` is its position among the commits of its turn.
     pub fn question(&mut self, to: SequencerId, place: Option<u32>) -> Question {
+        assert!(
+            !matches!(self.wait, Wait::Answer(_)),
+            "each copy is answered, or noted as in doubt"
+        );
         self.sent_to = Some(to);
         let proposal = self.proposal.clone();
         let (is_first, peek) = match self.purpose {
@@ -72,6 +76,7 @@ impl Sending {
             Purpose::Confirm { .. } => return Question::Confirm(proposal),
         };
         let only_copy = (is_first && !self.is_in_doubt()) || self.can_end_doubt();
+        assert!(!only_copy || !self.unanswered.contains(&to), "an only copy has no twin under way");
         let peek = peek.filter(|_| !self.is_in_doubt());
         Question::Commit { proposal, only_copy, place, peek }
     }
@@ -82,6 +87,7 @@ impl Sending {
         if answer.is_none() && self.commits() {
             self.unanswered.push(self.sent_to.expect("only a copy's link can break"));
         }
+        self.wait = Wait::Until(now);
         let is_upload = self.proposal.changes.bulk().is_some();
         let pause = match answer {
             Some(Ok(Answer::Saved(lsn))) => return Some(Ok(Sent::Saved(lsn))),
@@ -115,6 +121,14 @@ impl Sending {
     pub fn give_up(&self) -> Error {
         let is_unanswered = matches!(self.wait, Wait::Answer(_)) && self.commits();
         if self.is_in_doubt() || is_unanswered { self.unknown() } else { out_of_time() }
+    }
+
+    /// Whether its writer may be given this error. One that says "not saved" must hold for every copy.
+    pub fn may_fail_with(&self, error: &Error) -> bool {
+        let has_open_copy = self.is_in_doubt() || matches!(self.wait, Wait::Answer(_));
+        !(has_open_copy && self.commits())
+            || error.is_conflict()
+            || matches!(error, Error::OutcomeUnknown { .. })
     }
 
     /// Whether an outcome means that no copy will be sent again or accepted.

@@ -131,6 +131,10 @@ impl Table {
         let waiter = self.standing.remove(place);
         let holder = waiter.holder;
         let role = if self.seated.is_empty() { ChainRole::Opens } else { ChainRole::Joins };
+        assert!(
+            !self.is_chained || self.sent.is_empty(),
+            "a chain starts when all have their seats"
+        );
         self.seated.push((waiter, now));
         Some((holder, View { chain_role: self.is_chained.then_some(role), ..self.view() }))
     }
@@ -159,6 +163,8 @@ impl Table {
             // A client that finds this checksum in the history takes all that it has seen for saved.
             self.view.base.checksum = None;
         }
+        let seen = self.state.lsn.since(self.view.base.lsn);
+        debug_assert_eq!(seen, self.sent.len() as u64, "a base names all that its attempt sees");
         self.view.page_count = self.state.page_count;
         self.view.clone()
     }

@@ -31,7 +31,11 @@ pub trait Passable {
     fn rename(&mut self);
 
     /// Sends it to the node at this address. The future may be dropped at any point.
-    fn send(&self, to: &str, errand: Errand) -> impl Future<Output = Forwarded<Self::Answer>>;
+    fn send(
+        &self,
+        to: &str,
+        instruction: Instruction,
+    ) -> impl Future<Output = Forwarded<Self::Answer>>;
 
     /// Stops its stream's transaction from committing. With `false`, that may still be able to.
     fn cancel(&self) -> impl Future<Output = bool>;
@@ -39,7 +43,7 @@ pub trait Passable {
 
 /// What another node is to do with a request.
 #[derive(Clone, Copy, Debug)]
-pub enum Errand {
+pub enum Instruction {
     /// Go on with the stream that it holds. One with no open transaction can be recalled.
     Resume(Option<Permit>),
     /// End that stream.
@@ -55,7 +59,7 @@ pub enum Errand {
     Replay(Lsn),
 }
 
-/// What came of an errand. It travels between nodes.
+/// What came of an instruction. It travels between nodes.
 #[derive(Serialize, Deserialize)]
 pub enum Forwarded<A> {
     /// The other node has run or refused it.
@@ -150,7 +154,7 @@ impl<R: Passable> Trip<'_, R> {
                     Event::Permit(permit.ok().and_then(Result::ok))
                 }
                 Step::Resume(permit) => {
-                    reply = self.send(&place, Errand::Resume(permit), self.last_wait).await;
+                    reply = self.send(&place, Instruction::Resume(permit), self.last_wait).await;
                     reply.event()
                 }
                 Step::Cancel => Event::Cancelled(self.request.cancel().await),
@@ -173,13 +177,13 @@ impl<R: Passable> Trip<'_, R> {
     /// Ends the stream of a request that was refused before it came to its `holder`. With `false`,
     /// its transaction may still be able to commit.
     pub async fn end_stream(&self, holder: &str) -> bool {
-        let reply = self.send(holder, Errand::End, self.last_wait).await;
+        let reply = self.send(holder, Instruction::End, self.last_wait).await;
         matches!(reply, Forwarded::Answered(_)) || self.request.cancel().await
     }
 
     /// Has a home run the request, and notes what that shows of the home.
     async fn pass(&self, home: &str, permit: Permit, may_commit: bool) -> Forwarded<R::Answer> {
-        let reply = self.send(home, Errand::Run { permit, may_commit }, self.last_wait).await;
+        let reply = self.send(home, Instruction::Run { permit, may_commit }, self.last_wait).await;
         match reply {
             Forwarded::Answered(_) => {}
             Forwarded::Declined => self.homes.note_declined(self.volume, permit),
@@ -192,23 +196,28 @@ impl<R: Passable> Trip<'_, R> {
     /// Has a commit's results made again where the volume's pages are now, unless that is here.
     async fn replay(&self, lsn: Lsn) -> Option<R::Answer> {
         let home = timeout_at(self.deadline, self.homes.find(self.volume)).await.ok()??;
-        match self.send(&home.address, Errand::Replay(lsn), self.deadline).await {
+        match self.send(&home.address, Instruction::Replay(lsn), self.deadline).await {
             Forwarded::Answered(answer) => Some(answer),
             _ => None,
         }
     }
 
-    async fn send(&self, to: &str, errand: Errand, until: Instant) -> Forwarded<R::Answer> {
+    async fn send(
+        &self,
+        to: &str,
+        instruction: Instruction,
+        until: Instant,
+    ) -> Forwarded<R::Answer> {
         let homes = self.homes;
         let suspected = async {
-            match errand {
-                Errand::Resume(_) => homes.suspect(to, HOLDER_PATIENCE).await,
+            match instruction {
+                Instruction::Resume(_) => homes.suspect(to, HOLDER_PATIENCE).await,
                 _ => homes.give_up(to).await,
             }
         };
         let reply = tokio::select! {
             biased;
-            reply = timeout_at(until, self.request.send(to, errand)) => reply.ok(),
+            reply = timeout_at(until, self.request.send(to, instruction)) => reply.ok(),
             () = suspected => None,
         };
         let reply = reply.unwrap_or(Forwarded::Silent);

@@ -1,16 +1,45 @@
 //! A lane in the bucket: its slots and manifest, and how a node takes it.
 //!
-//! A lane's log is a chain of *epochs*. Each is one sequencer's run of numbered slots, which hold
-//! batches of commits. The *manifest* says where the log starts, which is its *floor*, who appends to
-//! it, and which shards it carries. Slots are only ever created, and the manifest is only replaced
-//! by somebody who has read its last version. Nothing else is agreed between nodes.
+//! # The problem
+//!
+//! A lane must have one sequencer at a time, and a new one must find every commit that the old one has
+//! acknowledged. But nobody can tell a dead node from a paused one, and a put may land long after it was
+//! sent. Nodes hold no vote. All that they share is a bucket with two conditional writes: create an
+//! object if it is absent, and replace one if it is unchanged.
+//!
+//! # The idea
+//!
+//! A lane's log is a chain of *epochs*. Each is one sequencer's run of numbered *slots*, which hold
+//! batches of commits. Slots are only ever created, so whoever takes a sequencer's next slots stops it,
+//! whether it is alive or not. The *manifest* says where the log starts, which is its *floor*, who appends
+//! to it, and which shards it carries. It is only replaced by somebody who has read its last version.
+//! Nothing else is agreed between nodes.
 //!
 //! # One bucket
 //!
-//! A successor *walks* the log from the floor, and creates *fences* in the free slots at its end. Once
-//! a batch is shut out by the rule in [`overlap`], the old sequencer can acknowledge nothing more. So
-//! fences do two jobs: they stop that sequencer, and they show everybody where its epoch ends. The
-//! successor then *claims* the lane, by naming its own epoch in the manifest.
+//! A successor *walks* the log from the floor, and creates *fences* in the free slots at its end. It then
+//! *claims* the lane, by naming its own epoch in the manifest. Here each slot holds only its own batch:
+//!
+//! ```text
+//! slot of epoch 3      4      5        6        7       8 ...
+//! the walk finds      [4]    [5]
+//! a late put lands                    [6]
+//! the fences land                    (lost)   fence   fence ...     epoch 4 follows batch 6
+//! the next put                                (lost)                the old sequencer stops
+//! ```
+//!
+//! For each slot, either the put or the fence wins, and the loser learns of it. If the put wins, as in
+//! slot 6, its commits may be acknowledged, and the successor keeps them. If the fence wins, as in slot 7,
+//! they never will be. Slots also carry copies of earlier batches, so it takes a run of fences to *shut a
+//! batch out*, by the rule in [`overlap`]. Fences thus do two jobs: they stop the old sequencer, and they
+//! show everybody where its epoch ends.
+//!
+//! Slots under the floor are deleted, and an absent slot can be created again. That could fool either side:
+//!
+//! - A slow successor could fence a slot that was written, compacted and deleted meanwhile, and end the
+//!   epoch too early. But the floor has then moved, so the manifest has changed and its claim fails.
+//! - A paused sequencer could wake, and create the slot at which it was fenced. So the run of fences that
+//!   ends an epoch is never deleted ([`collect_epoch`]).
 //!
 //! # Three log buckets
 //!

@@ -38,6 +38,18 @@ pub struct Manifest {
     /// The version that was read or written.
     #[serde(skip)]
     version: Option<Version>,
+    /// Those of that version.
+    #[serde(skip)]
+    stored: Counts,
+}
+
+/// The numbers in a manifest that no write may lower.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Counts {
+    epoch: u32,
+    /// The number of its epoch, and its slot.
+    floor: (u32, u64),
+    moves: Vec<(Shard, u32)>,
 }
 
 /// Where a shard is. Among all manifests, the claim with the most moves is the true one.
@@ -135,6 +147,13 @@ impl Manifest {
 
     /// Writes this manifest over the version that it was read as.
     pub async fn save(&mut self, store: &Store) -> Result<Save> {
+        let (Counts { epoch, floor, moves }, new) = (&self.stored, self.counts());
+        assert!(*epoch <= new.epoch, "a lane's epochs only grow");
+        assert!(*floor <= new.floor, "a floor never falls");
+        for (shard, moves) in moves {
+            let new = self.shards.get(shard).map(|claim| claim.moves);
+            assert!(Some(*moves) <= new, "a shard's count of moves only grows");
+        }
         self.counter += 1;
         self.save_again(store).await
     }
@@ -146,13 +165,12 @@ impl Manifest {
         let condition = self.version.clone().map_or(Condition::Absent, Condition::Is);
         Ok(match store.put(&key, self.seal(), condition).await? {
             Race::Won(version) => {
-                self.version = Some(version);
+                (self.version, self.stored) = (Some(version), self.counts());
                 Save::Won
             }
-            Race::Lost(other) => Save::Lost(Box::new(Self {
-                version: Some(other.version),
-                ..Self::open(&key, &other.bytes)?
-            })),
+            Race::Lost(other) => {
+                Save::Lost(Box::new(Self::open(&key, &other.bytes)?.stored_as(other.version)))
+            }
         })
     }
 
@@ -225,7 +243,20 @@ impl Manifest {
             Some((found, _)) if found.lane != lane => {
                 Err(Error::damaged(Self::key(lane), "it describes another lane"))
             }
-            found => Ok(found.map(|(found, version)| Self { version: Some(version), ..found })),
+            found => Ok(found.map(|(found, version)| found.stored_as(version))),
+        }
+    }
+
+    fn stored_as(self, version: Version) -> Self {
+        Self { version: Some(version), stored: self.counts(), ..self }
+    }
+
+    fn counts(&self) -> Counts {
+        let moves = self.shards.iter().map(|(shard, claim)| (*shard, claim.moves)).collect();
+        Counts {
+            epoch: self.epoch.number,
+            floor: (self.floor.epoch.number, self.floor.slot),
+            moves,
         }
     }
 
@@ -244,6 +275,7 @@ impl Manifest {
             shards: shards.collect(),
             layout: Layout::default(),
             version: None,
+            stored: Counts::default(),
         }
     }
 }

@@ -172,6 +172,7 @@ impl Takeover {
             if let Some(ending) = self.walk.ending.take() {
                 ending.secure(&self.store, self.lane()).await?;
             }
+            assert!(self.walk.is_unbroken(), "a claim accounts for every batch from the floor on");
             self.write_claim(&mut manifest, address).await?;
             // The write succeeds only if the floor is where the walk began, so no slot that it
             // read was collected. It also ends the old sequencer's right to write the manifest.

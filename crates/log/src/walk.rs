@@ -312,6 +312,17 @@ impl Walk {
         true
     }
 
+    /// Whether the path leads from the manifest's floor to the next batch, and leaves nothing out.
+    pub fn is_unbroken(&self) -> bool {
+        let end = self.path.iter().try_fold(self.manifest.floor, |expected, (at, step)| {
+            (*at == expected).then(|| match step {
+                Step::Batch(..) => at.ahead(1),
+                Step::Fence(fence) => at.epoch.next(fence.successor).slot(0),
+            })
+        });
+        end == Some(self.next)
+    }
+
     /// The fences on the path, in order.
     pub fn fences(&self) -> impl DoubleEndedIterator<Item = (Position, Fence)> {
         self.path.iter().filter_map(|(position, step)| match step {

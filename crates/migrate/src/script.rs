@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fencepost_dbfile::index;
-use fencepost_dbfile::words::{starts_with, tokens, unquoted};
+use fencepost_dbfile::words::{self, starts_with, tokens, unquoted};
 use fencepost_sql_client::{Splitter, is_needless_in_a_dump};
 
 use super::folder::{self, Contents};
@@ -68,9 +68,7 @@ impl Script {
         let mut splitter = Splitter::default();
         let mut all = splitter.push(&text);
         all.extend(splitter.finish()?);
-        let words = all.iter().map(|sql| Vec::from_iter(tokens(sql).filter(|token| *token != ";")));
-        let words = words.map(|words| words.join("\0")).collect::<Vec<_>>().join("\0;\0");
-        let checksum = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(words.as_bytes()));
+        let checksum = checksum(&all);
 
         let (mut statements, mut transactions) = (Vec::new(), Transactions::default());
         // The setting now, and those under which statements change rows.
@@ -127,8 +125,30 @@ fn check_last_indexes(statements: &[String]) -> Result<()> {
 }
 
 fn changes_rows(sql: &str) -> bool {
-    let verbs = ["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"];
-    verbs.iter().any(|verb| starts_with(sql, &[verb])) || starts_with(sql, &["DROP", "TABLE"])
+    words::changes_rows(sql) || starts_with(sql, &["DROP", "TABLE"])
+}
+
+/// Spaces and comments make no difference to it. Volumes store it, so it must never change.
+fn checksum(statements: &[String]) -> String {
+    let parts = |sql| Vec::from_iter(tokens(sql).filter(|token| *token != ";").flat_map(parts_of));
+    let text = Vec::from_iter(statements.iter().map(|sql| parts(sql).join("\0"))).join("\0;\0");
+    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(text.as_bytes()))
+}
+
+/// The checksum takes `1.5`, `<=`, `:name` and `x'00'` in parts, and passes over any space before one.
+fn parts_of(mut rest: &str) -> impl Iterator<Item = &str> {
+    let is_letter = |c: char| c.is_ascii_alphanumeric() || matches!(c, '_' | '$' | '\u{80}'..);
+    std::iter::from_fn(move || {
+        rest = rest.trim_start_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
+        let end = match rest.chars().next()? {
+            '\'' | '"' | '`' | '[' => None,
+            first if is_letter(first) => rest.find(|c| !is_letter(c)),
+            _ => Some(1),
+        };
+        let part;
+        (part, rest) = rest.split_at(end.unwrap_or(rest.len()));
+        Some(part)
+    })
 }
 
 /// The name of a pragma, and its argument, in lower case. `None` also if more words follow, as when
@@ -143,7 +163,7 @@ pub fn pragma(sql: &str) -> Option<(String, Option<String>)> {
     let plain = |word| unquoted(word).to_ascii_lowercase();
     match rest {
         [] => Some((plain(name), None)),
-        ["=", value] | ["(", value, ")"] => Some((plain(name), Some(plain(value)))),
+        ["=" | "==", value] | ["(", value, ")"] => Some((plain(name), Some(plain(value)))),
         _ => None,
     }
 }
@@ -154,4 +174,28 @@ pub fn set_by(sql: &str, name: &str) -> Option<Option<bool>> {
     let is_one_of = |words: [&str; 4]| words.contains(&value.as_str());
     let is_on = is_one_of(["on", "1", "true", "yes"]);
     Some((is_on || is_one_of(["off", "0", "false", "no"])).then_some(is_on))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checksum_is_that_of_the_same_parts_as_in_earlier_releases() {
+        let text = "UPDATE t SET a=1.5e+3||x'0f', \"b c\"='it''s' WHERE a<=:n; SELECT 1 \u{a0}a;";
+        let parts = "UPDATE~t~SET~a~=~1~.~5e~+~3~|~|~x~'0f'~,~\"b c\"~=~'it''s'~WHERE~a~<~=~:~n~;~SELECT~1~a";
+        let expected = xxhash_rust::xxh3::xxh3_128(parts.replace('~', "\0").as_bytes());
+        assert_eq!(
+            Script::parse("1.sql".into(), text).unwrap().checksum,
+            format!("{expected:032x}")
+        );
+    }
+
+    #[test]
+    fn a_pragma_is_set_with_one_equals_sign_or_two() {
+        for setting in ["= OFF", "== OFF", "(0)"] {
+            let text = format!("PRAGMA foreign_keys {setting}; DROP TABLE t;");
+            assert!(!Script::parse("1.sql".into(), &text).unwrap().foreign_keys, "{setting}");
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use fencepost_dbfile::words::tokens;
+use fencepost_dbfile::words::{start_of, tokens};
 
 use super::folder::{flyway_version, name_of};
 
@@ -80,7 +80,7 @@ pub fn check_text(text: &str) -> Result<()> {
     let (mut end, mut last, mut has_gone_up, mut mark) = (0, ";", false, None);
     let mut has_sections = false;
     for token in tokens(text) {
-        let at = token.as_ptr().addr() - text.as_ptr().addr();
+        let at = start_of(text, token);
         // Comments within a statement, or at the end of its line, are about that statement.
         let gap = if last == ";" || token == ";" { &text[end..at] } else { "" };
         for line in gap.lines().skip(usize::from(end > 0)) {

@@ -79,3 +79,14 @@ pub(crate) fn judge(
         (None, None) => Verdict::Clear,
     }
 }
+
+/// Checks a verdict of [`Verdict::Clear`] by the bare rule, on the latest commits: none has the
+/// proposal's id and content, and no more conflict with it than it has built on.
+pub(crate) fn has_no_rival(volume: &Volume, proposal: &Proposal) -> bool {
+    const CHECKED_COMMITS_MAX: usize = 32;
+    let later = volume.recent.between(proposal.base.lsn, volume.tip().lsn);
+    let (mut later, footprint) = (later.rev().take(CHECKED_COMMITS_MAX), proposal.footprint());
+    let rivals = later.clone().filter(|commit| proposal.conflicts_with(&footprint, commit));
+    rivals.count() <= proposal.base.tip.map_or(0, |tip| tip.position as usize)
+        && !later.any(|commit| commit.id == proposal.id && commit.digest == proposal.digest())
+}

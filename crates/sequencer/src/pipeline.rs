@@ -183,6 +183,10 @@ impl Pipeline {
         }
         let is_late = self.late_at().is_some_and(|late_at| late_at <= now);
         let carried = if is_late { self.flying.len() } else { self.fitting() };
+        assert!(
+            carried as u64 <= REACH,
+            "a slot carries no batch past the fences that shut it out"
+        );
         let slot = self.next_slot();
         let waited =
             (now * self.open.len() as u32).saturating_sub(mem::take(&mut self.open_arrivals));
@@ -245,6 +249,7 @@ impl Pipeline {
     }
 
     pub fn slot_stored(&mut self, slot: u64) {
+        assert!(slot < self.next_slot(), "only a slot that was started is stored");
         let later_slots = u32::try_from(self.next_slot() - 1 - slot).unwrap_or(u32::MAX);
         self.unanswered &= !1u128.unbounded_shl(later_slots);
         // A later slot may have made its batch durable already.
@@ -260,6 +265,9 @@ impl Pipeline {
         if !is_stored(self.durable, REACH, own) {
             return None;
         }
+        // This goes by what the slots hold, and the rule above by their numbers.
+        let holds_it = |slot: &Flying| slot.stored && slot.first <= self.durable;
+        assert!(self.flying.iter().any(holds_it), "a batch is durable only in a stored slot");
         let popped = self.flying.pop_front()?;
         self.durable += 1;
         self.flying_bytes -= popped.weight_bytes;

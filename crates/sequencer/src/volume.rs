@@ -5,7 +5,9 @@ use std::sync::Arc;
 use fencepost_core::{Commit, Head, Lsn, Proposal, Stretch};
 use fencepost_outcome::Recalls;
 
-use crate::{LinkId, bars::Bars, homes::Homes, loans::Loans, relays::Followers, turns::Turns};
+use crate::{
+    LinkId, homes::Homes, loans::Loans, rejections::Rejections, relays::Followers, turns::Turns,
+};
 
 /// Enough that the nodes which get a lost zone's clients need not copy from the same one.
 const WRITERS_KEPT: usize = 24;
@@ -39,7 +41,7 @@ pub(crate) struct Volume {
     pub writers: Vec<LinkId>,
     pub homes: Homes,
     pub recalls: Recalls,
-    pub bars: Bars,
+    pub rejections: Rejections,
     pub loans: Loans,
     pub turns: Turns,
 }
@@ -95,9 +97,9 @@ impl Volume {
         self.followers.direct().len() + 1
     }
 
-    /// Whether it has been barred or recalled.
+    /// Whether it has been rejected or recalled.
     pub fn refuses(&self, proposal: &Proposal) -> bool {
-        self.recalls.refuses(&proposal.id) || self.bars.refuses(proposal)
+        self.recalls.refuses(&proposal.id) || self.rejections.refuses(proposal)
     }
 
     pub fn note_writer(&mut self, link: LinkId) {
@@ -121,6 +123,6 @@ impl Volume {
             && self.accepted == 0
             && self.turns.is_empty()
             && self.recalls.is_empty()
-            && self.bars.is_empty()
+            && self.rejections.is_empty()
     }
 }

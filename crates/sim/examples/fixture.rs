@@ -1,7 +1,7 @@
 //! Writes a small bucket with every kind of object, and what a reader must find in it.
 //!
 //! ```text
-//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-5
+//! cargo run -p fencepost-sim --example fixture -- crates/fencepost/tests/fixtures/format-6
 //! ```
 //!
 //! Run it once for each new format. Page contents are expected from a plain model of the writes.
@@ -23,13 +23,17 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 const PAGES: u32 = 12;
+/// The first page that the volume `wide` writes. Its writes lie on both sides of 4 GiB.
+const WIDE_START: u32 = (1 << 20) - 4;
+/// So many small volumes share a shard, so that a search of its leaves passes a signpost.
+const KIOSKS: usize = 10;
 /// The oldest LSN that retention leaves of the volume `aged`.
 const OLDEST: Lsn = Lsn(7);
 /// So long that nothing more expires, whenever the bucket is opened.
 const RETENTION: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
 
 /// What the keys, the manifests and the slots must show, in their `Debug` form.
-const WANTED: [&str; 26] = [
+const WANTED: [&str; 27] = [
     "lanes/01/manifest",
     "moves: 1",
     "level: 0",
@@ -51,6 +55,7 @@ const WANTED: [&str; 26] = [
     "kind: HandOver",
     ".upload1",
     "expiry/",
+    "cursors/chain/",
     "pins/",
     "lineage",
     "witnesses/",
@@ -60,6 +65,8 @@ const WANTED: [&str; 26] = [
 
 struct Volume {
     name: VolumeName,
+    /// No page before this is written. The model counts its pages from here.
+    start: u32,
     /// The model: all pages at the head.
     bytes: Vec<u8>,
     /// One entry for each LSN.
@@ -68,7 +75,7 @@ struct Volume {
 
 impl Volume {
     fn new(name: &str) -> Self {
-        Self { name: name.parse().unwrap(), bytes: Vec::new(), commits: Vec::new() }
+        Self { name: name.parse().unwrap(), start: 0, bytes: Vec::new(), commits: Vec::new() }
     }
 
     /// Goes through every shape of commit, and ends each round of 16 with small ones.
@@ -125,9 +132,14 @@ impl Volume {
     }
 
     async fn commit(&mut self, cluster: &Cluster, (writes, resize): (Vec<Write>, Resize)) {
-        let packed = Writes::shifted(&writes, |page| self.pages().nth(page as usize));
+        let place = |write: &Write| Write { page: self.start + write.page, ..write.clone() };
+        let placed = Vec::from_iter(writes.iter().map(place));
+        let packed = Writes::shifted(&placed, |page| self.pages().nth((page - self.start) as _));
         let (base, changes) = (Lsn(self.commits.len() as u64), Changes::Inline(packed.unwrap()));
         let mut proposal = Proposal { changes, resize, ..sale(&self.name, base) };
+        if let Resize::To(page_count) = &mut proposal.resize {
+            *page_count += self.start;
+        }
         proposal.attributes = match base.0 % 5 {
             0 => proposal.attributes.and_origin(Some(Origin::Import)),
             1 => proposal.attributes.and_transaction(&proposal.id),
@@ -149,7 +161,7 @@ impl Volume {
             }
         };
         self.apply(&writes, resize);
-        self.record(head, &proposal.id, &proposal.attributes, &writes);
+        self.record(head, &proposal.id, &proposal.attributes, &placed);
     }
 
     fn record(&mut self, head: Head, id: &CommitId, attributes: &Attributes, writes: &[Write]) {
@@ -163,7 +175,7 @@ impl Volume {
             "time": head.time.0,
             "checksum": head.checksum.to_string(),
             "deleted": self.bytes.is_empty(),
-            "page_count": self.bytes.len() / PAGE_BYTES,
+            "page_count": self.start as usize + self.bytes.len() / PAGE_BYTES,
             "writes": Vec::from_iter(writes),
             "pages": sum(&self.bytes),
         }));
@@ -221,6 +233,25 @@ async fn age(cluster: &Cluster) -> [Volume; 2] {
     [fork, aged]
 }
 
+/// Volumes of two small commits, and a consumer that has moved their cursors out to a spill. The
+/// first one's cursor has then moved on, so the consumer's own counts.
+async fn open_kiosks(cluster: &Cluster) -> Vec<Volume> {
+    let shard = Volume::new("kiosk-0").name.shard();
+    let all = (0..).map(|n| Volume::new(&format!("kiosk-{n}")));
+    let mut kiosks = Vec::from_iter(all.filter(|it| it.name.shard() == shard).take(KIOSKS));
+    for page in 0..2 {
+        let sell =
+            async |it: &mut Volume| it.commit(cluster, (vec![patch(page)], Resize::Fit)).await;
+        join_all(kiosks.iter_mut().map(sell)).await;
+    }
+    let consumers = Consumers::new(cluster.operator()).spilling_past(KIOSKS / 2);
+    for (count, lsn) in [(KIOSKS, Lsn(1)), (1, Lsn(2))] {
+        let cursors = kiosks[..count].iter().map(|it| (it.name.clone(), lsn));
+        consumers.save("chain", cursors.collect()).await.unwrap();
+    }
+    kiosks
+}
+
 async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     cluster.start_all().await;
     // As a real node does when it starts.
@@ -230,7 +261,9 @@ async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     let twin = (2..).map(|n| format!("shop-{n}")).find(|name| shard(name) == shard("shop-1"));
     let names = ["shop-1", &twin.unwrap(), "reborn", "deleted"];
     let mut volumes = Vec::from(names.map(Volume::new));
+    volumes.push(Volume { start: WIDE_START, ..Volume::new("wide") });
     volumes.extend(age(cluster).await);
+    let kiosks = open_kiosks(cluster).await;
     sell_all(cluster, &mut volumes, 20).await;
     for volume in &mut volumes[2..4] {
         volume.commit(cluster, (Vec::new(), Resize::Delete)).await;
@@ -261,7 +294,7 @@ async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     holes.cancel();
     cluster.restart_cold().await;
     sell_all(cluster, &mut volumes, 2).await;
-    let in_a_slot = volumes[3].fork(cluster, "fork-of-fork").await;
+    let in_a_slot = volumes[4].fork(cluster, "fork-of-fork").await;
     let lonely = (first_sequencer(cluster) + 1) % 3;
     cluster.cut(&[lonely], &[(lonely + 1) % 3, (lonely + 2) % 3]);
     while !cluster.store.keys("lanes/").iter().any(|key| key.contains("/down/")) {
@@ -271,7 +304,12 @@ async fn story(cluster: &Rc<Cluster>) -> Vec<Value> {
     sleep(ms(1000)).await;
 
     volumes.last_mut().unwrap().commits.drain(..OLDEST.0 as usize - 1);
-    volumes.into_iter().chain([deleted, in_a_slot]).flat_map(|volume| volume.commits).collect()
+    volumes
+        .into_iter()
+        .chain([deleted, in_a_slot])
+        .chain(kiosks)
+        .flat_map(|volume| volume.commits)
+        .collect()
 }
 
 type Objects = Vec<(String, Bytes)>;

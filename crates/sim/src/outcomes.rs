@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc};
 
 use fencepost_core::{Attributes, CommitId, Error, Have, Lsn, Proposal, Tenure, VolumeName};
-use fencepost_forward::{Arrival, Errand, Forwarded, Passable, Trip};
+use fencepost_forward::{Arrival, Forwarded, Instruction, Passable, Trip};
 use fencepost_outcome::forwarding::Held;
 use fencepost_outcome::{BanWatch, Forwarding, Inquiry, Permit, Verdict};
 use fencepost_service::{DEADLINE, Homes, Outcome, Service, Transaction};
@@ -97,15 +97,15 @@ impl Passable for Outgoing {
         self.run = Run::of(self.run.number);
     }
 
-    async fn send(&self, to: &str, errand: Errand) -> Forwarded<Lsn> {
+    async fn send(&self, to: &str, instruction: Instruction) -> Forwarded<Lsn> {
         let cluster = &self.shop.cluster;
-        let (to, terms) = match errand {
-            Errand::Run { permit, .. } => {
+        let (to, terms) = match instruction {
+            Instruction::Run { permit, .. } => {
                 (cluster.number_of(to).and_then(|to| cluster.serving(to)), Terms::Within(permit))
             }
-            Errand::Resume(_) => (self.holder.clone(), self.run.terms),
-            Errand::Replay(lsn) => return Forwarded::Answered(lsn),
-            Errand::End => unreachable!("no sale is refused on its way"),
+            Instruction::Resume(_) => (self.holder.clone(), self.run.terms),
+            Instruction::Replay(lsn) => return Forwarded::Answered(lsn),
+            Instruction::End => unreachable!("no sale is refused on its way"),
         };
         self.is_unanswered.set(true);
         let answer = self.shop.send(to, Run { terms, ..self.run.clone() }).await;

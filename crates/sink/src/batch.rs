@@ -15,16 +15,16 @@ const HELD_BYTES_MAX: usize = 64 << 20;
 #[derive(Default)]
 pub struct Batch {
     /// Whole commits.
-    whole: Lot,
+    whole: RowSet,
     /// Commits that have come only in part. No checkpoint can describe that, so they are kept apart,
     /// and hold no other volume up.
-    unfinished: BTreeMap<VolumeName, Lot>,
+    unfinished: BTreeMap<VolumeName, RowSet>,
     held_bytes: usize,
 }
 
 /// Rows that appear with one checkpoint.
 #[derive(Default)]
-pub struct Lot {
+pub struct RowSet {
     /// Those that are still in memory.
     tables: BTreeMap<Arc<str>, Vec<Change>>,
     held_bytes: usize,
@@ -39,19 +39,19 @@ impl Batch {
             return self.held_bytes += self.whole.add(event, 0);
         }
         let (volume, more) = (event.volume.clone(), event.more);
-        let mut lot = self.unfinished.remove(&volume).unwrap_or_default();
-        self.held_bytes += lot.add(event, lot.rows);
+        let mut set = self.unfinished.remove(&volume).unwrap_or_default();
+        self.held_bytes += set.add(event, set.rows);
         match more {
-            true => drop(self.unfinished.insert(volume, lot)),
-            false => self.whole.append(lot),
+            true => drop(self.unfinished.insert(volume, set)),
+            false => self.whole.append(set),
         }
     }
 
     /// Forgets the volume's unfinished commit, and gives its files.
     pub fn abandon(&mut self, volume: &VolumeName) -> Vec<Staged> {
-        let lot = self.unfinished.remove(volume).unwrap_or_default();
-        self.held_bytes -= lot.held_bytes;
-        lot.files
+        let set = self.unfinished.remove(volume).unwrap_or_default();
+        self.held_bytes -= set.held_bytes;
+        set.files
     }
 
     /// Whether a checkpoint should not wait. Two lots with files are never joined, as neither's
@@ -61,7 +61,7 @@ impl Batch {
     }
 
     /// Gives the whole commits, in files.
-    pub async fn take_whole(&mut self, target: &mut Target) -> Result<Lot> {
+    pub async fn take_whole(&mut self, target: &mut Target) -> Result<RowSet> {
         let mut whole = std::mem::take(&mut self.whole);
         self.held_bytes -= whole.stage(target).await?;
         Ok(whole)
@@ -70,20 +70,20 @@ impl Batch {
     /// Moves the largest unfinished commits to files, until half of the memory is free.
     pub async fn make_room(&mut self, target: &mut Target) -> Result<()> {
         while self.held_bytes > HELD_BYTES_MAX / 2 {
-            let largest = self.unfinished.values_mut().max_by_key(|lot| lot.held_bytes);
-            let Some(lot) = largest.filter(|lot| lot.held_bytes > 0) else { break };
-            self.held_bytes -= lot.stage(target).await?;
+            let largest = self.unfinished.values_mut().max_by_key(|set| set.held_bytes);
+            let Some(set) = largest.filter(|set| set.held_bytes > 0) else { break };
+            self.held_bytes -= set.stage(target).await?;
         }
         Ok(())
     }
 
     /// The files of the commits that are unfinished.
     pub fn into_leftovers(self) -> Vec<Staged> {
-        self.unfinished.into_values().flat_map(|lot| lot.files).collect()
+        self.unfinished.into_values().flat_map(|set| set.files).collect()
     }
 }
 
-impl Lot {
+impl RowSet {
     /// Gives the memory that this takes. `first` counts the commit's earlier rows.
     fn add(&mut self, mut event: Event, first: u64) -> usize {
         let (rows, commit) = (std::mem::take(&mut event.rows.rows), Rc::new(event));

@@ -89,7 +89,7 @@ pub enum Role {
 }
 
 /// The tables that a sink is started with.
-pub struct Wish {
+pub struct TableOptions {
     pub tables: Selection,
     /// Whether one that the target lacks starts with its rows, and not from now.
     pub backfills: bool,
@@ -173,7 +173,11 @@ impl Checkpoint {
     }
 
     /// Records which tables are taken from now on, and which volumes then lack some.
-    pub fn select(&mut self, Wish { tables, backfills }: &Wish, role: Role) -> Result<()> {
+    pub fn select(
+        &mut self,
+        TableOptions { tables, backfills }: &TableOptions,
+        role: Role,
+    ) -> Result<()> {
         let before = match self.tables.replace(tables.clone()) {
             Some(before) => before,
             // Of an earlier release, only the files show what it took, and only if all were seen.
@@ -437,12 +441,12 @@ mod tests {
 
     #[test]
     fn a_volume_gets_one_snapshot_of_an_added_table_and_then_all_its_rows() {
-        let wish = |tables: &[&str]| {
+        let options = |tables: &[&str]| {
             let tables = Vec::from_iter(tables.iter().map(|name| name.to_string()));
-            Wish { tables: Selection::named(&tables), backfills: true }
+            TableOptions { tables: Selection::named(&tables), backfills: true }
         };
         let mut start = Checkpoint::default();
-        start.select(&wish(&["t"]), Role::Worker).unwrap();
+        start.select(&options(&["t"]), Role::Worker).unwrap();
         let run = start.join(Role::Worker, NOW);
         let after = |from: &Checkpoint, lsns, purpose| {
             from.after(&Step { purpose, ..step(run, "shop", lsns, Kind::Text) }, run, NOW).unwrap()
@@ -450,7 +454,7 @@ mod tests {
         let of_all = || Purpose::Commits { incomplete: BTreeSet::new() };
         let of_some = || Purpose::Commits { incomplete: ["shop".parse().unwrap()].into() };
         let mut added = after(&start, (0, 5), of_all()).unwrap();
-        added.select(&wish(&["T", "u"]), Role::Worker).unwrap();
+        added.select(&options(&["T", "u"]), Role::Worker).unwrap();
         assert!(after(&added, (5, 7), of_all()).is_none());
         let moved = after(&added, (5, 7), of_some()).unwrap();
         assert!(after(&moved, (5, 5), Purpose::Backfill).is_none());

@@ -36,7 +36,7 @@ use fencepost_client::{
 use tokio::time::sleep;
 pub use tokio_util::sync::CancellationToken;
 
-use self::checkpoint::{Role, Wish};
+use self::checkpoint::{Role, TableOptions};
 pub use self::skip::skip;
 pub use self::stream::{Codec, Login, Mechanism, StreamSettings};
 use self::{run::Sink, selection::Selection, target::Target};
@@ -94,9 +94,11 @@ pub async fn run(
         give_up.cancel();
     }
     let role = if settings.worker { Role::Worker } else { Role::Alone };
-    let wish =
-        Wish { tables: Selection::named(&settings.tables), backfills: !settings.start_at_head };
-    let target = Target::open(target, role, Some(wish), *role_credentials, give_up).await;
+    let options = TableOptions {
+        tables: Selection::named(&settings.tables),
+        backfills: !settings.start_at_head,
+    };
+    let target = Target::open(target, role, Some(options), *role_credentials, give_up).await;
     let target = target.with_context(|| settings.cannot_write())?;
     settings.declare(client, &interrupted).await?;
     let lease = settings.join(client, &interrupted).await?;

@@ -14,7 +14,7 @@ use futures::future::{Either, OptionFuture};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::batch::{Batch, Lot};
+use super::batch::{Batch, RowSet};
 use super::checkpoint::{Purpose, Step};
 use super::{
     RETRY_AFTER, Settings, follow_heads, goal::Goal, selection::Selection, target::Target,
@@ -312,7 +312,7 @@ impl Sink<'_> {
     /// Commits a step with the files of the batch's whole commits. `false` if another run came first.
     pub(super) async fn write(&mut self, batch: &mut Batch, step: Step) -> Result<bool> {
         self.target.refresh().await?;
-        let Lot { files, rows, .. } = batch.take_whole(&mut self.target).await?;
+        let RowSet { files, rows, .. } = batch.take_whole(&mut self.target).await?;
         let is_needed = !step.cursors.is_empty() || self.target.checkpoint().is_new();
         if is_needed && !self.target.commit(Step { files, ..step }).await? {
             return Ok(false);

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::{
-    Checkpoint, Move, Role, Staged, Step, TAKEN, Wish, parse_path, pending_path,
+    Checkpoint, Move, Role, Staged, Step, TAKEN, TableOptions, parse_path, pending_path,
 };
 use super::{audit::Audit, bucket::Bucket, folder::Folder};
 
@@ -31,7 +31,7 @@ pub struct Target {
     place: Place,
     role: Role,
     /// `None` for a guest.
-    wish: Option<Wish>,
+    options: Option<TableOptions>,
     epoch: u64,
     /// As it was last seen. Its files are in place.
     checkpoint: Checkpoint,
@@ -51,7 +51,7 @@ impl Target {
     pub async fn open(
         name: &Path,
         role: Role,
-        wish: Option<Wish>,
+        options: Option<TableOptions>,
         role_credentials: bool,
         give_up: CancellationToken,
     ) -> Result<Self> {
@@ -67,7 +67,7 @@ impl Target {
         };
         let checkpoint = Checkpoint::default();
         let mut target =
-            Self { place, role, wish, epoch: 0, checkpoint, version: None, files_staged: 0 };
+            Self { place, role, options, epoch: 0, checkpoint, version: None, files_staged: 0 };
         target.read().await?;
         ensure!(role != Role::Guest || !target.checkpoint.is_new(), "no sink has written to it");
         target.join().await?;
@@ -87,7 +87,7 @@ impl Target {
     pub async fn refresh(&mut self) -> Result<()> {
         self.read().await?;
         ensure!(
-            self.wish.as_ref().is_none_or(|wish| self.checkpoint.takes(&wish.tables)),
+            self.options.as_ref().is_none_or(|options| self.checkpoint.takes(&options.tables)),
             "another `fencepost sink` has changed its tables; give this one the same --table"
         );
         if !self.checkpoint.has_run(self.epoch) {
@@ -147,7 +147,7 @@ impl Target {
                      shows whether sums over them leave out fractions."
                 );
             }
-            self.wish.iter().try_for_each(|wish| next.select(wish, self.role))?;
+            self.options.iter().try_for_each(|options| next.select(options, self.role))?;
             self.epoch = next.join(self.role, now());
             if self.replace(next).await? {
                 break;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use fencepost_client::Token;
 use fencepost_client::{At, ErrorKind, Options, VolumeName, node_urls};
-use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_dbfile::words::{starts_with, starts_with_any, tokens};
 use fencepost_sql::hrana::{
     self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
     StreamResponse, StreamResult,
@@ -347,7 +347,7 @@ fn is_query(sql: &str) -> bool {
     let is_among =
         |words: &[&str], word: &str| words.iter().any(|it| it.eq_ignore_ascii_case(word));
     let writes = || tokens(sql).any(|word| is_among(&["INTO", "UPDATE", "DELETE"], word));
-    tokens(sql).next().is_some_and(|word| is_among(&["SELECT", "VALUES", "EXPLAIN"], word))
+    starts_with_any(sql, &["SELECT", "VALUES", "EXPLAIN"])
         || (starts_with(sql, &["WITH"]) && !writes())
 }
 

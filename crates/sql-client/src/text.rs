@@ -1,15 +1,14 @@
 //! Cuts SQL into statements.
 
 use anyhow::{Result, ensure};
-use fencepost_dbfile::words::{starts_with, tokens};
-use fencepost_sql::is_complete;
+use fencepost_dbfile::words::{Class, Progress, pieces, starts_with, tokens};
 
 /// Takes text in whole lines, and gives its statements as they end.
 #[derive(Default)]
 pub struct Splitter {
     /// The start of a statement.
     partial: String,
-    has_words: bool,
+    progress: Progress,
     /// What ends the quotes or the comment that `partial` ends in, and where in it those start.
     unclosed: Option<(&'static str, usize)>,
 }
@@ -17,38 +16,28 @@ pub struct Splitter {
 impl Splitter {
     /// Gives the statements that end in this text.
     pub fn push(&mut self, mut text: &str) -> Vec<String> {
+        if let Some((closing, _)) = self.unclosed {
+            let end = text.find(closing).map(|at| at + closing.len());
+            self.unclosed = self.unclosed.filter(|_| end.is_none());
+            let inside;
+            (inside, text) = text.split_at(end.unwrap_or(text.len()));
+            self.partial.push_str(inside);
+        }
         let mut whole = Vec::new();
-        while !text.is_empty() {
-            let piece;
-            (piece, text) = text.split_at(self.scan(text));
-            self.partial.push_str(piece);
-            if piece == ";" && self.unclosed.is_none() && self.is_whole() {
-                let Self { partial, has_words, .. } = std::mem::take(self);
-                whole.extend(has_words.then_some(partial));
+        for piece in pieces(text) {
+            self.unclosed = piece.missing().map(|closing| (closing, self.partial.len()));
+            self.partial.push_str(piece.text);
+            let has_words = self.has_words();
+            if piece.class != Class::Blank && self.progress.ends_with(piece.text) {
+                let statement = std::mem::take(&mut self.partial);
+                whole.extend(has_words.then_some(statement));
             }
         }
         whole
     }
 
-    /// The length of the next piece: a sign, a word, or the rest of what is unclosed.
-    fn scan(&mut self, text: &str) -> usize {
-        if let Some((closing, _)) = self.unclosed {
-            let end = text.find(closing).map(|at| at + closing.len());
-            self.unclosed = self.unclosed.filter(|_| end.is_none());
-            return end.unwrap_or(text.len());
-        }
-        let pairs = [("--", "\n"), ("/*", "*/"), ("'", "'"), ("\"", "\""), ("`", "`"), ("[", "]")];
-        let pair = pairs.into_iter().find(|(opening, _)| text.starts_with(opening));
-        self.unclosed = pair.map(|(_, closing)| (closing, self.partial.len()));
-        let plain = || text.find([';', '-', '/', '\'', '"', '`', '[']).unwrap_or(text.len()).max(1);
-        let length = pair.map_or_else(plain, |(opening, _)| opening.len());
-        self.has_words |= tokens(&text[..length]).any(|token| token != ";");
-        length
-    }
-
-    /// A trigger has semicolons inside. SQLite's own test of that stumbles on a byte order mark.
-    fn is_whole(&self) -> bool {
-        is_complete(&Vec::from_iter(tokens(&self.partial)).join(" "))
+    fn has_words(&self) -> bool {
+        self.progress != Progress::Empty
     }
 
     /// The statement that is under way.
@@ -58,7 +47,7 @@ impl Splitter {
 
     /// Whether no statement and no comment is under way.
     pub fn is_idle(&self) -> bool {
-        !self.has_words && self.unclosed.is_none()
+        !self.has_words() && self.unclosed.is_none()
     }
 
     /// The last statement, if it has no semicolon. SQLite would let a comment swallow the rest.
@@ -70,7 +59,9 @@ impl Splitter {
                 "the SQL's lines end in CR alone, so all after a -- is a comment; save it with LF"
             );
         }
-        Ok(self.has_words.then_some(self.partial))
+        // A pasted script may end in a no-break space, which to SQLite is a word.
+        let has_words = tokens(&self.partial).any(|token| !token.trim().is_empty());
+        Ok(has_words.then_some(self.partial))
     }
 }
 
@@ -91,7 +82,8 @@ mod tests {
             " -- it's;\n/*/ ;\n' */ SELECT 2;",
             "\n\u{feff}CREATE TRIGGER t AFTER INSERT ON a BEGIN\nSELECT 1;\nEND;",
         ];
-        let (text, mut splitter) = (statements.concat() + ";\n-- the end", Splitter::default());
+        let (text, mut splitter) =
+            (statements.concat() + ";\n\u{a0}-- the end", Splitter::default());
         let found = text.split_inclusive('\n').flat_map(|line| splitter.push(line));
         assert_eq!(Vec::from_iter(found), statements);
         assert_eq!(splitter.finish().unwrap(), None);

@@ -246,6 +246,15 @@ impl Concurrent {
         matches!(self.state.lock().stage, Stage::OnSnapshot | Stage::Trial)
     }
 
+    /// Whether its running request is known to wait for a turn, given whether that `writes`.
+    pub fn needs_turn(&self, writes: bool) -> bool {
+        let state = self.state.lock();
+        match state.stage {
+            Stage::OnSnapshot => state.is_committing && (writes || state.has_written),
+            _ => writes,
+        }
+    }
+
     /// Whether its running request can start again.
     pub fn can_replay(&self) -> bool {
         self.state.lock().stage != Stage::Serial

@@ -6,7 +6,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use fencepost_core::VolumeName;
-use fencepost_dbfile::words::tokens;
+use fencepost_dbfile::words::{Class, pieces};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -114,10 +114,12 @@ pub(crate) fn longest() -> Vec<Slow> {
 /// SQLite takes a word in double quotes for a text if it names no column. So one stays only where it
 /// must be a name.
 pub(crate) fn without_values(sql: &str) -> String {
-    let (mut text, mut words, mut last) = (String::new(), tokens(sql).peekable(), &sql[..0]);
-    while let Some(word) = words.next() {
+    let mut words = pieces(sql).filter(|piece| piece.class != Class::Blank).peekable();
+    let (mut text, mut last) = (String::new(), &sql[..0]);
+    while let Some(piece) = words.next() {
+        let word = piece.text;
         let touches = last.as_bytes().as_ptr_range().end == word.as_ptr();
-        let next = words.peek().copied().unwrap_or_default();
+        let next = words.peek().map_or("", |next| next.text);
         let precedes_name = |it: &&str| last.eq_ignore_ascii_case(it);
         let is_value = match word.as_bytes() {
             [b'"', ..] => {
@@ -125,9 +127,7 @@ pub(crate) fn without_values(sql: &str) -> String {
                     && ![".", "FROM", "JOIN", "INTO", "UPDATE", "SET"].iter().any(precedes_name)
                     || text.to_ascii_uppercase().ends_with("DISTINCT FROM")
             }
-            [b'x' | b'X'] => next.starts_with('\''),
-            [b'\'' | b'0'..=b'9' | b'?', ..] => true,
-            _ => word == "." && text.ends_with('?'),
+            _ => piece.class == Class::Literal || word.starts_with('?'),
         };
         text.push_str(if touches || text.is_empty() { "" } else { " " });
         match (is_value, text.trim_end().strip_suffix("?,")) {

@@ -72,4 +72,4 @@ pub use open::{Ended, OpenTransaction};
 pub use recovery::{Terms, only_reads};
 pub use runner::{Attach, Reply, Request, Runner, set_spare_memory};
 pub use streams::{Baton, Number, Settings};
-pub use words::{count_statements, intent, is_complete, plainly_writes, verb, will_write};
+pub use words::{count_statements, intent, plainly_writes, verb, will_write};

@@ -8,12 +8,11 @@
 
 use fencepost_core::Error;
 use fencepost_dbfile::header::{self, CHANGE_COUNTER, SCHEMA_COOKIE};
-use fencepost_dbfile::words::{tokens, unquoted};
+use fencepost_dbfile::words::{starts_with, tokens, unquoted};
 use rustc_hash::FxHashSet;
 
 use crate::Failure;
 use crate::sqlite::copies::copy_of;
-use crate::words::starts;
 
 /// The header's counts of commits and of changes to the schema.
 #[derive(Clone, Copy, Default)]
@@ -48,7 +47,7 @@ impl Mixing {
     pub fn note_statement(&mut self, sql: &str, changes_rows: bool) {
         self.alters |= alters(sql);
         // A new virtual table fills tables of its own.
-        self.changes_rows |= changes_rows && !starts(sql, &["CREATE"]);
+        self.changes_rows |= changes_rows && !starts_with(sql, &["CREATE"]);
     }
 
     /// The open transaction has run again. It has not changed the schema.
@@ -68,10 +67,11 @@ impl Mixing {
             // An older table may get its name.
             table.iter().filter(|_| migrates).for_each(|table| _ = self.created.remove(table));
             self.altered.extend(table);
-        } else if changed_schema && starts(sql, &["CREATE", "TABLE"]) {
+        } else if changed_schema && starts_with(sql, &["CREATE", "TABLE"]) {
             self.created.extend(table_after("TABLE", sql));
         } else if sells && !migrates {
-            let may_fill = !self.created.is_empty() && !has_triggered && starts(sql, &["INSERT"]);
+            let may_fill =
+                !self.created.is_empty() && !has_triggered && starts_with(sql, &["INSERT"]);
             match may_fill.then(|| table_after("INTO", sql)).flatten() {
                 Some(table) if self.created.contains(&table) => _ = self.filled.insert(table),
                 _ => self.has_sale = true,
@@ -81,7 +81,7 @@ impl Mixing {
 
     /// The table that a statement outside a transaction drops, unless this request has copied it.
     pub fn drops_apart(&self, sql: &str) -> Option<String> {
-        let table = starts(sql, &["DROP", "TABLE"]).then(|| table_after("TABLE", sql))??;
+        let table = starts_with(sql, &["DROP", "TABLE"]).then(|| table_after("TABLE", sql))??;
         let copy = copy_of(&table);
         (!self.created.contains(&copy) && !self.filled.contains(&copy)).then_some(table)
     }
@@ -106,7 +106,7 @@ impl Mixing {
 
 /// Whether it alters or drops a table.
 pub fn alters(sql: &str) -> bool {
-    starts(sql, &["ALTER"]) || starts(sql, &["DROP", "TABLE"])
+    starts_with(sql, &["ALTER"]) || starts_with(sql, &["DROP", "TABLE"])
 }
 
 /// The name that follows a keyword, as SQLite compares it.

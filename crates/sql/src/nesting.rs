@@ -3,7 +3,7 @@
 //! That is what their sender meant. It matters where SQLite cannot be asked: before they run, and
 //! after they were refused.
 
-use fencepost_dbfile::words::{tokens, unquoted};
+use fencepost_dbfile::words::{Progress, tokens, unquoted};
 
 /// Enough for `ROLLBACK TRANSACTION name TO SAVEPOINT name`.
 const WORDS_MAX: usize = 6;
@@ -29,10 +29,10 @@ impl Nesting {
 
     /// Takes one or more whole statements.
     pub fn follow(&mut self, sql: &str) {
-        let (mut tokens, mut is_in_trigger) = (tokens(sql).peekable(), false);
+        let (mut tokens, mut progress) = (tokens(sql).peekable(), Progress::Empty);
         while tokens.peek().is_some() {
             let mut words = Vec::new();
-            for token in tokens.by_ref().take_while(|token| *token != ";") {
+            for token in tokens.by_ref().take_while(|token| !progress.ends_with(token)) {
                 if words.len() < WORDS_MAX {
                     words.push(token.to_ascii_lowercase());
                 }
@@ -41,8 +41,6 @@ impl Nesting {
                 self.has_work = self.is_open();
             }
             match &Vec::from_iter(words.iter().map(String::as_str))[..] {
-                words if is_in_trigger => is_in_trigger = words != ["end"],
-                ["create", "trigger", ..] => is_in_trigger = true,
                 ["begin", ..] => self.has_begun = true,
                 ["savepoint", name] => self.savepoints.push(unquoted(name)),
                 ["release", .., name] => self.keep_until(name, 0),
@@ -83,6 +81,8 @@ mod tests {
             ("BEGIN; SAVEPOINT a; RELEASE a", true),
             ("BEGIN; CREATE TRIGGER t INSERT ON a BEGIN SELECT 1; END;", true),
             ("BEGIN; CREATE TRIGGER t INSERT ON a BEGIN SELECT 1; END; END", false),
+            ("BEGIN; CREATE TEMP TRIGGER t INSERT ON a BEGIN SELECT 1; END;", true),
+            ("BEGIN; EXPLAIN CREATE TRIGGER t INSERT ON a BEGIN SELECT 1; END;", true),
         ] {
             let mut nesting = Nesting::default();
             nesting.follow(sql);

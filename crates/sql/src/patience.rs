@@ -244,6 +244,21 @@ mod tests {
     }
 
     #[test]
+    fn a_patience_is_one_volumes_and_a_much_shorter_silence_does_not_keep_it_alive() {
+        let Shop(mut patience, name, start) = shop();
+        let mut after = |seconds: u32, silence_ms, volume: &VolumeName| {
+            let now = start + seconds * SECOND;
+            patience.note_silence(volume, || None, Duration::from_millis(silence_ms), now);
+            patience.of(volume, || None, now)
+        };
+        assert_eq!(after(0, 400, &name), SILENCE_MAX_SHARED);
+        assert_eq!(after(0, 10, &"other".parse().unwrap()), SILENCE_MAX_LEAST);
+        assert_eq!(after(30, 360, &name), SILENCE_MAX_SHARED);
+        assert_eq!(after(80, 280, &name), SILENCE_MAX_SHARED);
+        assert_eq!(after(90, 0, &name), SILENCE_MAX_LEAST);
+    }
+
+    #[test]
     fn rare_stalls_are_not_waited_for_but_their_next_tries_are() {
         let mut shop = shop();
         for basket in 1..20 {

@@ -372,7 +372,9 @@ impl Pipeline<'_> {
             Ok(it) if it.rows.is_empty() && it.affected_row_count == 0 => Some(Outcome::Empty),
             Ok(_) => Some(Outcome::Rows),
         };
-        self.concurrent.zip(outcome).map_or(Ok(()), |(it, outcome)| it.end_statement(outcome))?;
+        if let Some((concurrent, outcome)) = self.concurrent.zip(outcome) {
+            concurrent.end_statement(outcome, result.as_ref().map_or(&[], |it| &it.rows))?;
+        }
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
     }
 

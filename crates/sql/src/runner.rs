@@ -231,7 +231,9 @@ impl Runner {
             stream.entry = Some(volume.open.add());
         }
         stream.entry.as_ref().inspect(|it| it.note_request(request, concurrent.as_ref()));
-        if let Some(ticket) = stream.ticket.as_mut().filter(|_| will_queue) {
+        // This costs a round trip to the sequencer, so statements that stay on a snapshot do without.
+        let needs_turn = concurrent.as_ref().map_or(will_queue, |it| it.needs_turn(will_queue));
+        if let Some(ticket) = stream.ticket.as_mut().filter(|_| needs_turn) {
             timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
         }
         Runs { runner: self, request, remote, volume, stream, concurrent, deadline }.run(open).await

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use fencepost_core::{Attributes, Changes, CommitId, Head, Lsn, PageSet, Proposal, Resize};
+use fencepost_dbfile::words::starts_with;
 use fencepost_outcome::stream::Verb;
 use tokio::time::Instant;
 
@@ -28,7 +29,7 @@ use crate::source::{Remote, Source, Turn};
 use crate::sqlite::{Connection, Statement, memory};
 use crate::transcript::Transcript;
 use crate::unsaved::Reads;
-use crate::words::{changes_rows, starts, verb};
+use crate::words::{changes_rows, verb};
 
 pub struct Session {
     pub connection: Connection,
@@ -308,7 +309,7 @@ impl Session {
         match self.transcript {
             Some(_) if statement.writes() => changes_rows(&sql),
             Some(_) => verb(&sql) != Verb::Commit,
-            None => !self.has_run && starts(&sql, &["BEGIN"]),
+            None => !self.has_run && starts_with(&sql, &["BEGIN"]),
         }
     }
 

@@ -5,29 +5,30 @@
 
 mod baton;
 pub mod gone;
+mod room;
 
 use std::collections::hash_map::{Entry, OccupiedEntry};
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, sync::atomic::AtomicUsize};
 
-use fencepost_core::{Error, Lsn, VolumeName};
+use fencepost_core::{Lsn, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Duration, Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{IDLE_TIME_MAX, RUN_TIME_MAX, SILENCE_MAX_SHARED, STREAMS_MAX, node_bytes_max};
+use crate::limits::{IDLE_TIME_MAX, RUN_TIME_MAX, SILENCE_MAX_SHARED};
 use crate::meters::{METERS, Open};
 use crate::open::{self, Ended, TurnState};
 use crate::patience::{Likeness, Patience};
 use crate::session::Session;
 use crate::source::Remote;
-use crate::sqlite::{memory::Charge, out_of_memory};
 use crate::volumes::Writer;
 use crate::{Failure, Request, only_reads};
 pub use baton::{Baton, Number, Settings};
 pub use gone::Ticket;
 use gone::{Run, Runs};
+pub use room::Share;
 
 /// So many transactions are remembered that have ended here unsaved.
 const UNSAVED_KEPT: usize = 4096;
@@ -109,15 +110,6 @@ struct Held {
     _expiry: AbortOnDropHandle<()>,
 }
 
-/// What a held stream takes.
-#[derive(Default)]
-pub struct Share {
-    may_write: bool,
-    /// Its memory, unless it writes and so ends soon.
-    idle_bytes: usize,
-    texts: Charge,
-}
-
 #[derive(Clone, Default)]
 pub struct Streams {
     /// By their [transactions](Number::transaction).
@@ -125,6 +117,8 @@ pub struct Streams {
     /// The last transactions that this node, as their holder, has seen end unsaved, each with whether an
     /// operator ended it.
     unsaved: Arc<Mutex<VecDeque<(u128, bool)>>>,
+    /// The sum of all [shares](Share), also of those that are not held yet.
+    idle_bytes: Arc<AtomicUsize>,
     runs: Runs,
     patience: Arc<Mutex<Patience>>,
 }
@@ -293,43 +287,6 @@ impl Streams {
         let mut unsaved = self.unsaved.lock();
         unsaved.truncate(UNSAVED_KEPT - 1);
         unsaved.push_front((number.transaction(), stream.is_ended()));
-    }
-
-    /// Refuses a request that would leave one stream too many. It comes before that commits.
-    ///
-    /// A volume's streams must leave as many places free as they take, and as much of the memory for
-    /// idle streams. Those of tokens that only read count apart, so that they shut out no writer.
-    pub fn check_room(
-        &self,
-        request: &Request,
-        stream: &Stream,
-        mut open: Option<&mut Session>,
-    ) -> Result<Share, Failure> {
-        let may_write = request.may_write.is_ok();
-        let mut share = Share { may_write, idle_bytes: 0, texts: Charge::default() };
-        if stream.is_closed || (stream.texts.is_empty() && open.is_none()) {
-            return Ok(share);
-        }
-        if open.as_mut().is_none_or(|session| session.expires_at().is_none()) {
-            share.idle_bytes = stream.text_bytes + open.map_or(0, |session| session.bytes);
-        }
-        let all = self.held.lock();
-        let is_own =
-            |held: &&Held| held.share.may_write == may_write && held.volume == request.volume;
-        let fits = |size: fn(&Held) -> usize, more: usize, limit: usize| {
-            let sum = |held: &mut dyn Iterator<Item = &Held>| held.map(size).sum::<usize>();
-            let readers = sum(&mut all.values().filter(|held| !held.share.may_write));
-            let (own, total) = (sum(&mut all.values().filter(is_own)), sum(&mut all.values()));
-            more == 0 || (own + total + more <= limit && (may_write || readers < limit / 2))
-        };
-        if !fits(|_| 1, 1, STREAMS_MAX) {
-            let message = "this node has too many open transactions; try again later";
-            return Err(Error::Overloaded(message.into()).into());
-        }
-        if !fits(|held| held.share.idle_bytes, share.idle_bytes, node_bytes_max()) {
-            return Err(Failure::node_full());
-        }
-        if share.texts.add(stream.text_bytes) { Ok(share) } else { Err(out_of_memory()) }
     }
 
     /// Keeps what the next request needs. If that does not come, an open transaction first gives

@@ -94,6 +94,13 @@ impl Transcript {
     }
 }
 
+/// Unlike a [transcript's](Transcript::digest), it is the same in every transaction.
+pub fn digest_of_rows(rows: &[hrana::Row]) -> u64 {
+    let hasher = &mut FxHasher::default();
+    rows.iter().flat_map(|row| &row.values).for_each(|it| hash_value(it, hasher));
+    hasher.finish()
+}
+
 fn hash_value(value: &Value, hasher: &mut impl Hasher) {
     discriminant(value).hash(hasher);
     match value {

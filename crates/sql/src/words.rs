@@ -4,12 +4,14 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use fencepost_concurrency::Shape;
-use fencepost_dbfile::words::{from_first_statement, from_token, tokens};
+pub use fencepost_dbfile::words::changes_rows;
+use fencepost_dbfile::words::{
+    self as text, Class, from_first_statement, from_token, pieces, starts_with, starts_with_any,
+};
 use fencepost_outcome::stream::{Intent, Verb};
 use rustc_hash::{FxHashMap, FxHasher};
 
 use crate::hrana::{self, BatchCond, BatchStep, StreamRequest};
-pub use crate::sqlite::is_complete;
 use crate::sqlite::{Judge, judging};
 
 /// A longer text is left to SQLite, which has a bound on its work.
@@ -74,8 +76,7 @@ fn first_statement(requests: &[StreamRequest]) -> Option<&str> {
 /// The same for one text. With `false` it may write too.
 pub fn plainly_writes(sql: &str) -> bool {
     let sql = if sql.len() <= PLAIN_BYTES_MAX { sql } else { "" };
-    spells(sql, &["BEGIN", "IMMEDIATE"])
-        || ["INSERT", "UPDATE", "DELETE"].iter().any(|word| starts(sql, &[word]))
+    spells(sql, &["BEGIN", "IMMEDIATE"]) || starts_with_any(sql, &["INSERT", "UPDATE", "DELETE"])
 }
 
 /// The same on a stream that has stored `texts`.
@@ -154,12 +155,7 @@ fn only_roll_back(requests: &[StreamRequest]) -> bool {
 }
 
 pub fn changes_schema(sql: &str) -> bool {
-    ["ALTER", "CREATE", "DROP"].iter().any(|word| starts(sql, &[word]))
-}
-
-/// Whether it is a statement of the kinds whose rows SQLite counts.
-pub fn changes_rows(sql: &str) -> bool {
-    ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"].iter().any(|word| starts(sql, &[word]))
+    starts_with_any(sql, &["ALTER", "CREATE", "DROP"])
 }
 
 /// Whether the text is a ROLLBACK, and has no other statement.
@@ -187,7 +183,7 @@ fn cannot_commit(requests: &[StreamRequest]) -> bool {
     let stays_inside = |sql: &&str| {
         let queries = ["SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
         let others = ["CREATE", "ALTER", "DROP", "BEGIN", "SAVEPOINT", "ROLLBACK"];
-        queries.iter().chain(&others).any(|it| starts(sql, &[it]))
+        starts_with_any(sql, &queries) || starts_with_any(sql, &others)
     };
     let mut described = requests.iter().filter_map(|request| match request {
         StreamRequest::Describe(describe) => Some(describe.sql.as_deref().unwrap_or_default()),
@@ -229,7 +225,7 @@ pub fn leave_open(requests: &[StreamRequest]) -> bool {
 
 /// Whether each statement is a SELECT. Few of those write.
 pub fn only_select(requests: &[StreamRequest]) -> bool {
-    statements(requests).is_some_and(|all| all.iter().all(|sql| starts(sql, &["SELECT"])))
+    statements(requests).is_some_and(|all| all.iter().all(|sql| starts_with(sql, &["SELECT"])))
 }
 
 /// Whether the requests end the transaction that they come with, before any statement that plainly writes.
@@ -237,24 +233,12 @@ pub fn end_before_writing(requests: &[StreamRequest]) -> bool {
     let ends = |sql| matches!(verb(sql), Verb::Commit | Verb::Rollback);
     let texts = requests.iter().flat_map(|request| match request {
         StreamRequest::Sequence(sequence) => {
-            script_parts(sequence.sql.as_deref().unwrap_or_default())
+            text::statements(sequence.sql.as_deref().unwrap_or_default()).collect()
         }
         request => statements(std::slice::from_ref(request)).unwrap_or_default(),
     });
     let writes = |sql| plainly_writes(sql) || changes_schema(sql);
     texts.into_iter().find(|sql| ends(sql) || writes(sql)).is_some_and(ends)
-}
-
-/// A script, cut at each semicolon. That also cuts the body of a trigger.
-fn script_parts(mut sql: &str) -> Vec<&str> {
-    let mut parts = Vec::new();
-    while let Some(end) = words(sql).find(|word| *word == ";") {
-        let rest = from_token(sql, end);
-        parts.push(&sql[..sql.len() - rest.len()]);
-        sql = &rest[1..];
-    }
-    parts.push(sql);
-    parts
 }
 
 /// Whether the requests only frame a transaction or describe statements, and so read no rows.
@@ -265,22 +249,24 @@ pub fn run_no_query(requests: &[StreamRequest]) -> bool {
 /// The same for one statement.
 pub fn only_frames(sql: &str) -> bool {
     let words = ["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"];
-    words.iter().any(|word| starts(sql, &[word]))
+    starts_with_any(sql, &words)
         || ["fencepost_id", "fencepost_new_id", "fencepost_note"]
             .iter()
-            .any(|name| starts(sql, &["SELECT", name]))
+            .any(|name| starts_with(sql, &["SELECT", name]))
 }
 
 /// The same for all statements that differ only in their values, and in the lengths of their lists.
 /// `None` if it only frames a transaction.
 pub fn shape(sql: &str) -> Option<Shape> {
-    let (mut hasher, mut is_named) = (FxHasher::default(), false);
-    for word in tokens(sql) {
-        let is_name = std::mem::replace(&mut is_named, matches!(word, ":" | "@" | "$"));
-        let is_listed =
-            word.starts_with(|first: char| first.is_ascii_digit() || "'?:@$,().-".contains(first));
-        if !(is_name || is_listed || ["NULL", "x"].iter().any(|it| word.eq_ignore_ascii_case(it))) {
-            word.hash(&mut hasher);
+    let mut hasher = FxHasher::default();
+    for piece in pieces(sql) {
+        let is_left_out = match piece.class {
+            Class::Blank | Class::Literal | Class::Parameter => true,
+            Class::Word => piece.text.eq_ignore_ascii_case("NULL"),
+            Class::Sign => matches!(piece.text, "," | "(" | ")" | "." | "-"),
+        };
+        if !is_left_out {
+            piece.text.hash(&mut hasher);
         }
     }
     (!only_frames(sql)).then(|| hasher.finish())
@@ -317,17 +303,11 @@ pub fn after_read_only_begin(sql: &str) -> Option<&str> {
     is_read_only.then_some("")
 }
 
-pub fn starts(sql: &str, spelling: &[&str]) -> bool {
-    skip_over(&mut words(sql), spelling)
-}
-
+/// Whether the text has these words, and no others.
 fn spells(sql: &str, spelling: &[&str]) -> bool {
     let mut words = words(sql);
-    skip_over(&mut words, spelling) && words.all(|word| word == ";")
-}
-
-fn skip_over<'a>(words: &mut impl Iterator<Item = &'a str>, spelling: &[&str]) -> bool {
     spelling.iter().all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
+        && words.all(|word| word == ";")
 }
 
 /// SQLite stops at a NUL.

@@ -176,6 +176,15 @@ def test_a_row_for_which_a_crowd_has_queued_in_vain_is_shared_until_it_changes(s
     assert race(first, second, lambda: begin(second, [is_due], 0), [PAY.format(1)]) == [(0,)]
 
 
+def test_a_new_answer_on_a_shared_row_goes_to_one_till_at_a_time(shop):
+    till = shop()
+    first, second, is_due = till(), till(), "SELECT n + paid < {} FROM orders WHERE id = 1"
+    make_known(first, [is_due.format(1), RECORD])
+    assert any(is_shared(till, is_due.format(1), tills=12) for _ in range(9))
+    assert begin(first, [is_due], 2) == [(1,)]
+    assert race(first, second, lambda: begin(second, [is_due], 2), [PAY.format(1)]) == [(0,)]
+
+
 def test_a_price_may_change_beside_a_sale_that_logs_to_the_same_table(shop):
     till = shop()
     first, second = till(), till()

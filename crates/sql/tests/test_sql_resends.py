@@ -88,6 +88,13 @@ def test_a_transaction_keeps_other_writers_out_from_its_id_on(till, stream, mode
     assert resend.result() == 2 and till.one(TEA) == 9
 
 
+@pytest.mark.parametrize("mode", ["concurrent"])
+def test_a_concurrent_transaction_that_a_resend_overtakes_is_not_saved(till, stream, mode):
+    till.run("BEGIN", naming("a"))
+    stream(1).run(*sale("a"))
+    assert saved_at(till, SELL, "COMMIT") == 2 and stream().one(TEA) == 9
+
+
 def test_only_a_commit_uses_an_id_up_but_any_commit_does(till):
     till.run(*sale("a")[:3], "ROLLBACK")
     with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):

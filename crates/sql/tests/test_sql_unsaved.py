@@ -105,10 +105,10 @@ def test_what_rests_on_an_unsaved_commit_waits(
         (RICE, {"type": "execute", "stmt": {"sql": SELL_ALL}}, "'affected_row_count': 2"),
         (RICE, {"type": "execute", "stmt": {"sql": JAM}}, "'last_insert_rowid': '3'"),
         (RICE, {"type": "execute", "stmt": {"sql": INFINITE_RICE}}, "infinite"),
-        (NEW_COLUMN, {"type": "describe", "sql": PRICES}, "'name': 'b'"),
     ],
-    ids=["no change but a trigger's", "a count", "a row's id", "a refusal", "columns"],
+    ids=["no change but a trigger's", "a count", "a row's id", "a refusal"],
 )
+@pytest.mark.parametrize("shops_mode", ["serial", "concurrent"])
 def test_what_tells_of_an_unsaved_commit_without_rows_waits(
     shop, stream, held_back, unsaved, asked, told
 ):
@@ -119,7 +119,16 @@ def test_what_tells_of_an_unsaved_commit_without_rows_waits(
     assert told in str(held_back(till.send, asked))
 
 
+def test_so_do_the_columns_that_a_serial_transaction_asks_for(shop, stream, held_back):
+    cluster, leave_unsaved = shop
+    leave_unsaved(NEW_COLUMN)
+    till = stream(on=cluster)
+    till.run("BEGIN IMMEDIATE", "SAVEPOINT keeps_the_turn")
+    assert "'name': 'b'" in str(held_back(till.send, {"type": "describe", "sql": PRICES}))
+
+
 @pytest.mark.parametrize(("unsaved", "earlier"), [(False, []), (True, []), (True, ["BEGIN"])])
+@pytest.mark.parametrize("shops_mode", ["serial", "concurrent"])
 def test_a_refusal_waits_unless_a_rollback_can_take_it_back(
     shop, stream, held_back, unsaved, earlier
 ):
@@ -156,6 +165,7 @@ def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
     other.run("COMMIT")
 
 
+@pytest.mark.parametrize("shops_mode", ["serial", "concurrent"])
 def test_the_python_client_is_not_told_of_a_row_that_is_then_lost(shop, volume, lane_fault):
     cluster, leave_unsaved = shop
     leave_unsaved(RICE)

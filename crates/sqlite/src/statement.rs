@@ -1,6 +1,6 @@
 //! What a statement's text says about how it treats a database.
 
-use fencepost_dbfile::words::{from_first_statement, from_token, tokens};
+use fencepost_dbfile::words::{from_first_statement, from_token};
 
 /// How the Python package begins a `with` block, whose end tells if unsaved commits are lost.
 pub const BEGIN_UNSAVED: &str = "BEGIN IMMEDIATE TRANSACTION fencepost_unsaved";
@@ -56,13 +56,6 @@ pub fn kind(sql: &str) -> Kind {
         }
         _ => Kind::Other,
     }
-}
-
-pub fn changes_rows(sql: &str) -> bool {
-    let verbs = ["insert", "replace", "update", "delete", "with"];
-    tokens(sql)
-        .find(|word| *word != ";")
-        .is_some_and(|verb| verbs.iter().any(|it| verb.eq_ignore_ascii_case(it)))
 }
 
 /// Whether SQL in any encoding has what looks like a call of `changes` or `total_changes`.

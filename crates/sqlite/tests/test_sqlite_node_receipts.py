@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 from contextlib import ExitStack
+from itertools import takewhile
 from pathlib import Path
 
 import pytest
@@ -70,6 +71,10 @@ def test_each_receipt_is_of_a_saved_sale(start_cluster, connect, extension, volu
 
     logs = [log.read_text().splitlines() for log in tmp_path.glob("*.log")]
     told = [json.loads(line) for log in logs for line in log]
+    if way == "alone":
+        # A bare `.get()` must give no receipt, whether or not a kill happens to meet it.
+        bare = (takewhile(lambda line: '"SQLITE_ERROR"' not in line, log) for log in logs)
+        assert [line for log in bare for line in log if '"id"' in line] == []
     receipts = {sale["tag"]: sale["id"] for sale in told if "id" in sale}
     saved = dict(db.execute("SELECT tag, id FROM sales"))
     assert {tag: number for tag, number in receipts.items() if saved.get(tag) != number} == {}

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import inspect
 import re
 import sqlite3
 import sys
@@ -19,6 +18,7 @@ from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
 from ._guard import Guard, StaleError
 from ._statements import ASKS, CHANGES_ROWS, ends_transaction, quoted, split
+from ._unfinished import refuse_unfinished
 
 _ABORT_ROLLBACK = 516
 _BUSY = 5
@@ -245,7 +245,7 @@ class Connection(Guard):
             try:
                 has_begun = True
                 result = function(self)
-                _refuse_unfinished(result)
+                refuse_unfinished(result)
             except BaseException as failure:
                 self._exit(block, failure)
                 raise
@@ -553,12 +553,6 @@ def _is_lost_turn(error: sqlite3.OperationalError) -> bool:
     is_snapshot = getattr(error, "sqlite_errorcode", _BUSY_SNAPSHOT) == _BUSY_SNAPSHOT
     is_locked = str(error).startswith("database is locked")
     return is_snapshot and is_locked and error.args != _refusal().args
-
-
-def _refuse_unfinished(result: object) -> None:
-    """The body of such a function would run after the commit."""
-    if inspect.isgenerator(result) or inspect.isawaitable(result) or inspect.isasyncgen(result):
-        raise TypeError("`transact` needs a plain function, and no generator or coroutine")
 
 
 def _not_again(failure: sqlite3.Error) -> sqlite3.Error:

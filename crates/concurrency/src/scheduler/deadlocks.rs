@@ -1,9 +1,11 @@
 //! Finds and breaks cycles in the wait-for graph.
 
+use std::cmp::Reverse;
+
 use rustc_hash::FxHashSet;
 
 use super::{Kind, Scheduler, Verdict};
-use crate::{Item, TransactionNo};
+use crate::{Claims, Item, TransactionNo};
 
 impl Scheduler {
     pub(super) fn break_deadlocks(&mut self, asker: TransactionNo) {
@@ -15,9 +17,12 @@ impl Scheduler {
             let only_queues = |(waiter, next): &(TransactionNo, TransactionNo)| {
                 self.wanted_by(*waiter).is_some() && !self.holders(*waiter).any(|it| it.0 == *next)
             };
+            // The youngest gives way first, so that no two take a latch from each other for ever.
+            let mut by_age = Vec::from_iter(edges.clone());
+            by_age.sort_unstable_by_key(|(_, holder)| Reverse(*holder));
             if let Some((waiter, _)) = edges.clone().find(only_queues) {
                 self.get(waiter).passes_queue = true;
-            } else if !edges.clone().any(|(waiter, holder)| self.give_way(waiter, holder)) {
+            } else if !by_age.into_iter().any(|(waiter, holder)| self.give_way(waiter, holder)) {
                 let victim = self.victim_of(&cycle);
                 self.release(victim);
                 self.verdicts.push_back((victim, Verdict::Deadlock));
@@ -36,7 +41,20 @@ impl Scheduler {
             let mut wanted = self.wanted_by(*it).into_iter().flat_map(|it| it.iter());
             wanted.any(|(item, _)| matches!(item, Item::Margin(..)))
         };
-        let cost = |it: &_| (self.transactions[it].kind, !is_short(it), std::cmp::Reverse(*it));
+        // One that keeps a row from a reader, or writes what it has latched, may have acted on it. If it
+        // failed, the next reader would do so too.
+        let guards_row = |it: &TransactionNo| {
+            let waiters = pairs.iter().filter(|pair| pair[1] == *it);
+            let mut wanted =
+                waiters.flat_map(|pair| self.wanted_by(pair[0])).flat_map(Claims::iter);
+            let held = |item| self.locks.of(*it).map_or(0, |held| held.of(item).exclusive);
+            wanted.any(|(item, claim)| {
+                (item.is_stored() || item.is_latch()) && claim.read & held(item) != 0
+            })
+        };
+        let may_have_acted = |it: &_| (self.transactions[it].is_firm, guards_row(it));
+        let cost =
+            |it: &_| (self.transactions[it].kind, !is_short(it), may_have_acted(it), Reverse(*it));
         let victim = pairs.iter().flatten().copied().min_by_key(cost);
         let victim = victim.expect("a cycle has a wait for a lock");
         if self.transactions[&victim].kind == Kind::Immediate && !is_short(&victim) {

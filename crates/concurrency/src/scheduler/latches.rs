@@ -2,12 +2,13 @@
 //!
 //! A [latch](Item::Latch) protects what a program does outside the database, so it ends when its holder's
 //! commit is sent. It is *firm* once its holder has written what it latched. Any other ends as soon as its
-//! holder asks to commit, and gives way rather than fail somebody in a deadlock.
+//! holder asks to commit, and gives way rather than fail somebody in a deadlock. Its holder is then waiting for an
+//! answer, and gets none until it has the latch back. So two clients never go on with one latch.
 
 use fencepost_core::Lsn;
 
 use super::{Need, Scheduler};
-use crate::{Item, TransactionNo};
+use crate::{Claims, Item, TransactionNo};
 
 impl Scheduler {
     /// It has written what it latched.
@@ -35,6 +36,7 @@ impl Scheduler {
         if self.transactions[&holder].is_firm {
             return false;
         }
+        self.get(holder).lent = Claims::default();
         let latches = self.locks.release_some(holder, Item::is_latch);
         for (latch, held) in &latches {
             let waiters = self.queue.iter().map(|it| &self.transactions[it]);
@@ -62,7 +64,9 @@ impl Scheduler {
             && clashes.iter().all(|it| it.is_latch())
             && !self.transactions[&holder].is_firm;
         if may {
-            self.locks.release_some(holder, |item| clashes.contains(&item));
+            for (latch, held) in self.locks.release_some(holder, |item| clashes.contains(&item)) {
+                self.get(holder).lent.read(latch, held.read, true);
+            }
         }
         may
     }

@@ -114,9 +114,65 @@ fn a_latch_gives_way_in_a_deadlock_unless_it_is_firm() {
         }
         assert!(scheduler.ask(behind, latch(1)) && !scheduler.ask(ahead, latch(1)));
         is_firm.then(|| scheduler.make_firm(behind));
-        assert!(!scheduler.ask(behind, Need::Front));
-        assert_eq!(scheduler.poll(), Some((if is_firm { behind } else { ahead }, verdict)));
+        assert_eq!(scheduler.ask(behind, Need::Front), is_firm);
+        assert_eq!(scheduler.poll(), Some((ahead, verdict)));
     }
+}
+
+#[test]
+fn one_whose_latch_has_given_way_goes_on_only_once_it_has_that_back() {
+    let mut scheduler = Scheduler::default();
+    let [older, younger] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(older, latch(1)) && scheduler.ask(younger, latch(2)));
+    assert!(!scheduler.ask(older, latch(2)) && !scheduler.ask(younger, latch(1)));
+    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((older, Verdict::Granted)), None));
+    scheduler.note_committing(older);
+    let third = scheduler.begin(Kind::Immediate);
+    assert_eq!(scheduler.poll(), Some((younger, Verdict::Granted)));
+    assert!(scheduler.ask(third, latch(2)));
+    assert!(!scheduler.ask(younger, latch(1)), "its statement runs again, and asks for both");
+}
+
+#[test]
+fn a_deadlock_fails_one_that_waits_for_a_row_and_not_one_that_may_have_acted_on_it() {
+    let mut scheduler = Scheduler::default();
+    let [reader, actor] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    let (mut read, mut written) = (Claims::default(), Claims::default());
+    read.read(Item::Row(STOCK, 1), 1, false);
+    written.write(Item::Row(STOCK, 1), 1);
+    assert!(scheduler.ask(reader, Need::Locks(read)) && scheduler.ask(actor, latch(1)));
+    assert!(!scheduler.ask(reader, latch(1)));
+    scheduler.make_firm(actor);
+    assert!(scheduler.ask(actor, Need::Locks(written)));
+    assert_eq!(scheduler.poll(), Some((reader, Verdict::Deadlock)));
+}
+
+#[test]
+fn one_that_has_lent_its_latch_fails_before_the_one_that_has_acted_under_it() {
+    let mut scheduler = Scheduler::default();
+    let [lender, actor] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    for it in [actor, lender] {
+        scheduler.draw_time(it, 0, 5, Lsn(0));
+        scheduler.set_silent(it, Some(Duration::MAX));
+    }
+    let (mut read, mut written) = (Claims::default(), Claims::default());
+    read.read(Item::Row(STOCK, 1), 1, false);
+    written.write(Item::Row(STOCK, 1), 1);
+    assert!(scheduler.ask(lender, Need::Locks(read)) && scheduler.ask(lender, latch(1)));
+    assert!(!scheduler.ask(lender, Need::Front) && scheduler.ask(actor, latch(1)));
+    scheduler.make_firm(actor);
+    assert!(scheduler.ask(actor, Need::Locks(written)));
+    assert_eq!(scheduler.poll(), Some((lender, Verdict::Deadlock)));
+}
+
+#[test]
+fn a_firm_latch_outranks_one_that_only_keeps_a_reader_waiting() {
+    let mut scheduler = Scheduler::default();
+    let [reader, actor] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(reader, exclusive(2)) && scheduler.ask(actor, latch(1)));
+    scheduler.make_firm(actor);
+    assert!(!scheduler.ask(reader, latch(1)) && scheduler.ask(actor, exclusive(2)));
+    assert_eq!(scheduler.poll(), Some((reader, Verdict::Deadlock)));
 }
 
 #[test]

@@ -46,6 +46,11 @@ impl Image {
     fn touch(&mut self) {
         self.uses = USES_MAX.min(self.uses + 1);
     }
+
+    /// Whether it was used enough to stay, now that it is first in that queue.
+    fn stays(&self, queue: Queue) -> bool {
+        self.uses >= if queue == Queue::Probation { PROMOTING_USES } else { 1 }
+    }
 }
 
 /// What one commit replaced. For each of its writes there is a byte that says whether the page was
@@ -243,13 +248,20 @@ impl Images {
         other.pages.drain().for_each(|(page, image)| self.insert(page, image));
     }
 
+    /// What [`Images::evict`] would give up now.
+    pub fn leaving(&self, queue: Queue, count: usize) -> Vec<(PageNo, Page)> {
+        let first = self.queues[queue as usize].iter().take(count).map(|n| (*n, &self.pages[n]));
+        let leaving = first.filter(|(_, image)| !image.stays(queue));
+        leaving.map(|(page, image)| (page, image.content.clone())).collect()
+    }
+
     /// Looks at the first `count` images of a queue, and gives up those that were not used enough.
     pub fn evict(&mut self, queue: Queue, count: usize) -> Vec<(PageNo, Page)> {
         let mut evicted = Vec::new();
         for _ in 0..count {
             let Some(page) = self.queues[queue as usize].pop_front() else { break };
             let image = self.pages.get_mut(&page).expect("a queued page has an image");
-            if image.uses >= if queue == Queue::Probation { PROMOTING_USES } else { 1 } {
+            if image.stays(queue) {
                 image.uses -= 1;
                 self.queues[Queue::Main as usize].push_back(page);
             } else {

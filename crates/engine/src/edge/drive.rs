@@ -216,7 +216,7 @@ impl Driver {
                 self.pages.start_pass(&self.replicas.get(&volume)?)
             }
             Output::Lost(volume, ran_for) => {
-                self.replicas.get(&volume)?.foresight.lock().lost(ran_for)
+                self.replicas.get(&volume)?.predictor.lock().lost(ran_for)
             }
             Output::DiscardUpload(proposal) => self.discard_upload(&proposal),
         }

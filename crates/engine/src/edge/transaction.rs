@@ -75,7 +75,7 @@ impl Transactions {
                 let turn = self.enter(replica, head, Start::Turn(hold), deadline, None);
                 return Box::pin(self.current_turn(volume, hold, deadline, turn)).await;
             }
-            None if replica.foresight.lock().expects_conflict(first_pages) => {
+            None if replica.predictor.lock().expects_conflict(first_pages) => {
                 Start::Busy(first_pages.iter().copied().collect())
             }
             None => Start::Durable,
@@ -354,7 +354,7 @@ impl Transaction for Attempt {
     ) -> Result<Outcome> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
         // A reader in a turn would wait for the tip to be durable.
-        self.replica.foresight.lock().forget();
+        self.replica.predictor.lock().forget();
         let proposal = Arc::new(Proposal {
             volume: self.replica.volume.clone(),
             id: CommitId::from_random(self.node.env.host.random().into()),

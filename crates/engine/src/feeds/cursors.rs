@@ -19,10 +19,10 @@ use slab::Slab;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
 use self::resting::Resting;
-use super::appetite::Appetite;
+use super::fetch_size::FetchSize;
 use super::pace;
 use super::portions::{Brake, FETCH_BYTES, Lent};
-use super::shelf::{Counted, Lot};
+use super::prefetch::{Counted, Prefetch};
 use super::{Feeds, STARTS_AT_ONCE, catalog::Discovery, table::Membership};
 use crate::deadline::{in_time, out_of_time};
 use crate::reads::READ_COMMITS;
@@ -82,7 +82,7 @@ enum Progress {
 /// Where a volume starts, and whether that is at a deletion.
 type Start = (Arc<Replica>, Cursor, bool);
 
-type Fetch = BoxFuture<'static, (usize, Option<Result<Lot>>)>;
+type Fetch = BoxFuture<'static, (usize, Option<Result<Prefetch>>)>;
 
 struct Cursors {
     feeds: Arc<Feeds>,
@@ -95,8 +95,8 @@ struct Cursors {
     behind: VecDeque<usize>,
     fetches: FuturesUnordered<Fetch>,
     /// By volume, fetched commits that follow its cursor.
-    lots: BTreeMap<usize, Lot>,
-    appetite: Appetite,
+    prefetches: BTreeMap<usize, Prefetch>,
+    fetch_size: FetchSize,
     /// The last item, until the reader asks for the next.
     handed_out: Option<Counted>,
     allowance: Option<Arc<dyn Allowance>>,
@@ -137,8 +137,8 @@ impl Feeds {
             table,
             behind: VecDeque::new(),
             fetches: FuturesUnordered::new(),
-            lots: BTreeMap::new(),
-            appetite: Appetite::FULL,
+            prefetches: BTreeMap::new(),
+            fetch_size: FetchSize::FULL,
             handed_out: None,
             allowance: request.allowance,
             ahead: None,
@@ -353,7 +353,7 @@ impl Cursors {
                     match fetched {
                         // It has waited its time, and gives way once more.
                         None | Some(Err(Error::Overloaded(_))) => self.look(number)?,
-                        Some(Ok(lot)) => self.deliver_fetched(number, lot)?,
+                        Some(Ok(prefetch)) => self.deliver_fetched(number, prefetch)?,
                         Some(Err(expired @ Error::Expired { .. })) => {
                             Some(self.item(number, Err(expired), 0)?)
                         }
@@ -405,7 +405,7 @@ impl Cursors {
 
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let bytes_max = if self.has_portions_of_one() { FETCH_BYTES } else { ITEM_BYTES_MAX };
-        let bytes_max = bytes_max.min(self.feeds.shelf.item_bytes_max());
+        let bytes_max = bytes_max.min(self.feeds.buffer.item_bytes_max());
         let Some(volume) = self.volumes.get_mut(number) else { return Ok(None) };
         if volume.progress == Progress::InTable
             && let Some(cursor) = self.table.as_ref().and_then(|table| table.take_back(number))
@@ -416,8 +416,8 @@ impl Cursors {
         if volume.progress != Progress::Watching || volume.brake.strong_count() > 0 {
             return Ok(None);
         }
-        if let Some(lot) = self.lots.remove(&number) {
-            return self.deliver_fetched(number, lot);
+        if let Some(prefetch) = self.prefetches.remove(&number) {
+            return self.deliver_fetched(number, prefetch);
         }
         let ahead = self.ahead.take_if(|_| number == 0);
         match volume.replica.after_for_feed(
@@ -477,19 +477,19 @@ impl Cursors {
         false
     }
 
-    fn deliver_fetched(&mut self, number: usize, lot: Lot) -> Result<Option<FeedItem>> {
-        let commits = lot.take(self.feeds.shelf.item_bytes_max());
-        let has_more = !lot.is_empty();
+    fn deliver_fetched(&mut self, number: usize, prefetch: Prefetch) -> Result<Option<FeedItem>> {
+        let commits = prefetch.take(self.feeds.buffer.item_bytes_max());
+        let has_more = !prefetch.is_empty();
         if !has_more {
-            self.appetite.note(lot.is_cut(), lot.commit_bytes);
+            self.fetch_size.note(prefetch.is_cut(), prefetch.commit_bytes);
         }
         if commits.is_empty() {
             return self.look(number);
         }
         self.advance(number, &commits, false)?;
         if has_more {
-            self.lots.insert(number, lot);
-        } else if self.has_portions_of_one() && !self.feeds.shelf.is_crowded() {
+            self.prefetches.insert(number, prefetch);
+        } else if self.has_portions_of_one() && !self.feeds.buffer.is_crowded() {
             let mut fetch = self.fetch(number);
             // The first poll starts its task.
             self.ahead =
@@ -507,7 +507,7 @@ impl Cursors {
     ) -> Result<FeedItem> {
         let volume = self.volumes[number].replica.volume.clone();
         let is_one = self.volumes.len() == 1 && !self.has_prefix() && self.share.is_none();
-        let handed_out = commits.as_ref().ok().and_then(|it| self.feeds.shelf.hand_out(it));
+        let handed_out = commits.as_ref().ok().and_then(|it| self.feeds.buffer.hand_out(it));
         let Some(lent) = &self.lent else {
             self.handed_out = handed_out;
             return match commits {
@@ -543,10 +543,10 @@ impl Cursors {
     }
 
     fn may_fetch(&self) -> bool {
-        let most = if self.feeds.shelf.is_crowded() { 1 } else { self.appetite.fetches_max() };
+        let most = if self.feeds.buffer.is_crowded() { 1 } else { self.fetch_size.fetches_max() };
         match &self.lent {
             Some(lent) => lent.has_room() && self.fetches.len() < most,
-            None => self.fetches.len() + self.lots.len() < most.min(FETCHES_MAX),
+            None => self.fetches.len() + self.prefetches.len() < most.min(FETCHES_MAX),
         }
     }
 
@@ -563,27 +563,27 @@ impl Cursors {
         let Followed { replica, cursor, .. } = &self.volumes[number];
         let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
         let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
-        let (doubts_before, most) = (self.doubts_before, self.appetite.commits_max());
+        let (doubts_before, most) = (self.doubts_before, self.fetch_size.commits_max());
         let fetch = async move {
             let _charge = charge;
             let host = feeds.env.host.clone();
             let read = async move {
-                let Feeds { reads, shelf, pace, .. } = &*feeds;
+                let Feeds { reads, buffer, pace, .. } = &*feeds;
                 let missed = replica.head().map_or(0, |head| head.lsn.since(after));
                 let mut expected = 0.0;
                 if missed > UNPACED_COMMITS_MAX {
                     expected = missed.min(most).min(READ_COMMITS) as f64;
                     pace.turn(&replica, after, expected).await;
                 }
-                let (crowd, room) = (pace.is_crowded(), shelf.room());
+                let (crowd, room) = (pace.is_crowded(), buffer.room());
                 let read = reads.missed_commits(&replica, after, most, doubts_before, crowd, room);
                 let read = timeout(FETCH_PATIENCE, read).await;
                 let read = read.unwrap_or_else(|_| Some(Err(out_of_time())))?;
                 pace.charge(read.as_deref().map_or(0.0, pace::count) - expected);
-                // An empty lot would pass for one that has been dropped.
+                // An empty prefetch would pass for one that has been dropped.
                 let whole =
                     read.and_then(|it| check_no_gap(&replica.volume, after, &it).map(|_| it));
-                Some(whole.map(|commits| shelf.put(commits)))
+                Some(whole.map(|commits| buffer.put(commits)))
             };
             // On a task of its own, or a subscriber's pause would use up its time.
             (number, host.run(read).await)
@@ -634,7 +634,7 @@ impl Cursors {
             let is_current =
                 is_level && self.volumes.iter().all(|(number, _)| self.is_current(number));
             let is_late =
-                !(self.fetches.is_empty() && self.lots.is_empty() && self.behind.is_empty());
+                !(self.fetches.is_empty() && self.prefetches.is_empty() && self.behind.is_empty());
             // A busy feed nearly always has a new commit, and would count as current only by chance.
             if is_level && !is_current && !is_late && !was_put_off {
                 self.is_heartbeat_put_off = true;

@@ -2,19 +2,19 @@
 //!
 //! [`cursors`] is one feed. [`catalog`] finds the new volumes of a prefix, [`portions`] lets each
 //! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
-//! for those of its feeds that are current. [`shelf`] bounds the commits that all of them hold.
+//! for those of its feeds that are current. [`prefetch`] bounds the commits that all of them hold.
 //! [`quiet`] has the volumes of a very large feed while they do not move.
 //! [`pace`] has late feeds give way to sales.
 
-mod appetite;
 mod catalog;
 mod cursors;
+mod fetch_size;
 mod held;
 mod pace;
 mod partial;
 mod portions;
+mod prefetch;
 mod quiet;
-mod shelf;
 mod table;
 
 use std::sync::{Arc, atomic::AtomicUsize};
@@ -30,9 +30,9 @@ pub use table::Table;
 const STARTS_AT_ONCE: usize = 1024;
 /// The same for all of a node's feeds together, in each shard. Their questions go ahead of commits.
 const SHARD_STARTS_MAX: usize = STARTS_AT_ONCE / Shard::COUNT;
-/// The shelf holds one part in this many of the cache's size, and at least so many bytes.
-const SHELF_SHARE: usize = 8;
-const SHELF_BYTES_MIN: usize = 16 << 20;
+/// The prefetch buffer holds one part in this many of the cache's size, and at least so many bytes.
+const BUFFER_SHARE: usize = 8;
+const BUFFER_BYTES_MIN: usize = 16 << 20;
 
 pub struct Feeds {
     env: Arc<Env>,
@@ -45,7 +45,7 @@ pub struct Feeds {
     starting: [Semaphore; Shard::COUNT],
     /// What all feeds of portions hold of the archive.
     lent_bytes: Arc<AtomicUsize>,
-    shelf: shelf::Shelf,
+    buffer: prefetch::PrefetchBuffer,
     pace: Arc<pace::Pace>,
 }
 
@@ -59,9 +59,9 @@ impl Feeds {
         let starting = std::array::from_fn(|_| Semaphore::new(SHARD_STARTS_MAX));
         let (catalogs, lent_bytes) = Default::default();
         let held = held::Held::new(replicas.budget.clone());
-        let shelf_bytes = SHELF_BYTES_MIN.max(env.config.cache_bytes / SHELF_SHARE);
-        let shelf_bytes = shelf_bytes.min(env.config.tuning.fetch_bytes_max / 2);
-        let shelf = shelf::Shelf::new(shelf_bytes);
+        let buffer_bytes = BUFFER_BYTES_MIN.max(env.config.cache_bytes / BUFFER_SHARE);
+        let buffer_bytes = buffer_bytes.min(env.config.tuning.fetch_bytes_max / 2);
+        let buffer = prefetch::PrefetchBuffer::new(buffer_bytes);
         let pace = pace::Pace::new(env.host.clone());
         Arc::new(Self {
             env,
@@ -72,7 +72,7 @@ impl Feeds {
             held,
             starting,
             lent_bytes,
-            shelf,
+            buffer,
             pace,
         })
     }

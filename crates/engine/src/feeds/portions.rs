@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use super::shelf::Counted;
+use super::prefetch::Counted;
 use crate::replicas::Alerts;
 
 /// The fetches and fetched portions that a feed may always have, and the most that it may.

@@ -12,12 +12,12 @@ use futures::future::try_join_all;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::ailments::Ailments;
 use super::flush::{Flush, Reached, Written};
 use super::hand_over::Offers;
 use super::jobs::{Done, Holding, Jobs};
 use super::leftovers::sweep_lanes;
 use super::pacers::Pacers;
+use super::segment_errors::SegmentErrors;
 use super::sweeps::Sweeps;
 use super::{Departure, Retention, Running, start::DamagedShards, transfers::Transfers};
 use crate::transport::{FromLane, Order};
@@ -46,7 +46,7 @@ pub struct Compactor {
     pub(super) jobs: Jobs,
     pub(super) sweeps: BTreeMap<Shard, Sweeps>,
     pub(super) transfers: Transfers,
-    pub(super) ailments: Ailments,
+    pub(super) segment_errors: SegmentErrors,
     pub(super) flush: Option<Flush>,
     pub(super) offers: Offers,
     pacers: Arc<Pacers>,
@@ -83,7 +83,7 @@ impl Compactor {
             sweeps: BTreeMap::new(),
             pacers,
             transfers: Transfers::new(lane.clone()),
-            ailments: Ailments::new(),
+            segment_errors: SegmentErrors::new(),
             flush: None,
             offers: Offers::default(),
             lane,
@@ -159,7 +159,7 @@ impl Compactor {
         let inherited = !self.fences.is_empty();
         let is_early = self.saved_at.elapsed() < SAVE_GAP.min(tuning.flush_gap);
         if self.flush.is_some()
-            || (is_early && !(inherited && is_awaited && !self.ailments.is_failing))
+            || (is_early && !(inherited && is_awaited && !self.segment_errors.is_failing))
         {
             return Ok(());
         }
@@ -248,7 +248,7 @@ impl Compactor {
             }
             None => self.raise_floor(written.slots),
         }
-        self.ailments.is_failing = failure.is_some();
+        self.segment_errors.is_failing = failure.is_some();
         tracing::debug!(lane = %self.lane.lane, shards = reached.len(), "flushed");
         Flushed { reached, failure }
     }

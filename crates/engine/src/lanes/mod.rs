@@ -3,7 +3,6 @@
 //! A lane that was taken is rebuilt by [`start`]. It is then [`running`], with [`drive`] for its
 //! slots, [`watch`] for its health, and a [`compactor`] for its manifest, until its [`departure`].
 
-mod ailments;
 mod alarms;
 mod compactor;
 mod departure;
@@ -24,6 +23,7 @@ mod roots;
 mod roster;
 mod running;
 mod scans;
+mod segment_errors;
 mod start;
 mod sweeps;
 mod transfers;

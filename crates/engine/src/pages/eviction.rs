@@ -8,26 +8,29 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{cmp::Reverse, time::Duration};
 
-use fencepost_core::PAGE_BYTES;
+use fencepost_core::{PAGE_BYTES, Page, PageNo};
 use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::{Pages, disk::DiskCache};
-use crate::cache::{Listing, Queue, Stored};
+use crate::cache::{Images, Listing, Queue, Stored};
 use crate::replicas::Replica;
 
 const TICK: Duration = Duration::from_secs(1);
 /// Past the first share of memory, pages are evicted down to the second.
 const EVICT_FROM: f64 = 0.97;
 const EVICT_TO: f64 = 0.92;
+/// Pages from the disk enter memory only below this share. The rest is for those that have no other
+/// place yet, such as new ones. Without room, the next sale would have to ask the bucket for them.
+const REREAD_BELOW: f64 = 0.98;
 /// Probation is emptied first while it has more than one image in this many.
 const PROBATION_SHARE: usize = 10;
 /// A round of eviction looks at one image in this many of every volume, so that all age alike.
 const ROUND_SHARE: usize = 64;
 /// The volumes whose pages are being written at once. One after another, each would wait for a thread
 /// to wake, and with a thousand volumes on a busy node memory would fill faster than it is emptied.
-const VOLUMES_AT_ONCE: usize = 32;
+const VOLUMES_AT_ONCE: usize = 64;
 /// Pages that are evicted or folded under one hold of a replica's lock, and in one write.
 const STEP_PAGES: usize = 256;
 /// Warming fills memory up to this share.
@@ -61,6 +64,10 @@ impl Pages {
 
     pub(super) fn has_room_in_memory(&self) -> bool {
         self.replicas.budget.fill() < WARM_BELOW
+    }
+
+    pub(super) fn has_room_for_stored_pages(&self) -> bool {
+        self.replicas.budget.fill() < REREAD_BELOW
     }
 
     /// Whether memory or the disk has room for a chunk. If not, some may be made soon.
@@ -115,14 +122,26 @@ impl Pages {
     /// Looks at the first `count` images of a queue. Those that leave go to disk, unless it has them.
     async fn evict(&self, replica: &Replica, queue: Queue, count: usize) {
         for done in (0..count).step_by(STEP_PAGES) {
-            let evicted = replica.with_cache(|cache, window| {
-                let mut evicted = cache.images.evict(queue, STEP_PAGES.min(count - done));
-                evicted.retain(|(page, _)| !cache.stored.has(*page));
-                (window.end(), evicted)
-            });
-            let Some((head, evicted)) = evicted else { return };
-            self.store_pages(replica, head, evicted).await;
+            let step = STEP_PAGES.min(count - done);
+            // They stay until they are written, or a sale would meanwhile ask the bucket for them.
+            self.store_if_unstored(replica, |images| images.leaving(queue, step)).await;
+            self.store_if_unstored(replica, |images| images.evict(queue, step)).await;
             tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn store_if_unstored(
+        &self,
+        replica: &Replica,
+        choose: impl FnOnce(&mut Images) -> Vec<(PageNo, Page)>,
+    ) {
+        let unstored = replica.with_cache(|cache, window| {
+            let mut pages = choose(&mut cache.images);
+            pages.retain(|(page, _)| !cache.stored.has(*page));
+            (window.end(), pages)
+        });
+        if let Some((head, pages)) = unstored {
+            self.store_pages(replica, head, pages).await;
         }
     }
 

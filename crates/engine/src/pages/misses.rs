@@ -182,7 +182,8 @@ impl Pages {
         miss.fill(replica.peek(at.lsn, &lacking));
         let Some(lacking) = miss.lacking() else { return };
         let stored = self.read_stored(replica, at, &lacking).await;
-        if !is_scan {
+        self.note_growth();
+        if !is_scan && self.has_room_for_stored_pages() {
             let found =
                 lacking.iter().zip(&stored).filter_map(|(n, page)| Some((*n, page.clone()?)));
             self.admit(replica, at, found.collect());

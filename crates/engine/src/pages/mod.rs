@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, VolumeName};
 use fencepost_service::At;
-use futures::try_join;
+use futures::{FutureExt, try_join};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Semaphore;
@@ -78,8 +78,8 @@ impl Pages {
             reads,
         });
         let host = &this.env.host;
-        host.detach(this.clone().run_eviction());
-        host.detach(this.clone().run_disk_upkeep());
+        host.spawn_upkeep(this.clone().run_eviction().boxed());
+        host.spawn_upkeep(this.clone().run_disk_upkeep().boxed());
         host.detach(this.clone().run_refills());
         host.detach(this.clone().run_checkpoints());
         host.detach(this.clone().recover_recent_volumes());

@@ -1,7 +1,7 @@
 //! All of a node's replicas, kept current, and their windows within one budget.
 
 mod alerts;
-mod foresight;
+mod predictor;
 mod relay;
 mod replica;
 

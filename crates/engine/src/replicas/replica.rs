@@ -8,7 +8,7 @@ use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, Volume
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{alerts::Alerts, foresight::Foresight, relay::Source};
+use super::{alerts::Alerts, predictor::ConflictPredictor, relay::Source};
 use crate::cache::{Ages, Behind, Budget, Cache, Listing, by_page};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
@@ -25,7 +25,7 @@ pub struct Replica {
     pub source: Mutex<Source>,
     /// The provisional commits of the last grant that had them whole.
     pub last_grant: watch::Sender<Vec<Arc<Commit>>>,
-    pub foresight: Mutex<Foresight>,
+    pub predictor: Mutex<ConflictPredictor>,
     /// Held by whoever asks the sequencer for its first state, or pulls its next commits.
     pub opening: tokio::sync::Mutex<()>,
     state: Mutex<State>,
@@ -114,8 +114,8 @@ impl Replica {
             rows_wanted_at: None,
         };
         let state = Mutex::new(state);
-        let (source, last_grant, foresight, opening) = Default::default();
-        Self { volume, serial, source, last_grant, foresight, opening, state }
+        let (source, last_grant, predictor, opening) = Default::default();
+        Self { volume, serial, source, last_grant, predictor, opening, state }
     }
 
     /// The latest state known here, which may be behind.
@@ -195,7 +195,7 @@ impl Replica {
             return Ok(Pushed::Ignored);
         }
         let Head { lsn, time, .. } = commit.head;
-        self.foresight.lock().saw(by_page(&commit).map(|(page, _)| page));
+        self.predictor.lock().saw(by_page(&commit).map(|(page, _)| page));
         state.cache.advance(&commit, state.is_read);
         state.ages.iter_mut().for_each(|ages| ages.advance(&commit));
         state.has_gaps |= commit.changes.uncarried().is_some();

@@ -91,9 +91,11 @@ async fn notes_and_ids_cannot_steer_a_terminal() {
 async fn a_closed_pipe_is_quiet() {
     let shell = Shell::new().await;
     shell.ok("head -c 1M /dev/urandom | fencepost import v -");
+    // Bash's `wait` can fail if such a process has already ended.
+    let close = "exec 3> >(true); while kill -0 $! 2>/dev/null; do sleep 0.01; done";
     for command in ["export v -", "follow v --after 0 --detail pages --json", "log v", "volumes"] {
         shell.ok(&format!("fencepost {command} | head -c 1"));
-        shell.ok(&format!("exec 3> >(true); wait $!; fencepost {command} >&3"));
+        shell.ok(&format!("{close}; fencepost {command} >&3"));
     }
 }
 

@@ -58,9 +58,18 @@ fn sum(bytes: &[u8]) -> String {
     format!("{:016x}", checksum(bytes))
 }
 
+/// The volume `wide` has written only a few pages, on both sides of 4 GiB.
+fn first_page(volume: &str) -> u32 {
+    if volume == "wide" { (1 << 20) - 4 } else { 0 }
+}
+
 async fn pages_at(client: &Client, volume: &str, lsn: Lsn) -> Vec<u8> {
     let snapshot = client.snapshot(volume, At::Lsn(lsn)).await.unwrap();
-    snapshot.export().try_concat().await.unwrap().concat()
+    let pages = match first_page(volume) {
+        0 => snapshot.export().try_concat().await,
+        first => snapshot.read_many(&Vec::from_iter(first..snapshot.page_count())).await,
+    };
+    pages.unwrap().concat()
 }
 
 async fn assert_history(client: &Client, history: &[Value]) {
@@ -133,6 +142,11 @@ async fn a_bucket_of_format_5_opens_whole_and_takes_commits() {
     opens_whole_and_takes_commits(5).await;
 }
 
+#[tokio::test]
+async fn a_bucket_of_format_6_opens_whole_and_takes_commits() {
+    opens_whole_and_takes_commits(6).await;
+}
+
 /// Retention now copies such an upload's pages in, so only earlier formats have one.
 #[tokio::test]
 async fn verify_finds_an_expired_commits_upload_that_ends_early_at_a_frame() {
@@ -170,7 +184,11 @@ async fn opens_whole_and_takes_commits(format: u16) {
     let report = shell.json(VERIFY).remove(0);
     assert!(report["lanes"].as_u64() > Some(1) && report["slots"].as_u64() > Some(1), "{report}");
     let volumes = report["volumes"].as_array().unwrap();
-    let count = if format < 5 { 5 } else { 7 };
+    let count = match format {
+        ..5 => 5,
+        5 => 7,
+        _ => 18,
+    };
     assert_eq!((volumes.len(), histories.len()), (count, count));
     for last in histories.iter().filter_map(|history| history.last()) {
         let found = volumes.iter().find(|volume| volume["name"] == last["volume"]).unwrap();
@@ -191,6 +209,12 @@ async fn opens_whole_and_takes_commits(format: u16) {
     }
     let resumed = client.follow(Follow::new().consumer("audit")).await.unwrap();
     assert!(resumed.cursors().any(|(volume, after)| (volume.as_str(), after) == ("aged", OLDEST)));
+    if format >= 6 {
+        // These cursors are in a spill, but for the one that has moved since.
+        let positions = client.consumer("chain").await.unwrap().unwrap().positions;
+        let cursors = Vec::from_iter(positions.iter().map(|it| it.after.0));
+        assert_eq!(cursors, [2, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+    }
 
     let mut written = Vec::new();
     for last in histories.iter().filter_map(|history| history.last()) {
@@ -198,7 +222,8 @@ async fn opens_whole_and_takes_commits(format: u16) {
         let mut pages = pages_at(&client, volume, Lsn(base)).await;
         pages.resize(pages.len().max(fencepost::PAGE_BYTES), 0);
         pages[..3].copy_from_slice(b"new");
-        let commit = fencepost::Commit::new(volume, Lsn(base)).unwrap().patch(0, 0, "new");
+        let commit = fencepost::Commit::new(volume, Lsn(base)).unwrap();
+        let commit = commit.patch(first_page(volume), 0, "new");
         assert_eq!(client.commit(commit).await.unwrap(), Lsn(base + 1));
         written.push((volume, Lsn(base + 1), pages));
     }

@@ -16,7 +16,7 @@ use futures::{StreamExt, future::join_all, stream};
 use rig::{MIB, Node, http2, read_past, with_node};
 use serde_json::json;
 
-// What work counts as while it runs, by docs/limits.md, on the smallest node.
+// What work counts as while it runs, by docs/node-limits.md, on the smallest node.
 const REQUEST_BYTES: usize = 8 << 10;
 const LOOKUP_BYTES: usize = MIB;
 const CURSOR_BYTES: usize = 400;

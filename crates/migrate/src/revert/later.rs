@@ -3,12 +3,14 @@
 //! Values alone cannot tell. A stock-take may count just what the commit had set, and SQLite gives the
 //! id of a deleted row to the next one.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, bail};
-use fencepost_client::{Client, Event, Follow, Lsn, Op, Row, SchemaChange, VolumeName};
+use fencepost_client::{Client, Event, Follow, Lsn, Op, Record, Row};
+use fencepost_client::{SchemaChange, Value, VolumeName};
 
 use super::change::{changed, record};
+use super::schema::{ForeignKey, Schema};
 use super::search::{Commit, undone_by};
 use crate::rows;
 
@@ -36,21 +38,41 @@ impl Touches {
     }
 }
 
+/// The table and the columns to which a foreign key refers.
+type Parent<'a> = (&'a str, &'a [String]);
+
 pub struct Later<'a> {
     client: &'a Client,
     volume: &'a VolumeName,
     /// It has read the commits up to this.
     lsn: Lsn,
+    schema: &'a Schema,
     tables: BTreeSet<&'a str>,
     /// By table and key.
     rows: HashMap<String, Touches>,
+    /// The rows to which the commit's rows referred before it, by table, columns and [`spelling`].
+    /// Each has the commits that have given those values to a row or taken them away, and are not undone.
+    parents: BTreeMap<Parent<'a>, HashMap<String, BTreeSet<Lsn>>>,
 }
 
 impl<'a> Later<'a> {
     pub fn new(client: &'a Client, volume: &'a VolumeName, commit: &'a Commit) -> Self {
         let tables = commit.rows.iter().map(|row| &*row.table).collect();
         let rows = commit.rows.iter().map(|row| (name(row), Touches::default())).collect();
-        Self { client, volume, lsn: commit.head.lsn, tables, rows }
+        let (schema, mut parents) = (&commit.schema, BTreeMap::<_, HashMap<_, _>>::new());
+        for row in &commit.rows {
+            for (key, values) in references(schema, row, &Vec::from_iter(changed(row))) {
+                parents.entry(key).or_default().insert(values, BTreeSet::new());
+            }
+        }
+        Self { client, volume, lsn: commit.head.lsn, schema, tables, rows, parents }
+    }
+
+    /// The table of a row that these columns referred to before the commit, and that has been deleted
+    /// or lost its key since. Another row may have its key by now.
+    pub fn lost_parent(&self, row: &Row, columns: &[usize]) -> Option<&'a str> {
+        let mut all = references(self.schema, row, columns).into_iter();
+        all.find(|(key, values)| !self.parents[key][values].is_empty()).map(|(key, _)| key.0)
     }
 
     /// The row must be one of the commit's.
@@ -68,7 +90,8 @@ impl<'a> Later<'a> {
         let head = self.client.head(self.volume.as_str()).await?.lsn;
         if head > self.lsn && !self.tables.is_empty() {
             let follow = Follow::new().volume(self.volume.as_str(), Some(self.lsn));
-            let follow = self.tables.iter().fold(follow, |it, table| it.table(table));
+            let tables = self.tables.iter().chain(self.parents.keys().map(|(table, _)| table));
+            let follow = tables.fold(follow, |it, table| it.table(table));
             rows::read(self.client, follow, head, |part| self.note(&part)).await?;
         }
         Ok(())
@@ -76,8 +99,11 @@ impl<'a> Later<'a> {
 
     fn note(&mut self, part: &Event) -> Result<()> {
         let (lsn, undone) = (part.head.lsn, undone_by(&part.note));
-        if let Some(SchemaChange { table, .. }) = part.rows.schema.iter().find(|it| !only_adds(it))
-        {
+        let is_own = |it: &&SchemaChange| {
+            self.tables.contains(&**it.renamed_from.as_ref().unwrap_or(&it.table))
+        };
+        let mut changes = part.rows.schema.iter().filter(is_own);
+        if let Some(SchemaChange { table, .. }) = changes.find(|it| !only_adds(it)) {
             bail!(
                 "LSN {lsn} has since renamed or dropped the table {table}, or one of its columns"
             );
@@ -89,6 +115,16 @@ impl<'a> Later<'a> {
             }
         };
         for row in &part.rows.rows {
+            let parents = self.parents.iter_mut();
+            for ((_, columns), rows) in
+                parents.filter(|(it, _)| it.0.eq_ignore_ascii_case(&row.table))
+            {
+                let [old, new] =
+                    [&row.before, &row.after].map(|it| spelling(it.as_ref()?, columns));
+                for values in [&old, &new].into_iter().flatten().filter(|_| old != new) {
+                    rows.get_mut(values).map(note);
+                }
+            }
             let Some(touches) = self.rows.get_mut(&name(row)) else { continue };
             if row.op() != Op::Update {
                 note(&mut touches.whole);
@@ -103,6 +139,34 @@ impl<'a> Later<'a> {
         }
         Ok(())
     }
+}
+
+/// Each reference that the row had before the commit, by one of these columns.
+fn references<'a>(schema: &'a Schema, row: &Row, columns: &[usize]) -> Vec<(Parent<'a>, String)> {
+    let Some(before) = &row.before else { return Vec::new() };
+    let is_among = |name: &String| {
+        columns.iter().any(|&at| before.columns[at].name.eq_ignore_ascii_case(name))
+    };
+    let keys = schema.keys_of(&row.table).filter(|(_, key)| key.child_columns.iter().any(is_among));
+    let reference = |(parent, key): (_, &'a ForeignKey)| {
+        Some(((parent, &*key.parent_columns), spelling(before, &key.child_columns)?))
+    };
+    keys.filter_map(reference).collect()
+}
+
+/// The columns' values, spelt alike wherever a foreign key may take them for equal.
+fn spelling(record: &Record, columns: &[String]) -> Option<String> {
+    let spell = |name: &String| {
+        let at = record.columns.iter().position(|it| it.name.eq_ignore_ascii_case(name))?;
+        Some(match &record.values[at] {
+            Value::Null => return None,
+            Value::Integer(number) => number.to_string(),
+            Value::Real(number) => number.to_string(),
+            Value::Text(text) => text.trim().to_ascii_lowercase(),
+            other => format!("{other:?}"),
+        })
+    };
+    Some(Option::<Vec<_>>::from_iter(columns.iter().map(spell))?.join("\0"))
 }
 
 fn only_adds(change: &SchemaChange) -> bool {

@@ -155,6 +155,11 @@ impl<'a> Revert<'a> {
             let commit = self.read(volume, head).await;
             commits.push(commit.with_context(|| format!("LSN {}", head.lsn))?);
         }
+        // An empty undo would use the commit up.
+        if !self.settings.tables.is_empty() && !commits.is_empty() {
+            commits.retain(|commit| !commit.rows.is_empty());
+            ensure!(commits.len() + earlier > 0, "it changed no row of the tables of --table");
+        }
         let undo_all = async |target: VolumeName, fork_lsn: Option<Lsn>| {
             done.replace(Reverted { earlier, ..Reverted::default() });
             let mut stream = Stream::new(self.nodes.clone(), target.clone());

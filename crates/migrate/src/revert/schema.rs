@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use fencepost_dbfile::words::{quoted, starts_with, tokens, unquoted};
 use fencepost_sql::hrana::{Stmt, StmtResult, Value};
 
+use crate::rows::RECORD;
+
 /// Their results make a [`Schema`].
-const QUERIES: [&str; 5] = [
+const QUERIES: [&str; 8] = [
     "SELECT type, name, lower(tbl_name), sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid",
     "SELECT lower(name) FROM pragma_table_list WHERE type = 'shadow'",
     "SELECT lower(t.name), lower(c.name) FROM sqlite_schema t, pragma_table_xinfo(t.name) c
@@ -16,6 +18,13 @@ const QUERIES: [&str; 5] = [
        coalesce(k.`to`, (SELECT name FROM pragma_table_info(k.`table`) WHERE pk = k.seq + 1))
      FROM sqlite_schema t, pragma_foreign_key_list(t.name) k WHERE t.type = 'table' AND t.rootpage > 0",
     "PRAGMA schema_version",
+    "SELECT lower(name), CAST(rootpage AS TEXT) FROM sqlite_schema WHERE type = 'table'",
+    "SELECT lower(t.name), group_concat(lower(c.name) ORDER BY c.pk)
+     FROM sqlite_schema t, pragma_table_info(t.name) c
+     WHERE t.type = 'table' AND t.rootpage > 0 AND c.pk > 0 GROUP BY 1",
+    "SELECT lower(t.name), lower(c.name)
+     FROM sqlite_schema t, pragma_index_list(t.name) i, pragma_index_info(i.name) c
+     WHERE t.type = 'table' AND t.rootpage > 0 AND i.`unique`",
 ];
 
 struct Trigger {
@@ -27,16 +36,36 @@ struct Trigger {
 }
 
 #[derive(Default)]
-struct ForeignKey {
-    parent_columns: Vec<String>,
-    /// On the rows `parent` and `child`.
-    conditions: Vec<String>,
+pub struct ForeignKey {
+    pub parent_columns: Vec<String>,
+    pub child_columns: Vec<String>,
+}
+
+impl ForeignKey {
+    /// Whether the row `child` refers to the row `parent`.
+    ///
+    /// A number in an untyped column also refers to its text, which `=` does not find. The middle
+    /// term is there so that an index can.
+    fn condition(&self) -> String {
+        let equal = |(parent, child): (&String, &String)| {
+            let (p, c) = (format!("parent.{}", quoted(parent)), format!("child.{}", quoted(child)));
+            format!("({p} = {c} OR {c} = {p} + 0 AND {p} = +{c})")
+        };
+        Vec::from_iter(self.parent_columns.iter().zip(&self.child_columns).map(equal)).join(" AND ")
+    }
 }
 
 /// Names are kept in lower case.
 #[derive(Default)]
 pub struct Schema {
     pub version: Option<i64>,
+    /// The names and statements of all that the user has declared.
+    pub declared: BTreeSet<(String, String)>,
+    /// Each table's first page, which it keeps when it is renamed.
+    roots: BTreeMap<String, String>,
+    primary_keys: BTreeMap<String, String>,
+    /// By table and column, those that are part of a unique index.
+    unique: BTreeSet<(String, String)>,
     /// In the order in which they were made, on which the order of their firing depends.
     triggers: Vec<Trigger>,
     /// By parent, child and number.
@@ -56,6 +85,9 @@ impl Schema {
     pub fn new(results: &[StmtResult]) -> Self {
         let mut this = Self { version: crate::shop::integer(results.get(4)), ..Self::default() };
         for [kind, name, table, sql] in texts(&results[0]) {
+            if name != RECORD && !name.starts_with("sqlite_") {
+                this.declared.insert((name.clone(), sql.clone()));
+            }
             if kind == "trigger" {
                 this.triggers.push(Trigger { name, table, writes: written_by(&sql), sql });
             } else if starts_with(&sql, &["CREATE", "VIRTUAL"]) {
@@ -65,17 +97,39 @@ impl Schema {
             }
         }
         this.shadow_tables.extend(texts(&results[1]).map(|[name]| name));
-        this.generated.extend(texts(&results[2]).map(|[table, column]| (table, column)));
+        let pairs = |at: usize| texts(&results[at]).map(|[table, value]| (table, value));
+        this.generated.extend(pairs(2));
+        this.roots.extend(pairs(5));
+        this.primary_keys.extend(pairs(6));
+        this.unique.extend(pairs(7));
         for [parent, child, number, from, to] in texts(&results[3]) {
             let key = this.keys.entry((parent, child, number)).or_default();
-            key.conditions.push(format!("parent.{} = child.{}", quoted(&to), quoted(&from)));
+            key.child_columns.push(from);
             key.parent_columns.push(to);
         }
         this
     }
 
+    /// Fails if the table's name or keys no longer mean what they did in the schema `then`.
+    ///
+    /// The feed goes by names, so it does not tell of a rename if the same commit used the old name
+    /// again. A root under a name that was there before is no sign, since `VACUUM` shuffles them.
+    pub fn check_is_same(&self, table: &str, then: &Self) -> Result<()> {
+        let table = table.to_ascii_lowercase();
+        let heir = self.roots.iter().find(|(_, root)| then.roots.get(&table) == Some(root));
+        if let Some((name, _)) = heir.filter(|(name, _)| !then.roots.contains_key(*name)) {
+            bail!("the table {table} seems to have been renamed since, to {name}");
+        }
+        ensure!(
+            self.primary_keys.get(&table) == then.primary_keys.get(&table),
+            "the table {table} has another primary key by now"
+        );
+        Ok(())
+    }
+
     /// Whether the undo leaves the table to a trigger, as it holds a virtual table's data. Its rows
-    /// mean nothing one by one, so this fails if no trigger fills that table.
+    /// mean nothing one by one, so this fails if no trigger fills that table. It also fails for an
+    /// R-tree, whose rows do not show whether the commit changed it directly too.
     pub fn is_left_to_triggers(&self, table: &str) -> Result<bool> {
         let table = table.to_ascii_lowercase();
         if !self.shadow_tables.contains(&table) {
@@ -86,6 +140,12 @@ impl Schema {
             bail!(
                 "it changed the virtual table {owner}, which no trigger fills; name the other \
                  tables with --table"
+            );
+        }
+        if self.shadow_tables.contains(&format!("{owner}_node")) {
+            bail!(
+                "it changed the R-tree {owner}; if only triggers did that, name the other tables \
+                 with --table, and the triggers will put it back"
             );
         }
         Ok(true)
@@ -121,6 +181,16 @@ impl Schema {
         self.generated.contains(&(table.to_ascii_lowercase(), column.to_ascii_lowercase()))
     }
 
+    pub fn is_unique(&self, table: &str, column: &str) -> bool {
+        self.unique.contains(&(table.to_ascii_lowercase(), column.to_ascii_lowercase()))
+    }
+
+    /// The table's foreign keys, each with its parent.
+    pub fn keys_of(&self, table: &str) -> impl Iterator<Item = (&str, &ForeignKey)> {
+        let keys = self.keys.iter().filter(|((_, child, _), _)| child.eq_ignore_ascii_case(table));
+        keys.map(|((parent, ..), key)| (&**parent, key))
+    }
+
     /// What makes a write to the table fail where it would replace a row, or skip one.
     pub fn or_abort(&self, table: &str) -> &'static str {
         if self.resolving.contains(&table.to_ascii_lowercase()) { "OR ABORT" } else { "" }
@@ -134,7 +204,7 @@ impl Schema {
             *parent == table && key.parent_columns.iter().any(|it| is_changed(it))
         });
         let condition = |((_, child, _), key): (&(_, String, _), &ForeignKey)| {
-            let (child, conditions) = (quoted(child), key.conditions.join(" AND "));
+            let (child, conditions) = (quoted(child), key.condition());
             format!("NOT EXISTS (SELECT 1 FROM {child} AS child WHERE {conditions})")
         };
         keys.map(condition).collect()

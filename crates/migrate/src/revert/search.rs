@@ -3,11 +3,12 @@
 use anyhow::{Result, bail, ensure};
 use fencepost_client::limits::NOTE_BYTES_MAX;
 use fencepost_client::{At, ErrorKind, Event, Follow, Head, Lsn, Origin, Row, VolumeName};
-use fencepost_sql::hrana::{Stmt, Value};
+use fencepost_sql::hrana::Stmt;
 use fencepost_sql_client::{Stream, error_code};
 
 use super::Revert;
-use crate::rows::{self, RECORD};
+use super::schema::Schema;
+use crate::rows;
 
 const LOG_COMMITS: u32 = 1000;
 /// One request holds the values that a commit changed, and must end in 5 s.
@@ -29,8 +30,8 @@ pub struct Found {
 pub struct Commit {
     pub head: Head,
     pub rows: Vec<Row>,
-    /// `PRAGMA schema_version` at that time.
-    pub schema_version: Option<i64>,
+    /// At that time.
+    pub schema: Schema,
 }
 
 /// The id of the transaction that undoes a commit. Nodes look for it after `base`.
@@ -114,11 +115,14 @@ impl Revert<'_> {
     /// Fails if it is not a commit that can be undone.
     pub(super) async fn read(&self, volume: &VolumeName, head: Head) -> Result<Commit> {
         let before = Lsn(head.lsn.0 - 1);
-        let ((old, _), (new, schema_version)) =
+        let (old, schema) =
             futures::try_join!(self.schema(volume, before), self.schema(volume, head.lsn))?;
-        ensure!(old == new, "it changed the schema, so write a migration that undoes it");
+        ensure!(
+            old.declared == schema.declared,
+            "it changed the schema, so write a migration that undoes it"
+        );
         for table in &self.settings.tables {
-            let is_known = new.iter().any(|(name, _)| name.eq_ignore_ascii_case(table));
+            let is_known = schema.declared.iter().any(|(name, _)| name.eq_ignore_ascii_case(table));
             ensure!(is_known, "there was no table {table}");
         }
         let follow = Follow::new().volume(volume.as_str(), Some(before));
@@ -150,32 +154,15 @@ impl Revert<'_> {
             Ok(())
         };
         rows::read(self.client, follow, head.lsn, take).await?;
-        Ok(Commit { head, rows, schema_version })
+        Ok(Commit { head, rows, schema })
     }
 
-    /// The names and statements of all that the user has declared, and the schema's version.
-    async fn schema(
-        &self,
-        volume: &VolumeName,
-        lsn: Lsn,
-    ) -> Result<(Vec<(String, String)>, Option<i64>)> {
+    async fn schema(&self, volume: &VolumeName, lsn: Lsn) -> Result<Schema> {
         if lsn == Lsn::EMPTY {
-            return Ok(Default::default());
+            return Ok(Schema::default());
         }
-        let declared = format!(
-            "SELECT name, sql FROM sqlite_schema WHERE sql NOT NULL AND name != '{RECORD}' \
-             AND name NOT GLOB 'sqlite_*' ORDER BY name"
-        );
-        let queries = [Stmt::new(declared, true), Stmt::new("PRAGMA schema_version", true)];
         let mut stream = Stream::new(self.nodes.clone(), volume.clone()).at(At::Lsn(lsn));
-        let results = stream.query(&queries).await?;
-        let declared = results[0].rows.iter().filter_map(|row| match &row.values[..] {
-            [Value::Text { value: name }, Value::Text { value: sql }] => {
-                Some((name.to_string(), sql.to_string()))
-            }
-            _ => None,
-        });
-        Ok((declared.collect(), crate::shop::integer(results.get(1))))
+        Ok(Schema::new(&stream.query(&Vec::from_iter(Schema::queries())).await?))
     }
 }
 

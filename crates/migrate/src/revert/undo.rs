@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use fencepost_client::{Op, Record, Row};
 use fencepost_sql::hrana::{Stmt, StmtResult, Value};
 use fencepost_sql_client::{Refusal, Stream, error_code, may_pass};
@@ -131,6 +131,9 @@ struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     fn new(commit: &'a Commit, schema: &'a Schema) -> Result<Self> {
+        for table in BTreeSet::from_iter(commit.rows.iter().map(|row| &row.table)) {
+            schema.check_is_same(table, &commit.schema)?;
+        }
         let (mut changes, mut full_text) = (Vec::new(), BTreeSet::new());
         for (at, row) in commit.rows.iter().enumerate() {
             let is_shadow = schema.is_left_to_triggers(&row.table)?;
@@ -141,7 +144,7 @@ impl<'a> Plan<'a> {
             }
         }
         let (is_renumbered, (due, taken, overwritten)) =
-            (schema.version != commit.schema_version, Default::default());
+            (schema.version != commit.schema.version, Default::default());
         Ok(Self { schema, is_renumbered, changes, full_text, due, taken, overwritten })
     }
 
@@ -162,9 +165,12 @@ impl<'a> Plan<'a> {
         Group::all(self.changes.iter().map(of)).iter().map(Group::compare).collect()
     }
 
-    /// Whether only all its values show that a row is still the one that the commit changed.
+    /// Whether only all its values show that a row is still the one that was there before the commit.
+    /// With another unique value it may be another thing under the same id, as in a reloaded table.
     fn must_be_whole(&self, row: &Row) -> bool {
-        self.is_renumbered && has_loose_key(row)
+        let is_unique =
+            |at: usize| self.schema.is_unique(&row.table, &record(row).columns[at].name);
+        (self.is_renumbered && has_loose_key(row)) || changed(row).any(is_unique)
     }
 
     /// `after` has how the rows differ from those that the commit left.
@@ -197,6 +203,16 @@ impl<'a> Plan<'a> {
                 let is_overwritten = |it: &usize| touches.has_column(&state.columns[*it].name);
                 self.overwritten
                     .insert(*at, columns.iter().copied().filter(is_overwritten).collect());
+            }
+            if row.op() != Op::Insert
+                && let Some(parent) = later.lost_parent(row, &due)
+            {
+                bail!(
+                    "a row of {} referred to one of {parent} that has been deleted or changed its \
+                     key since, so it could come back to the wrong rows; name the other tables \
+                     with --table",
+                    row.table
+                );
             }
             self.due.extend((!due.is_empty()).then_some((*at, due)));
         }

@@ -181,6 +181,15 @@ mod tests {
     }
 
     #[test]
+    fn an_overload_of_both_kinds_uses_every_place_and_keeps_nothing_waiting_past_a_burst() {
+        let fates = run(|_| (3 * PLACES, PLACES / 2));
+        let starts = fates.iter().filter(|fate| fate.verdict == Verdict::Start);
+        assert_eq!(starts.count(), 2000 * PLACES);
+        assert!(fates.iter().all(|fate| fate.waited_ms <= 2000 + ROUND_MS));
+        assert!(fates.iter().all(|fate| fate.is_new || fate.verdict == Verdict::Start));
+    }
+
+    #[test]
     fn too_much_work_that_is_passed_on_is_refused_too_and_leaves_new_work_its_share() {
         let fates = run(|_| (PLACES / NEW_SHARE, 3 * PLACES));
         assert!(fates.iter().all(|fate| fate.waited_ms <= 2000 + ROUND_MS));

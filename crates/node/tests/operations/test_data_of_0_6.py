@@ -1,40 +1,12 @@
-"""What release 0.6 added to format 5 in optional tails opens whole, before the finish and after.
-
-That release's binary wrote the fixture. `shop` has an erased sale with an id, `large` an upload,
-and `erasing` an erasure that has only begun. The consumer `copy` is due a snapshot of `due` at
-LSN 1. The secret has been rotated, and one subject revoked.
-"""
+"""What 0.6 added to format 5 in optional tails opens whole, before the finish and after."""
 
 import json
-from pathlib import Path
 
 import pytest
+from old_data import FIXTURES, assert_whole, plant
 
-import fencepost
-
-FIXTURE = Path(__file__).parents[3] / "fencepost/tests/fixtures/format-5-tails"
+FIXTURE = FIXTURES / "format-5-tails"
 TOKENS = json.loads((FIXTURE / "tokens.json").read_text())
-SALE = f"BEGIN; SELECT fencepost_id('1-{'a' * 32}'); INSERT INTO sales VALUES (1); COMMIT"
-
-
-def plant(cluster, folder, store_url):
-    cluster.store_url = store_url
-    for file in filter(Path.is_file, folder.rglob("*")):
-        cluster.s3("PUT", str(file.relative_to(folder)), file.read_bytes())
-
-
-def assert_whole(cluster):
-    assert "[2]" in cluster.run("sql", "shop", "SELECT json_array(id) FROM sales")
-    assert "[7,1500000]" in cluster.run("sql", "large", "SELECT json_array(n, length(b)) FROM t")
-    with pytest.raises(AssertionError, match="LSN 2"):
-        cluster.run("sql", "shop", SALE)
-    with pytest.raises(AssertionError, match="revoked"):
-        cluster.run("volumes", "--token", TOKENS["revoked"])
-    with (
-        fencepost.Client(cluster.urls, token=TOKENS["good"]) as client,
-        client.follow(prefix="due", consumer="copy", snapshot=True, worker=True) as feed,
-    ):
-        assert next(feed).lsn == 1
 
 
 @pytest.mark.parametrize("source", ["bucket", "backup"])
@@ -49,14 +21,14 @@ def test_it_opens_whole_and_stays_so_in_format_6(start_cluster, source):
     cluster.add_node()
     [node] = cluster.nodes
     cluster.run("consumers", "--confirm-all")
-    assert_whole(cluster)
+    assert_whole(cluster, TOKENS)
     assert cluster.s3("GET", "identity")[4] == 5
 
     cluster.run("upgrade", "--finish")
     node.stop()
     node.start()
     for _ in range(2):
-        assert_whole(cluster)
+        assert_whole(cluster, TOKENS)
     assert cluster.s3("GET", "consumers/copy")[4] == 6
 
 

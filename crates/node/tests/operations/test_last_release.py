@@ -227,6 +227,39 @@ def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
         assert f"[{sale}]" in cluster.run("sql", "shop", "SELECT json_array(count(*)) FROM sales")
 
 
+def test_its_clients_and_its_backup_go_on_after_the_finish(start_cluster, binary, tmp_path):
+    cluster, backup = start_cluster(nodes=1, release=OLD), ["backup", "--to", "s3://test/vault"]
+    [node], lake, replica = cluster.nodes, tmp_path / "lake", tmp_path / "shop.db"
+    run(cluster, OLD, "sql", "shop", "CREATE TABLE sales(id INTEGER PRIMARY KEY)")
+
+    def sell_and_copy():
+        run(cluster, OLD, "sql", "shop", "INSERT INTO sales DEFAULT VALUES")
+        run(cluster, OLD, "sink", lake, "--prefix", "shop", "--consumer", "lake", "--once")
+        run(cluster, OLD, "replica", "shop", replica, "--once")
+
+    sell_and_copy()
+    run(cluster, OLD, *backup)
+    node.stop()
+    cluster.run("upgrade", "--finish")
+    replace(node, binary)
+    sell_and_copy()
+    assert cluster.s3("GET", "consumers/lake")[4] == 6
+    assert sorted(row["id"] for row in pq.read_table(lake / "sales")["after"].to_pylist()) == [1, 2]
+    with closing(sqlite3.connect(replica)) as db:
+        assert db.execute("SELECT id FROM sales").fetchall() == [(1,), (2,)]
+    for listing in ["consumers"], ["volumes"], ["log", "shop"]:
+        assert run(cluster, OLD, *listing, "--json") == cluster.run(*listing, "--json")
+    for status in ["status"], ["status", "shop"]:
+        run(cluster, OLD, *status)
+
+    cluster.run(*backup)
+    cluster.nodes.pop().stop()
+    cluster.store_url, cluster.release = "s3://test/recovered", binary
+    cluster.run("recover", "--from", "s3://test/vault")
+    cluster.add_node()
+    assert "[1,2]" in cluster.run("sql", "shop", "SELECT json_group_array(id) FROM sales")
+
+
 def test_a_backup_takes_no_upload_of_its_that_has_the_bytes_of_another(
     start_cluster, binary, tmp_path
 ):
@@ -263,10 +296,13 @@ def test_nor_a_segment_of_its_from_another_history(start_cluster, binary):
         run(cluster, binary, "backup", "--to", "s3://test/vault")
 
 
+@pytest.mark.parametrize("hub_knows", [True, False])
 def test_a_node_without_the_bucket_asks_its_peers_which_tokens_have_ended(
-    start_cluster, end_tokens
+    start_cluster, end_tokens, hub_knows
 ):
-    cluster = start_cluster(nodes=1, release=OLD)
+    cluster = start_cluster(nodes=0, release=OLD)
+    with patch.dict(cluster.env, AWS_ACCESS_KEY_ID="hub"):
+        cluster.add_node()
     leaked = cluster.run("token", "--all").strip()
     cluster.release = cluster.store.binary
     cluster.add_node("--no-lanes")
@@ -279,7 +315,8 @@ def test_a_node_without_the_bucket_asks_its_peers_which_tokens_have_ended(
             return edge.getresponse().status == 401
 
     assert not is_refused()
-    cluster.set_store_faults({"kind": "outage", "client": "edge"})
+    of_hub = [] if hub_knows else [{"kind": "outage", "client": "hub", "path": "revoked"}]
+    cluster.set_store_faults({"kind": "outage", "client": "edge"}, *of_hub)
     end_tokens(cluster, "--revoke", leaked)
     assert is_refused()
 

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{FEW_LANES, Hub, LaneLoad, SKEW_AT, median, spread, weights::ByShard};
+use fencepost_core::Lane;
+
+use super::{FEW_LANES, Hub, LATE_SHARE, LaneLoad, SKEW_AT, median, spread, weights::ByShard};
 
 /// A hub stands out if it is slow for this share of the time, and so many times the usual share.
 const SLOW_SHARE_MIN: f64 = 0.06;
@@ -21,6 +23,9 @@ const ALWAYS_SLOW_SHARE: f64 = 0.9;
 /// While its lane rations, each look counts this many times. Sales then wait for longer than a move takes,
 /// and in two seconds they are refused.
 const RATIONING_LOOKS: u32 = 3;
+/// A starved hub may not get round to rationing. Its lane counts as doing so while it saves less than this
+/// share of what it did when it last ran well.
+const STALLED_SHARE: f64 = 0.5;
 /// At most one hub in so many is shunned. Otherwise a lane that makes any hub slow would tour them all.
 const HUBS_PER_SHUNNED: usize = 3;
 /// But a hub whose lane rations may take the place of a shunned one that has been idle and on time for
@@ -28,6 +33,12 @@ const HUBS_PER_SHUNNED: usize = 3;
 const PARDON_LOOKS: u32 = 10;
 /// And no hub is pardoned in so many looks after it has been once.
 const PARDON_GAP_LOOKS: u64 = 600;
+/// None of those limits keeps a lane on a starved hub on which it has first run well for so many looks.
+/// It is then not the lane that makes hubs slow.
+const WELL_LOOKS: u32 = 4;
+/// Those looks are forgotten if the hub is slow while its lane saves this many times what it did in them.
+/// The load is then the likely cause, and it would follow the lane.
+const SURGE_FACTOR: f64 = 1.5;
 /// On quieter links the round trips are mostly those of upkeep, which can be late on a sound hub.
 const LINK_COMMITS_PER_S_MIN: f64 = 2.0;
 
@@ -37,6 +48,8 @@ pub(super) struct Suspects {
     evidence: BTreeMap<String, u32>,
     /// For how many looks in a row each shunned hub has been idle and on time.
     recovered: BTreeMap<String, u32>,
+    /// In how many looks each has run a lane well since it was idle, and its commits a second in the last.
+    ran_well: BTreeMap<String, (u32, f64)>,
     /// The look in which each was last pardoned.
     pardoned: BTreeMap<String, u64>,
     looks: u64,
@@ -51,7 +64,14 @@ impl Suspects {
         shards: &ByShard,
         shunned: &mut Vec<String>,
     ) {
+        if self.looks == 0 {
+            // A new planner has come with the first lane. It cannot know that any other has moved.
+            let others = lanes.iter().filter(|lane| lane.lane != Lane::FIRST);
+            let well = |lane: &LaneLoad| (lane.node.clone(), (WELL_LOOKS, lane.load.commits_per_s));
+            self.ran_well = others.map(well).collect();
+        }
         self.note_recoveries(hubs, lanes, shunned);
+        self.ran_well.retain(|hub, _| lanes.iter().any(|lane| lane.node == *hub));
         // One lane's links have nothing to be compared with. And where no hub is idle, fewer lanes
         // would only make the other links fuller.
         let is_idle = |hub: &Hub| !hub.runs_any(lanes) && !shunned.contains(&hub.address);
@@ -63,7 +83,10 @@ impl Suspects {
         let mut room = (slow.len() / HUBS_PER_SHUNNED).saturating_sub(slow.len() - good.len());
         let looks_max =
             SLOW_LOOKS * (1 + (slow.len() - good.len() + 1).saturating_sub(SHUNNED_READILY) as u32);
-        let mut suspects = BTreeMap::new();
+        // A starved hub is often too late with its report to be in a look. That does not clear it.
+        let mut suspects = self.evidence.clone();
+        let is_missing = |address: &String| hubs.iter().all(|hub| hub.address != *address);
+        suspects.retain(|hub, _| is_missing(hub) && self.ran_well.contains_key(hub));
         for (hub, share) in good {
             let others = || slow.iter().filter(|(other, _)| other.address != hub.address);
             // A hub with a lane is later than an idle one, and most hubs may be idle.
@@ -72,14 +95,27 @@ impl Suspects {
             let usual = usual.into_iter().flatten().fold(0.0, f64::max);
             let looks = self.evidence.get(&hub.address).copied().unwrap_or(0);
             let stands_out = *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR);
-            let rations =
-                stands_out && lanes.iter().any(|it| it.node == hub.address && it.load.is_full);
+            let own = || lanes.iter().filter(|lane| lane.node == hub.address);
+            let commits_per_s: f64 = own().map(|lane| lane.load.commits_per_s).sum();
+            let well = self.ran_well.remove(&hub.address);
+            let well = well.filter(|(_, then)| !stands_out || commits_per_s <= then * SURGE_FACTOR);
+            let (well_looks, well_commits_per_s) = well.unwrap_or_default();
+            let is_starved = hub.late_share >= LATE_SHARE;
+            let is_stalled = is_starved && commits_per_s < well_commits_per_s * STALLED_SHARE;
+            let rations = stands_out && (is_stalled || own().any(|lane| lane.load.is_full));
             let is_pressing = rations || *share >= ALWAYS_SLOW_SHARE;
             let looks_max = if is_pressing { SLOW_LOOKS } else { looks_max };
             let step = if rations { RATIONING_LOOKS } else { 1 };
             let looks = if stands_out { looks + step } else { looks.saturating_sub(1) };
-            if looks >= looks_max && room == 0 && rations {
-                room += usize::from(self.pardon_one(shunned));
+            let is_well = hub.runs_any(lanes) && !stands_out && hub.late_share < SLOW_SHARE_MIN;
+            let well = is_well.then_some((well_looks + 1, commits_per_s)).or(well);
+            self.ran_well.extend(well.map(|well| (hub.address.clone(), well)));
+            if looks >= looks_max && room == 0 {
+                let may_flee = (rations || is_starved) && well_looks >= WELL_LOOKS;
+                room += usize::from(
+                    (may_flee && find_refuge(hub, hubs, lanes, shunned))
+                        || (rations && self.pardon_one(shunned)),
+                );
             }
             if looks >= looks_max && room > 0 {
                 shunned.push(hub.address.clone());
@@ -121,6 +157,21 @@ impl Suspects {
     pub fn has(&self, address: &str) -> bool {
         self.evidence.contains_key(address)
     }
+}
+
+/// Whether an idle hub is far less late than a `starved` one. If a shunned hub is so, the least late of
+/// those is pardoned.
+fn find_refuge(starved: &Hub, hubs: &[Hub], lanes: &[LaneLoad], shunned: &mut Vec<String>) -> bool {
+    let is_refuge = |hub: &&Hub| {
+        !hub.runs_any(lanes)
+            && starved.late_share > SLOW_SHARE_MIN.max(hub.late_share * SLOW_FACTOR)
+    };
+    let refuges = Vec::from_iter(hubs.iter().filter(is_refuge));
+    let pardonable = refuges.iter().filter(|hub| shunned.contains(&hub.address));
+    if let Some(best) = pardonable.min_by(|a, b| a.late_share.total_cmp(&b.late_share)) {
+        shunned.retain(|other| *other != best.address);
+    }
+    !refuges.is_empty()
 }
 
 /// The share that a third of these hubs keep to, as most of the few with lanes may be slow ones.

@@ -6,7 +6,7 @@ use fencepost_core::{Changes, Error, Lsn, Proposal, Resize, Result, VolumeCommit
 use fencepost_wire::segments::check_upload;
 
 use super::{Asker, Deferred, Sequencer, Submission};
-use crate::judge::{Verdict, is_chained, judge};
+use crate::judge::{Verdict, has_no_rival, is_chained, judge};
 use crate::{Answer, scan::Scan, turns::Waiter};
 
 impl Sequencer {
@@ -59,7 +59,7 @@ impl Sequencer {
             volume.turns.release(tip.turn);
         }
         let (slots, answer) = match verdict {
-            Verdict::Duplicate(lsn) => (once_durable(lsn), Deferred::Saved(lsn)),
+            Verdict::Duplicate(lsn) => (once_durable(lsn), Deferred::Saved(name.clone(), lsn)),
             // A base with a tip or a checksum was read from a history that has been lost. A bare
             // LSN is more likely a mistake.
             Verdict::Ahead if proposal.base == proposal.base.lsn.into() => {
@@ -118,7 +118,13 @@ impl Sequencer {
         }
         let name = proposal.volume.clone();
         let shard = self.shards.get_mut(&name.shard()).expect("it was just judged in this shard");
+        assert!(shard.open && shard.damage.is_none(), "only an open, sound shard takes commits");
         let volume = shard.volumes.get_mut(&name).expect("it was just judged against this volume");
+        assert!(proposal.base.lsn <= volume.tip().lsn, "a commit comes after its base");
+        debug_assert!(
+            has_no_rival(volume, &proposal),
+            "a commit has seen all that it conflicts with"
+        );
         // A deletion there is the fence of a fork that has failed, which frees its parent.
         if self.is_full_of_volumes
             && volume.tip().lsn == Lsn::EMPTY
@@ -134,7 +140,7 @@ impl Sequencer {
             volume.turns.extend_chain(tip.turn, place, lsn);
         }
         volume.recent.push(commit.clone());
-        volume.bars.note_commit();
+        volume.rejections.note_commit();
         volume.accepted += 1;
         volume.usual_commit_bytes = volume.usual_commit_bytes.midpoint(weight_bytes);
         self.admission.spend(weight_bytes * volume.copies());
@@ -142,9 +148,9 @@ impl Sequencer {
         if self.takes_stamps.contains(&asker.link) {
             volume.loans.note_proposer(lsn, asker.link, asker.number);
         }
-        let slots_needed = self.pipeline.push(self.now, (name, commit)) + 1;
+        let slots_needed = self.pipeline.push(self.now, (name.clone(), commit)) + 1;
         volume.slots_needed = slots_needed;
-        self.defer(asker, slots_needed, Deferred::Saved(lsn));
+        self.defer(asker, slots_needed, Deferred::Saved(name, lsn));
     }
 
     /// Shows a commit that has become durable to readers and followers.

@@ -9,7 +9,7 @@ use crate::{Answer, LEASE, LinkId, Locate, Reply, Serial, freshness::Needs};
 
 pub(super) enum Deferred {
     /// The only answer that needs no proof: a durable slot is true whoever sequences now.
-    Saved(Lsn),
+    Saved(VolumeName, Lsn),
     Fixed(Result<Answer>),
     Conflict {
         volume: VolumeName,
@@ -86,7 +86,7 @@ impl Sequencer {
 
     fn release_if_fresh(&mut self, held: Held, since: Duration) {
         let Held { asker, needs, .. } = &held;
-        if matches!(held.deferred, Deferred::Saved(_))
+        if matches!(held.deferred, Deferred::Saved(..))
             || asker.serial <= self.pipeline.proven_after
             || self.freshness.covers(asker.link, asker.serial, *needs)
         {
@@ -99,7 +99,11 @@ impl Sequencer {
 
     fn resolve(&mut self, asker: Asker, deferred: Deferred) {
         let answer = match deferred {
-            Deferred::Saved(lsn) => Ok(Answer::Saved(lsn)),
+            Deferred::Saved(name, lsn) => {
+                let durable = self.head(&name).map(|head| head.lsn);
+                assert!(Some(lsn) <= durable, "a commit is acknowledged only once it is durable");
+                Ok(Answer::Saved(lsn))
+            }
             Deferred::Fixed(answer) => answer,
             Deferred::Conflict { volume, identical } => match (self.head(&volume), identical) {
                 (Some(head), None) => Err(Error::Conflict { head: head.lsn }),

@@ -66,7 +66,7 @@ impl Sequencer {
     /// Only a conflict ends a writer's doubt, so it gets one where that can hold for every copy.
     pub(super) fn refuse_as_blocked(&mut self, submission: Submission) {
         let Submission { asker, proposal, .. } = &submission;
-        if self.volume_mut(&proposal.volume).is_some_and(|volume| volume.bars.add(proposal)) {
+        if self.volume_mut(&proposal.volume).is_some_and(|volume| volume.rejections.add(proposal)) {
             return self.submit(Submission { yields: false, ..submission });
         }
         let why = "other writers hold turns on these pages; nothing was committed";

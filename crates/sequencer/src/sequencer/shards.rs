@@ -51,6 +51,7 @@ impl Sequencer {
     pub fn recover(&mut self, (name, commit): VolumeCommit) -> bool {
         let Ok(shard) = self.open_shard(name.shard()) else { return false };
         let volume = shard.volume(&name);
+        assert_eq!(volume.durable, volume.tip().lsn, "the log is replayed before any new commit");
         if commit.lsn() <= volume.compacted {
             return true;
         }
@@ -115,6 +116,7 @@ impl Sequencer {
     /// Forgets a closed shard whose commits are all in segments.
     pub fn give_up(&mut self, shard: Shard) {
         let given = self.shards.remove(&shard).expect("only a carried shard is given up");
+        assert!(!given.open, "a shard is closed before it moves");
         let is_compacted = |volume: &Volume| volume.compacted == volume.tip().lsn;
         assert!(
             given.volumes.awake.values().all(is_compacted),
@@ -186,6 +188,8 @@ impl Sequencer {
         shard.history = history;
         for (name, lsn) in upto {
             let volume = shard.volume(name);
+            assert!(volume.compacted <= *lsn, "segments never lose a commit");
+            assert!(*lsn <= volume.durable, "only durable commits are compacted");
             self.kept_bytes += volume.cut_bytes;
             self.uncompacted_bytes -= mem::take(&mut volume.cut_bytes);
             volume.compacted = *lsn;

@@ -508,6 +508,96 @@ fn a_lane_that_rations_on_any_hub_stops_touring_them() {
     assert!(changes[0] > 10 && changes[1] == 0, "{changes:?}");
 }
 
+/// Leaves these hubs with hardly any CPU, and the others with enough.
+fn starve_badly(cluster: &mut Cluster, hubs: &[String]) {
+    let [late, weak] = [hubs.to_vec(), hubs.to_vec()];
+    cluster.lateness = Box::new(move |hub| if late.contains(&hub.into()) { 0.7 } else { 0.02 });
+    cluster.capacity = Box::new(move |hub| if weak.contains(&hub.into()) { 100.0 } else { 1e9 });
+}
+
+fn few_hubs(hubs: usize, lanes: usize, load: &[f32]) -> Cluster {
+    let mut cluster = Cluster::new(hubs);
+    cluster.aims.lanes_min = lanes;
+    cluster.changes(load);
+    cluster
+}
+
+#[test]
+fn a_lane_leaves_each_starved_hub_for_an_idle_one_however_few_the_hubs() {
+    for (hubs, lanes) in [(2, 1), (3, 1), (3, 2), (4, 2), (5, 4)] {
+        let load = trade(2400.0);
+        let mut cluster = few_hubs(hubs, lanes, &load);
+        for spell in 0..12 {
+            let starved = [cluster.homes[&Lane((spell % lanes) as u8)].clone()];
+            starve_badly(&mut cluster, &starved);
+            let changes = Vec::from_iter((1..=12).filter(|_| cluster.look(&load)));
+            assert_eq!(changes, [3], "spell {spell} of {lanes} lanes on {hubs} hubs");
+            assert!(!cluster.uses_any(&starved) && cluster.planner.shunned == starved);
+        }
+    }
+}
+
+#[test]
+fn so_it_does_while_the_shunned_hub_is_still_starved() {
+    let load = trade(2400.0);
+    let (mut cluster, mut starved) = (few_hubs(5, 1, &load), Vec::new());
+    for _ in 0..2 {
+        starved.push(cluster.homes[&Lane::FIRST].clone());
+        starve_badly(&mut cluster, &starved);
+        assert!(cluster.changes(&load) == 1 && !cluster.uses_any(&starved));
+    }
+}
+
+#[test]
+fn so_it_does_without_rationing_and_under_a_planner_that_has_just_begun() {
+    let load = trade(2400.0);
+    let mut cluster = few_hubs(4, 2, &load);
+    let starved = [cluster.homes[&Lane(1)].clone()];
+    let idle = cluster.hubs.chunks(1).find(|hub| !cluster.uses_any(hub)).unwrap().to_vec();
+    cluster.planner = Planner::default();
+    cluster.planner.shunned = idle;
+    starve_badly(&mut cluster, &starved);
+    cluster.capacity = Box::new(|_| f32::MAX);
+    assert_eq!(Vec::from_iter((1..=30).filter(|_| cluster.look(&load))), [8]);
+    assert!(!cluster.uses_any(&starved));
+}
+
+#[test]
+fn a_lane_that_stalls_on_a_starved_hub_leaves_it_as_soon_as_one_that_rations() {
+    let mut cluster = few_hubs(4, 2, &trade(2400.0));
+    let starved = [cluster.homes[&Lane(1)].clone()];
+    starve_badly(&mut cluster, &starved);
+    cluster.capacity = Box::new(|_| f32::MAX);
+    assert_eq!(Vec::from_iter((1..=30).filter(|_| cluster.look(&trade(800.0)))), [3]);
+}
+
+#[test]
+fn a_starved_hub_is_not_cleared_by_the_looks_that_its_reports_miss() {
+    let load = trade(2400.0);
+    let mut cluster = few_hubs(4, 2, &load);
+    let (all, starved) = (cluster.hubs.clone(), [cluster.homes[&Lane(1)].clone()]);
+    starve_badly(&mut cluster, &starved);
+    for look in 1..=4 {
+        cluster.hubs = all.clone();
+        cluster.hubs.retain(|hub| look != 3 || *hub != starved[0]);
+        cluster.look(&load);
+    }
+    assert!(!cluster.uses_any(&starved));
+}
+
+#[test]
+fn a_lane_that_starves_any_of_few_hubs_stops_touring_them() {
+    let load = trade(2400.0);
+    let mut cluster = few_hubs(4, 2, &load);
+    let mut look = || {
+        let starved = [cluster.homes[&Lane(1)].clone()];
+        starve_badly(&mut cluster, &starved);
+        cluster.look(&load)
+    };
+    let changes = [LOOKS, 4 * LOOKS].map(|looks| (0..looks).filter(|_| look()).count());
+    assert!(changes[0] > 0 && changes[1] == 0, "{changes:?}");
+}
+
 #[test]
 fn a_hub_that_is_still_late_is_not_pardoned() {
     let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));

@@ -1,12 +1,13 @@
 //! A node's cache disk, which outlives its process and may be full, slow or rotten.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::{PAGE_BYTES, Page, PageNo, VolumeName, zero_page};
 use fencepost_engine::Files;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{Process, dice, trace};
 
@@ -28,6 +29,8 @@ struct State {
     /// What the volumes were at the last [`Disk::lose_writes`].
     flushed: BTreeMap<VolumeName, Volume>,
     full: bool,
+    /// Until then writes of pages wait, and reads are never slow.
+    stalled_until: Option<Instant>,
 }
 
 /// A disk with no checksums of its own.
@@ -53,6 +56,15 @@ impl Disk {
     /// A full disk takes part of a write, and then fails.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// Keeps writes of pages waiting for this long.
+    pub fn stall_writes(&self, time: Duration) {
+        self.0.lock().stalled_until = Some(Instant::now() + time);
+    }
+
+    fn stalled_until(&self) -> Option<Instant> {
+        self.0.lock().stalled_until.filter(|until| Instant::now() < *until)
     }
 
     /// The room that its files take.
@@ -87,7 +99,7 @@ impl Disk {
     }
 
     async fn access<T>(&self, work: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
-        let longest_ms = if dice::chance(0.01) { 400 } else { 5 };
+        let longest_ms = if dice::chance(0.01) && self.stalled_until().is_none() { 400 } else { 5 };
         tokio::time::sleep(dice::time(0..longest_ms)).await;
         let done = work(&mut self.0.lock());
         tokio::time::sleep(dice::time(0..5)).await;
@@ -129,6 +141,9 @@ impl fencepost_engine::Disk for Disk {
         volume: &VolumeName,
         mut pages: Vec<(PageNo, Page)>,
     ) -> io::Result<u64> {
+        if let Some(until) = self.stalled_until() {
+            tokio::time::sleep_until(until).await;
+        }
         let write = |state: &mut State| {
             pages.retain(|_| !state.full || dice::chance(0.5));
             pages.iter().for_each(|_| trace::count("disk: page written"));

@@ -97,3 +97,31 @@ fn no_sale_fails_while_slow_spells_go_round_the_hubs() {
         assert_eq!(at_edges.0.iter().filter(|it| !it.is_saved).count(), 0);
     });
 }
+
+/// Four hubs run two lanes, so only one may be shunned as a rule. Every 16 s another lane's hub is starved.
+#[test]
+fn lanes_leave_starved_hubs_in_turn_although_the_hubs_are_few() {
+    let ordinary = Shops { count: 40, sales_per_s: 6.0, nodes: 4 };
+    Shape { nodes: 8, sequencers: 4, ordinary, ..NO_IDLE_HUB }.run(async |chain| {
+        chain.cluster.numbers().for_each(|node| chain.cluster.process(node).processor.limit(2.0));
+        let store = chain.cluster.operator();
+        LanePlan::update(&store, |plan| plan.min_lanes = 2.try_into().ok()).await.unwrap();
+        chain.pass(18).await;
+        let (mut spans, mut stays) = (Vec::new(), 0);
+        for spell in 0..4 {
+            let hub = || chain.cluster.lanes_seen_by(7)[spell % 2].0;
+            let starved = hub();
+            set_starved(chain, starved, true);
+            spans.push(chain.pass(16).await);
+            stays += usize::from(hub() == starved);
+            set_starved(chain, starved, false);
+        }
+        chain.close().await;
+        let during = spans[0].start..spans[spans.len() - 1].end;
+        let at_edges = chain.trade.receipts(&during, |it| it.node >= chain.shape.sequencers);
+        let [p90, p99] = [0.9, 0.99].map(|share| at_edges.percentile(share));
+        println!("p90 {p90:?}; p99 {p99:?}; {} sales", at_edges.0.len());
+        let failed = at_edges.0.iter().filter(|it| !it.is_saved).count();
+        assert_eq!((stays, failed), (0, 0), "spells in which the lane stayed, and failed sales");
+    });
+}

@@ -1,6 +1,8 @@
 //! The disk cache saves requests to the bucket, and can only ever cost time. Every page that these
 //! scripts read is checked against the history afterwards.
 
+use std::ops::Range;
+
 use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Write};
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{ms, trace};
@@ -167,4 +169,33 @@ fn a_snapshot_behind_the_head_is_read_from_the_disk() {
         }
         assert_eq!(reads.keys(), Vec::<String>::new());
     });
+}
+
+#[test]
+fn pages_that_the_disk_lacks_stay_in_memory_while_eviction_is_behind() {
+    script(
+        || one_node(LARGE.len() / 2, ROOMY),
+        async |clients| {
+            warm(&clients).await;
+            let (node, volume) = (clients.cluster.node(0), shop());
+            let write = async |pages| {
+                clients.commit(&node, &whole_pages(&clients, pages)).await.unwrap().unwrap();
+            };
+            let read = async |pages: Range<u32>| {
+                for pages in Vec::from_iter(pages).chunks(5) {
+                    clients.read(&node, &volume, At::Head, pages).await.unwrap().unwrap();
+                }
+            };
+            let fetches =
+                || ["fetched a chunk", "read pages from the bucket alone"].map(trace::counted);
+            let (before, (old, new)) = (fetches(), (100..110, LARGE.end..LARGE.end + 2));
+            clients.cluster.disk(0).stall_writes(ms(4000));
+            write(old.clone()).await;
+            read(old.end..LARGE.end).await;
+            write(new.clone()).await;
+            read(old).await;
+            read(new).await;
+            assert_eq!(fetches(), before);
+        },
+    );
 }

@@ -8,8 +8,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::latches::Latches;
 use super::stamps::Stamps;
 use super::touches::{DEFINITIONS, Touches, take_of};
+use crate::hrana::Row;
 use crate::sqlite::Statement;
 use crate::sqlite::observer::{Access, What};
+use crate::transcript::digest_of_rows;
 use crate::words::changes_rows;
 
 /// A transaction tells this many shapes of its statements apart. Later ones teach nothing.
@@ -177,6 +179,7 @@ impl Footprint {
     pub fn end_statement(
         &mut self,
         outcome: Outcome,
+        rows: &[Row],
         habit: impl FnOnce(Shape, bool) -> (bool, Option<Question>),
     ) {
         let mut touches = self.running.touches.take();
@@ -212,7 +215,8 @@ impl Footprint {
             |item| matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item);
         let asked = || told.iter().filter(|it| !is_own_key(it.0)).map(|it| (it.0, it.1.read));
         if self.running.is_in_writer && !is_exclusive {
-            self.latches.note_reads(asked(), &mut self.fresh);
+            let answer = FxBuildHasher.hash_one((shape, digest_of_rows(rows)));
+            self.latches.note_reads(asked(), answer, &mut self.fresh);
         }
         if self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape) {
             let lesson = self.lessons.entry(shape).or_default();

@@ -3,8 +3,14 @@
 //! Programs use `BEGIN IMMEDIATE` as a lock around what they do elsewhere, such as charging a card. So they latch
 //! what they read even by a statement that has been harmless so far. Others begin with an `UPDATE` of one row,
 //! in the place of `SELECT ... FOR UPDATE`. So the rows of a first statement are latched too, as a *mutex*.
+//!
+//! A crowd can come to share a row, whose answer may then change with the time or with a parameter. So each
+//! statement also latches its *answer*, which is shared only once that very answer has been given in vain.
+
+use std::hash::BuildHasher;
 
 use fencepost_concurrency::{Claims, Item};
+use rustc_hash::FxBuildHasher;
 
 use super::touches::LATCHES_MAX;
 
@@ -39,11 +45,24 @@ impl Latches {
         }
     }
 
-    pub fn note_reads(&mut self, reads: impl Iterator<Item = (Item, u64)>, wanted: &mut Claims) {
+    /// `answer` is the hash of the statement and its rows.
+    pub fn note_reads(
+        &mut self,
+        reads: impl Iterator<Item = (Item, u64)>,
+        mut answer: u64,
+        wanted: &mut Claims,
+    ) {
+        let mut last_tree = None;
         for (item, columns) in reads.take(LATCHES_MAX) {
-            item.latch().inspect(|latch| wanted.read(*latch, columns, true));
+            if let Some(latch @ Item::Latch(tree, _)) = item.latch() {
+                wanted.read(latch, columns, true);
+                // Tills that are told the same of different rows must pass each other.
+                answer = answer.wrapping_add(FxBuildHasher.hash_one(latch));
+                last_tree = last_tree.max(Some(tree));
+            }
             self.reads.read(item, columns, false);
         }
+        last_tree.inspect(|tree| wanted.read(Item::Latch(*tree, answer), 1, true));
     }
 
     /// Whether these `writes` are the first to change anything that it has latched.

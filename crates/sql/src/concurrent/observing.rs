@@ -8,6 +8,7 @@ use super::footprint::Outcome;
 use super::touches::SEQUENCES;
 use super::{Concurrent, Stage, State};
 use crate::Failure;
+use crate::hrana::Row;
 use crate::session::Session;
 use crate::sqlite::observer::{Access, Observer, What};
 use crate::sqlite::{Statement, out_of_memory};
@@ -40,10 +41,10 @@ impl Concurrent {
     }
 
     /// Must come after each statement has run, also if it failed.
-    pub fn end_statement(&self, outcome: Outcome) -> Result<(), Failure> {
+    pub fn end_statement(&self, outcome: Outcome, rows: &[Row]) -> Result<(), Failure> {
         let (state, shared) = (&mut *self.state.lock(), &self.volume.concurrency);
         let State { number, footprint, rowids, stage, .. } = state;
-        footprint.end_statement(outcome, |shape, is_writing| {
+        footprint.end_statement(outcome, rows, |shape, is_writing| {
             shared.with(|it| (it.habits.is_exclusive(shape, is_writing), it.habits.question(shape)))
         });
         if footprint.become_firm() {

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use fencepost_core::PageNo;
+use fencepost_dbfile::words::starts_with;
 use futures::future::{Either, join_all, select};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -16,7 +17,7 @@ use tokio::time::{Duration, sleep};
 use super::{Attempt, Request, Runner};
 use crate::Failure;
 use crate::hrana::{CloseStreamReq, ExecuteStreamReq, Stmt, StreamRequest};
-use crate::words::{changes_rows, starts};
+use crate::words::changes_rows;
 
 /// A run that lacks only a page or two has ended by then, and its scouts would cost CPU for nothing.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -82,7 +83,8 @@ fn statements(requests: &[StreamRequest], stored: &FxHashMap<i32, Arc<str>>) -> 
         };
         found.extend(own.into_iter().filter_map(|stmt| {
             let sql = stmt.sql.as_deref().or_else(|| texts.get(&stmt.sql_id?).copied())?;
-            let sql = (changes_rows(sql) || starts(sql, &["SELECT"])).then(|| sql.to_owned())?;
+            let sql =
+                (changes_rows(sql) || starts_with(sql, &["SELECT"])).then(|| sql.to_owned())?;
             Some(Stmt { sql: Some(sql), sql_id: None, want_rows: Some(false), ..stmt.clone() })
         }));
     }

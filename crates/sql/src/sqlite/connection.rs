@@ -7,6 +7,7 @@ use std::{rc::Rc, sync::Arc};
 use fencepost_core::Error;
 use fencepost_dbfile::catalog;
 use fencepost_dbfile::file::file;
+use fencepost_dbfile::words::starts_with;
 use libsqlite3_sys as sys;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -19,7 +20,7 @@ use crate::disk::Disk;
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
 use crate::limits::{VALUE_BYTES_MAX, cache_bytes_max, connection_bytes_max, node_bytes_max};
-use crate::words::{changes_schema, starts};
+use crate::words::changes_schema;
 use crate::{reports, spill};
 
 /// Nothing leaves memory before a commit, and a malformed page is noticed when it is read.
@@ -344,7 +345,7 @@ impl Connection {
         let is_pragma = self.guard.saw_pragma.get();
         self.guard.saw_pragma.set(saw_pragma || is_pragma);
         // With IF EXISTS or its opposite, their traits depend on the schema.
-        let is_of_schema = starts(sql, &["CREATE"]) || starts(sql, &["DROP"]);
+        let is_of_schema = starts_with(sql, &["CREATE"]) || starts_with(sql, &["DROP"]);
         let is_reusable = !is_pragma && !is_of_schema;
         let cascades_from = self.guard.drops.take();
         let (traits, begins_read_only) = (self.guard.traits.take(), false);
@@ -417,7 +418,7 @@ impl Connection {
             Err(Stop::Request(_)) => {}
             Err(_) if changes_schema(&statement.sql()) => self.forget_schema()?,
             _ if self.doubts_schema => {
-                self.mend_schema(ended.is_ok() && starts(&statement.sql(), &["ROLLBACK"]))?;
+                self.mend_schema(ended.is_ok() && starts_with(&statement.sql(), &["ROLLBACK"]))?;
             }
             _ => {}
         }

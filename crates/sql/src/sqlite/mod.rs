@@ -22,13 +22,12 @@ mod vfs;
 mod watchdog;
 
 use std::borrow::Cow;
-use std::ffi::{CStr, CString, c_char};
+use std::ffi::{CStr, c_char};
 use std::sync::Once;
 
 pub use connection::{Connection, out_of_memory};
 pub use fencepost_sqlite_build as memory;
 pub use intent::{Judge, judging};
-use libsqlite3_sys as sys;
 pub use statement::Statement;
 pub use watchdog::{Watchdog, stop_late_statements};
 
@@ -40,11 +39,6 @@ pub fn initialize() {
         vfs::register();
         local_time::install();
     });
-}
-
-/// Whether the text ends with a whole statement and its semicolon.
-pub fn is_complete(sql: &str) -> bool {
-    CString::new(sql).is_ok_and(|sql| unsafe { sys::sqlite3_complete(sql.as_ptr()) } == 1)
 }
 
 /// `pointer` is null, or a C string that outlives the result.

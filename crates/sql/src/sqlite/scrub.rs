@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use fencepost_dbfile::samples::{Field, query_of_row};
-use fencepost_dbfile::words::{quoted, tokens};
+use fencepost_dbfile::words::{quoted, starts_with, tokens};
 use fencepost_dbfile::{for_merging, is_full_text, rtree};
 
 use super::Connection;
@@ -19,9 +19,8 @@ const TABLES: &str = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'tab
 impl Connection {
     /// Does so if the statement is a `VACUUM` that can run.
     pub fn scrub_before(&mut self, sql: &str) -> Result<(), Stop> {
-        let (mut words, is) = (tokens(sql), str::eq_ignore_ascii_case);
-        let is_vacuum = words.find(|word| *word != ";").is_some_and(|verb| is(verb, "VACUUM"));
-        if !is_vacuum || words.any(|word| is(word, "INTO")) || !self.is_autocommit() {
+        let is_into = || tokens(sql).any(|word| word.eq_ignore_ascii_case("INTO"));
+        if !starts_with(sql, &["VACUUM"]) || is_into() || !self.is_autocommit() {
             return Ok(());
         }
         let (changes, rowid) = (self.changes(), self.last_insert_rowid());

@@ -9,7 +9,7 @@ use fencepost_client::{Page, PageNo};
 use fencepost_dbfile::btree::{Node, pointer};
 use fencepost_dbfile::changed::{Parents, Side};
 use fencepost_dbfile::records::{self, Outline};
-use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_dbfile::words::{starts_with, starts_with_any, tokens};
 use fencepost_dbfile::{Catalog, Schema, catalog::Index, header, inserts_into, strays};
 use libsqlite3_sys as sys;
 
@@ -226,14 +226,14 @@ fn is_copying(database: &Database) -> bool {
 
 /// Also the query with which FTS5, or FTS3 and FTS4, read all content again.
 fn reindexes(sql: &str) -> bool {
-    tokens(sql).find(|word| *word != ";").is_some_and(|verb| verb.eq_ignore_ascii_case("REINDEX"))
+    starts_with(sql, &["REINDEX"])
         || (["' AS T", "' AS x"].iter().any(|end| sql.ends_with(end)) && sql.contains(" FROM '"))
 }
 
 /// Whether the statement reads indexes without working out any entry.
 fn only_walks(sql: &str) -> bool {
     let is_quick = || tokens(sql).any(|word| word.eq_ignore_ascii_case("quick_check"));
-    ["ALTER", "ANALYZE", "DROP"].iter().any(|verb| starts_with(sql, &[verb]))
+    starts_with_any(sql, &["ALTER", "ANALYZE", "DROP"])
         || (starts_with(sql, &["PRAGMA"]) && is_quick())
 }
 

@@ -9,7 +9,7 @@ mod pages;
 mod rare;
 mod reruns;
 mod serialize;
-mod untold;
+mod unreported;
 
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ use crate::{
 use indexes::Indexes;
 use reruns::Reruns;
 use serialize::Serialized;
-use untold::Untold;
+use unreported::Unreported;
 
 /// The turn taken in case a transaction goes on to write. It is short because that is a guess.
 const SPARE_TURN: Duration = Duration::from_secs(1);
@@ -104,7 +104,7 @@ pub struct Database {
     reruns: Reruns,
     serialized: Serialized,
     note: Note,
-    untold: Untold,
+    unreported: Unreported,
     /// Whether the program may still believe in a transaction that a failure has ended.
     has_lost_transaction: bool,
     /// Set while the extension has SQLite look at the state that came with the opening.
@@ -151,7 +151,7 @@ impl Database {
             reruns: Reruns::default(),
             serialized: Serialized::default(),
             note: Note::default(),
-            untold: Untold::default(),
+            unreported: Unreported::default(),
             has_lost_transaction: false,
             is_opening: false,
             last_error: None,
@@ -220,7 +220,7 @@ impl Database {
 
     fn start_reading(&mut self) -> Result<()> {
         self.remote.follow_fork()?;
-        self.tell_untold()?;
+        self.tell_unreported()?;
         if self.connection.is_shared {
             return Err(pragma::shared_cache());
         }

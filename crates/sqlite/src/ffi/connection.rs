@@ -323,7 +323,7 @@ fn progress(statement: *mut sys::sqlite3_stmt) -> Progress {
 
 fn changes_rows(statement: *mut sys::sqlite3_stmt) -> bool {
     let sql = unsafe { text((api().sqlite3_sql)(statement)) };
-    sql.is_some_and(|sql| statement::changes_rows(&sql))
+    sql.is_some_and(|sql| fencepost_dbfile::words::changes_rows(&sql))
 }
 
 fn kind(statement: *mut sys::sqlite3_stmt) -> Kind {

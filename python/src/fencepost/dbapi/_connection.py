@@ -11,9 +11,10 @@ from urllib.parse import quote
 from .._caller import Caller, current_caller
 from .._patience import Patience
 from .._settings import resolve
+from .._unfinished import refuse_unfinished
 from ._cursor import Cursor
 from ._errors import InterfaceError, OperationalError, ProgrammingError, RolledBack, error_of
-from ._kinds import Kind, mode_of
+from ._kinds import Kind, mode_of, turns_foreign_keys_on
 from ._link import Link
 from ._stream import Stream
 from ._transaction import MODES, Transaction
@@ -52,11 +53,11 @@ class Connection:
         "_autocommit",
         "_block",
         "_lock",
+        "_mode",
         "_stream",
         "_transaction",
         "closed",
         "lsn",
-        "mode",
     )
 
     def __init__(
@@ -83,7 +84,7 @@ class Connection:
         self._transaction: Transaction | None = None
         self._block: _Block | None = None
         self._autocommit = autocommit
-        self.mode = _checked(mode) if at is None else "READONLY"
+        self.mode = mode if at is None else "READONLY"
         self.closed = False
         # That of this connection's last commit.
         self.lsn: int | None = None
@@ -92,6 +93,19 @@ class Connection:
     def in_transaction(self) -> bool:
         """One that has failed counts until `rollback`."""
         return self._transaction is not None
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether every statement and `commit` will raise until `rollback`."""
+        return self._transaction is not None and self._transaction.has_failed
+
+    @property
+    def mode(self) -> str:
+        return self._mode
+
+    @mode.setter
+    def mode(self, value: str) -> None:
+        self._mode = _checked(value)
 
     @property
     def autocommit(self) -> bool:
@@ -114,6 +128,9 @@ class Connection:
         return self.cursor().executemany(sql, rows)
 
     def begin(self, mode: str | None = None) -> None:
+        self._begin(mode).is_explicit = True
+
+    def _begin(self, mode: str | None = None) -> Transaction:
         with self._lock:
             self._check_caller()
             if self._transaction:
@@ -122,6 +139,7 @@ class Connection:
                     "one; commit or roll back first"
                 )
             self._transaction = Transaction(self._stream, _checked(mode or self.mode))
+            return self._transaction
 
     def commit(self) -> None:
         """Returns once the transaction is in the bucket. After any error, call `rollback`."""
@@ -151,7 +169,7 @@ class Connection:
         with self._lock:
             self._check_no_block()
             if not self._transaction or self._transaction.has_written:
-                self.begin()
+                self._begin()
             self._block = _Block(current_caller(), may_repeat=False)
         return self
 
@@ -209,9 +227,9 @@ class Connection:
             try:
                 with self._lock:
                     self._check_no_block()
-                    self.begin(mode)
-                    own, self._block = self._transaction, block
+                    own, self._block = self._begin(mode), block
                 value = work()
+                refuse_unfinished(value)
                 with self._lock:
                     self._commit()
                 return value
@@ -235,13 +253,25 @@ class Connection:
             elif kind is Kind.ROLLBACK:
                 self.rollback()
             elif self._transaction:
+                if kind is Kind.SETS_FOREIGN_KEYS:
+                    self._check_pragma(sql, self._transaction)
                 return self._run_inside(kind, statements)
             else:
-                return self._run_outside(kind, statements)
+                return self._run_outside(sql, kind, statements)
             return []
+
+    def _check_pragma(self, sql: str, transaction: Transaction) -> None:
+        """SQLite ignores `foreign_keys` in a transaction. But `sqlite3` would have none yet."""
+        is_early = not (transaction.is_explicit or transaction.has_written)
+        if is_early and turns_foreign_keys_on(sql) != self._stream.has_foreign_keys:
+            raise ProgrammingError(
+                "PRAGMA foreign_keys does nothing in a transaction, and even a query begins one; "
+                "commit or roll back first, and run it before any block"
+            )
 
     def _run_inside(self, kind: Kind, statements: list[bytes]) -> list[Outcome]:
         assert self._transaction
+        self._transaction.is_explicit |= kind is Kind.SAVEPOINT
         outcomes: list[Outcome] = []
         for part in _parts(statements):
             outcomes += self._transaction.run(part, kind in (Kind.CHANGES_ROWS, Kind.WRITE))
@@ -251,7 +281,7 @@ class Connection:
             self._transaction.note_partial_rollback()
         return outcomes
 
-    def _run_outside(self, kind: Kind, statements: list[bytes]) -> list[Outcome]:
+    def _run_outside(self, sql: str, kind: Kind, statements: list[bytes]) -> list[Outcome]:
         if kind is Kind.VACUUM and self.mode == "READONLY":
             raise OperationalError("VACUUM writes, and the mode is READONLY", "SQLITE_READONLY")
         # After `commit` or `rollback`, a block goes on in a new transaction.
@@ -260,9 +290,10 @@ class Connection:
             outcome = self._stream.ask(statements[0])
             if kind is Kind.SETS_FOREIGN_KEYS and "code" not in outcome:
                 self._stream.setting = statements[0]
+                self._stream.has_foreign_keys = turns_foreign_keys_on(sql)
             return [outcome]
         if not is_alone:
-            self.begin()
+            self._begin()
             return self._run_inside(kind, statements)
         if kind in (Kind.SAVEPOINT, Kind.ROLLBACK_TO):
             raise ProgrammingError("a savepoint needs a transaction, so BEGIN one first")

@@ -67,6 +67,10 @@ def _kind_of(sql: str) -> Kind:
 _cached = lru_cache(maxsize=1024)(_kind_of)
 
 
+def turns_foreign_keys_on(pragma: str) -> bool:
+    return bool(re.search(r"\b(ON|YES|TRUE)\b|[1-9]", foreign_keys_setting(pragma)))
+
+
 def mode_of(begin: str) -> str:
     """As in SQLite, a plain `BEGIN` is deferred."""
     word = next(islice(tokens_of(begin), 1, None), "TRANSACTION")

@@ -17,6 +17,7 @@ class Stream:
         self.baton: str | None = None
         # The last statement that has set `foreign_keys`.
         self.setting: bytes | None = None
+        self.has_foreign_keys = True
 
     def start(self, statements: list[bytes], needs: int = -1) -> Answer:
         """Sends a request that has no transaction before it."""

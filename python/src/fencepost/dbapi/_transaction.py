@@ -41,6 +41,8 @@ class Transaction:
         self._baton: str | None = None
         self._id: str | None = None
         self._has_sent_id = self.has_written = False
+        # Whether the program has begun it by name, or has made a savepoint.
+        self.is_explicit = False
         self._pid = os.getpid()
         self._first_sent_at: float | None = None
         self._statements: list[bytes] = []
@@ -50,6 +52,10 @@ class Transaction:
         self.is_worth_a_rerun = False
         # What each further call raises. A call sets it first, as an interrupt can come anywhere.
         self._failure: Error | None = None
+
+    @property
+    def has_failed(self) -> bool:
+        return self._failure is not None
 
     def run(self, statements: list[bytes], writes: bool) -> list[Outcome]:
         """Runs statements up to the first that fails. After such an error it may go on."""

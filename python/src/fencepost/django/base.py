@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
+from django.db import Error
 from django.db.backends.base.base import BaseDatabaseWrapper
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.sqlite3 import base, features, schema
@@ -149,6 +150,23 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def _savepoint_allowed(self) -> bool:
         return bool(BaseDatabaseWrapper._savepoint_allowed(self))
+
+    def _savepoint_rollback(self, sid: str) -> None:
+        self._end_savepoint(super()._savepoint_rollback, sid)
+
+    def _savepoint_commit(self, sid: str) -> None:
+        self._end_savepoint(super()._savepoint_commit, sid)
+
+    def _end_savepoint(self, end: Callable[[str], None], sid: str) -> None:
+        """Leaves a failed transaction's error to its next statement, or to its commit.
+
+        Django would hide it, and then roll the outer block back as if that had succeeded.
+        """
+        try:
+            end(sid)
+        except Error:
+            if not self.connection.has_failed:
+                raise
 
     def is_usable(self) -> bool:
         """The driver finds a working node by itself."""

@@ -130,7 +130,7 @@ impl Cursors {
         let Followed { replica, cursor, progress, brake, .. } = &self.volumes[number];
         if *progress == Progress::Watching
             && brake.strong_count() == 0
-            && !self.lots.contains_key(&number)
+            && !self.prefetches.contains_key(&number)
             && self.is_current(number)
             && self.resting.as_mut().is_some_and(|it| it.quiet.rest(&replica.volume, *cursor))
         {

@@ -10,12 +10,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use fencepost_bucket::with_lasting_threads;
 use fencepost_core::{PAGE_BYTES, Page, PageNo, Timestamp, VolumeName};
 use fencepost_engine::{Disk, Files};
 use rustix::io::{preadv, pwritev};
 use rustix::process::Signal;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 const PAGES: &str = "pages";
 const INDEX: &str = "index";
@@ -24,6 +27,9 @@ const DRAFT: &str = "draft";
 /// Threads that may wait for the disk, for reads and for writes.
 const READERS_MAX: usize = 32;
 const WRITERS_MAX: usize = 4;
+/// So many calls may queue for each of those. On a busy machine, a thread that had to be woken for
+/// each would mostly wait for a core.
+const CALLS_PER_THREAD: usize = 32;
 /// Consecutive pages in one system call.
 const RUN_PAGES_MAX: usize = 256;
 /// By default the cache takes one part in this many of the free space.
@@ -37,8 +43,14 @@ const RESERVE_BYTES_MAX: u64 = 10 << 30;
 pub struct Folder {
     path: PathBuf,
     found: BTreeMap<VolumeName, Files>,
-    readers: Arc<Semaphore>,
-    writers: Arc<Semaphore>,
+    readers: Threads,
+    writers: Threads,
+}
+
+/// Threads that take calls to the disk from a queue.
+struct Threads {
+    runtime: Option<Runtime>,
+    places: Arc<Semaphore>,
 }
 
 impl Folder {
@@ -78,7 +90,7 @@ impl Folder {
                 _ => {}
             }
         }
-        let [readers, writers] = [READERS_MAX, WRITERS_MAX].map(|n| Arc::new(Semaphore::new(n)));
+        let (readers, writers) = (Threads::new(READERS_MAX)?, Threads::new(WRITERS_MAX)?);
         Ok(Self { path, found, readers, writers })
     }
 
@@ -108,7 +120,7 @@ impl Folder {
             write()?;
             Ok(files.iter().flat_map(fs::metadata).map(|metadata| room_bytes(&metadata)).sum())
         };
-        on_a_thread(&self.writers, work).await
+        self.writers.run(work).await
     }
 }
 
@@ -129,7 +141,7 @@ impl Disk for Folder {
             let file = File::open(path)?;
             read_runs(&pages, |slices, offset| Ok(preadv(&file, slices, offset).map(drop)?))
         };
-        on_a_thread(&self.readers, read).await
+        self.readers.run(read).await
     }
 
     async fn write_pages(
@@ -153,7 +165,7 @@ impl Disk for Folder {
 
     async fn read_index(&self, volume: &VolumeName) -> io::Result<Bytes> {
         let path = self.file(volume, INDEX);
-        on_a_thread(&self.readers, move || fs::read(path).map(Bytes::from)).await
+        self.readers.run(move || fs::read(path).map(Bytes::from)).await
     }
 
     async fn write_index(&self, volume: &VolumeName, index: Bytes) -> io::Result<u64> {
@@ -169,7 +181,7 @@ impl Disk for Folder {
     async fn remove(&self, volume: &VolumeName) -> io::Result<()> {
         let files = [INDEX, PAGES].map(|kind| self.file(volume, kind));
         let remove = move || files.iter().map(fs::remove_file).try_for_each(unless_absent);
-        on_a_thread(&self.writers, remove).await
+        self.writers.run(remove).await
     }
 }
 
@@ -203,13 +215,31 @@ fn read_runs(
     Ok(images)
 }
 
-/// The thread keeps the permit, so a disk that hangs holds only so many.
-async fn on_a_thread<T: Send + 'static>(
-    threads: &Arc<Semaphore>,
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    let permit = threads.clone().acquire_owned().await.map_err(io::Error::other)?;
-    tokio::task::spawn_blocking(move || (work(), permit).0).await?
+impl Threads {
+    fn new(count: usize) -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        let runtime =
+            with_lasting_threads(builder.max_blocking_threads(count).thread_name("disk"))?;
+        Ok(Self { runtime: Some(runtime), places: Semaphore::new(count * CALLS_PER_THREAD).into() })
+    }
+
+    /// The work keeps its place until it ends, so a disk that hangs holds only so many calls.
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let place = self.places.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let runtime = self.runtime.as_ref().expect("it is taken only when dropped");
+        // Work that has not begun is dropped with its caller.
+        AbortOnDropHandle::new(runtime.spawn_blocking(move || (work(), place).0)).await?
+    }
+}
+
+impl Drop for Threads {
+    /// A runtime's own drop waits for its threads, which a task may not do.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 /// Cuts a list into runs of consecutive pages.
@@ -305,9 +335,19 @@ mod tests {
         if probe.is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
             return eprintln!("skipped: this file system cannot tell whether a read would wait");
         }
-        folder.readers.close();
+        folder.readers.places.close();
         assert_eq!(folder.read_pages(&shop(), vec![5, 1]).await.unwrap(), [page(5).1, page(1).1]);
         assert!(folder.read_pages(&shop(), vec![5, 6]).await.is_err(), "a short read needs one");
+    }
+
+    #[tokio::test]
+    async fn a_users_own_folder_named_blocks_is_left_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let own = dir.path().join("blocks/plan.txt");
+        fs::create_dir(dir.path().join("blocks")).unwrap();
+        fs::write(&own, "text").unwrap();
+        Folder::open(dir.path()).unwrap();
+        assert!(own.exists());
     }
 
     #[tokio::test]

@@ -46,8 +46,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime =
         fencepost_bucket::with_lasting_threads(runtime.worker_threads(threads).enable_all())?;
     let result = runtime.block_on(serve(args, memory));
-    // All that was acknowledged is in the bucket, so nothing here is worth waiting for.
-    runtime.shutdown_background();
+    // All that was acknowledged is in the bucket, so nothing here is worth waiting for. The runtime
+    // lasts until the process ends, as SQL's threads would panic if their timers stopped first.
+    std::mem::forget(runtime);
     result
 }
 

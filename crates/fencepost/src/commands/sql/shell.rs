@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_dbfile::words::{start_of, starts_with, tokens};
 use fencepost_migrate::sharing;
 use fencepost_sql_client::{Splitter, Stream, is_needless_in_a_dump};
 
@@ -133,8 +133,7 @@ impl Shell {
             );
             tied = self.rebuilds.follow(&sql)?;
         }
-        let start =
-            tokens(&sql).next().map_or(0, |first| first.as_ptr().addr() - sql.as_ptr().addr());
+        let start = tokens(&sql).next().map_or(0, |first| start_of(&sql, first));
         let line = (self.line + 1).saturating_sub(sql[start..].lines().count());
         self.indexes.extend(sharing::made_by(&sql));
         self.whole.push(Statement { sql, line, tied });

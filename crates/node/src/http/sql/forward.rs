@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use fencepost_bucket::{set_near_loop, yield_loop};
 use fencepost_core::{Commit, CommitId, Error, Lsn};
-use fencepost_forward::{Arrival, Errand, Passable, Trip};
+use fencepost_forward::{Arrival, Instruction, Passable, Trip};
 use fencepost_outcome::{Forwarding, Permit, forwarding::Held};
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
 use fencepost_sql::{Baton, Failure, Terms, only_reads, reports::AsReport};
@@ -91,16 +91,16 @@ impl Passable for Outgoing<'_> {
         self.call.id = CommitId::from_random(rand::random());
     }
 
-    async fn send(&self, to: &str, errand: Errand) -> Forwarded {
-        let purpose = match errand {
-            Errand::Resume(permit) => Purpose::Resume(permit),
-            Errand::End => Purpose::End(self.baton),
-            Errand::Run { permit, may_commit } => {
+    async fn send(&self, to: &str, instruction: Instruction) -> Forwarded {
+        let purpose = match instruction {
+            Instruction::Resume(permit) => Purpose::Resume(permit),
+            Instruction::End => Purpose::End(self.baton),
+            Instruction::Run { permit, may_commit } => {
                 let (from, sent_at) = (self.sql.address.clone(), SystemTime::now());
                 let connection_bytes = connection_bytes_max();
                 Purpose::Run(Run { from, permit, may_commit, sent_at, connection_bytes })
             }
-            Errand::Replay(lsn) => Purpose::Replay(lsn),
+            Instruction::Replay(lsn) => Purpose::Replay(lsn),
         };
         let question = pack(&Question {
             call: self.call.clone(),
@@ -109,7 +109,7 @@ impl Passable for Outgoing<'_> {
             may_drop_stream: Added(self.call.may_drop_stream),
             may_be_report: Added(self.call.as_report == AsReport::IfNeeded),
         });
-        let is_beyond_recall = matches!(errand, Errand::Resume(None));
+        let is_beyond_recall = matches!(instruction, Instruction::Resume(None));
         let patience = if is_beyond_recall { DEADLINE } else { patience(&question) };
         match self.sql.network.post(SQL_ROUTE, to, question, patience).await {
             Ok(answer) => unpack(&answer).await.unwrap_or(Forwarded::Silent),
