@@ -197,3 +197,27 @@ def test_a_token_for_only_some_shops_gives_no_total_and_reverts_nothing(guarded,
     assert run(wide, *total).stdout.split() == ["n", "2"]
     for command in (total, ["revert", "--prefix=shop-", "--note=push"]):
         assert "only some of the volumes" in run(narrow, *command).stderr
+
+
+def test_no_command_takes_any_regions_token_for_the_chains(guarded, binary, tmp_path):
+    def run(token, *args):
+        command = [binary, *args, "--node", guarded.urls[0], "--token", token]
+        return subprocess.run(command, env=guarded.env, capture_output=True, text=True)
+
+    wide = guarded.run("token", "--write", "--prefix", "shop-").strip()
+    script = tmp_path / "1.sql"
+    script.write_text("DELETE FROM t")
+    ask = ["sql", "--prefix=shop-", "SELECT n FROM t"]
+    total = [*ask, "--then=SELECT sum(n) n FROM results"]
+    scopes = [("--prefix", f"shop-{it}") for it in "ab1"] + [("--volume", "shop-a")]
+    for _, shop in scopes[:3]:
+        run(wide, "sql", shop, "CREATE TABLE t AS SELECT 1 n")
+    for scope in scopes:
+        narrow = guarded.run("token", "--write", *scope).strip()
+        for command in (total, ["migrate", script, "--prefix=shop-"]):
+            refused = run(narrow, *command)
+            assert refused.returncode and "only some of the volumes" in refused.stderr
+        asked = run(narrow, *ask)
+        assert scope[1] in asked.stdout and "only some of the volumes" in asked.stderr
+    whole = run(wide, *total)
+    assert (whole.stdout.split(), whole.stderr) == (["n", "3"], "")

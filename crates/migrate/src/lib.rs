@@ -190,6 +190,7 @@ impl Volumes {
                 return Ok(Listing { volumes, damage: None });
             }
         };
+        fencepost_sql_client::check_token(client, prefix).await?;
         let (mut listed, damage) = client.list_partly(prefix).await?;
         listed.retain(|(name, _)| !name.as_str().starts_with(rehearsal::PREFIX));
         ensure!(!listed.is_empty() || damage.is_some(), "no volume's name starts with {prefix:?}");

@@ -36,17 +36,37 @@ pub fn error_code(error: &anyhow::Error) -> &str {
     of_client.or(of_http).unwrap_or("invalid")
 }
 
-/// Fails unless the token covers the whole prefix. A listing leaves out in silence what it does not.
-pub async fn check_token(client: &Client, prefix: &str) -> anyhow::Result<()> {
-    let mut any = format!("{prefix}{:016x}", rand::random::<u64>());
-    any.truncate(NAME_CHARS_MAX);
-    match client.latest(&any).await {
-        Err(error) if matches!(error.kind(), ErrorKind::Forbidden(_)) => {
-            let message = format!("the token covers only some of the volumes under {prefix:?}");
-            Err(Refusal { code: "forbidden".into(), message }.into())
+/// Whether the token covers every name under the prefix. A listing leaves out in silence what it does not.
+///
+/// A token is for one prefix or one volume. If it covers two names that part right after `prefix`,
+/// its own prefix is no longer than that, so it covers them all.
+pub async fn covers_prefix(client: &Client, prefix: &str) -> anyhow::Result<bool> {
+    for last in ['a', 'b'] {
+        let mut name = format!("{prefix}{last}");
+        name.truncate(NAME_CHARS_MAX);
+        let Err(error) = client.latest(&name).await else { continue };
+        match error.kind() {
+            ErrorKind::Forbidden(_) => return Ok(false),
+            // A node looks at the token before it looks at the shard.
+            ErrorKind::Damaged { .. } => {}
+            _ => return Err(error.into()),
         }
-        asked => Ok(asked.map(drop)?),
     }
+    Ok(true)
+}
+
+/// What is wrong if [`covers_prefix`] is false.
+pub fn partly_covered(prefix: &str) -> String {
+    format!("the token covers only some of the volumes under {prefix:?}")
+}
+
+/// Fails unless the token [covers](covers_prefix) the whole prefix.
+pub async fn check_token(client: &Client, prefix: &str) -> anyhow::Result<()> {
+    if covers_prefix(client, prefix).await? {
+        return Ok(());
+    }
+    let message = partly_covered(prefix) + "; use a wider token, or the token's own prefix";
+    Err(Refusal { code: "forbidden".into(), message }.into())
 }
 
 /// A client for the HTTP face, with the token and the certificates.

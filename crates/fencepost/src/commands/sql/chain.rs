@@ -7,7 +7,7 @@ use fencepost::{At, Client, Follow, Head, VolumeName};
 use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
-use fencepost_sql_client::{Splitter, Stream, check_token};
+use fencepost_sql_client::{Splitter, Stream, check_token, covers_prefix, partly_covered};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use serde_json::json;
 
@@ -32,6 +32,8 @@ pub async fn ask(
     let mut totals = then.map(|sql| Totals::new(only_statement(sql, "--then")?)).transpose()?;
     if totals.is_some() {
         check_token(client, prefix).await?;
+    } else if !covers_prefix(client, prefix).await? {
+        remark(format!("warning: {}, so only those are asked", partly_covered(prefix)));
     }
     let (mut volumes, damage) = client.list_partly(prefix).await?;
     if at != At::Head && damage.is_none() {
