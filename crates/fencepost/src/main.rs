@@ -6,7 +6,7 @@ mod commands;
 #[allow(unsafe_code, reason = "it changes the environment")]
 mod variables;
 
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[global_allocator]
 static ALLOCATOR: allocator::Allocator = allocator::Allocator;
@@ -30,10 +30,14 @@ fn main() -> anyhow::Result<()> {
     keep_freed_memory();
     // SAFETY: the process has no other thread yet.
     #[allow(unsafe_code)]
-    unsafe {
-        variables::clean(&Cli::command())
-    };
-    Cli::parse().command.run()
+    let empty = unsafe { variables::clean(&Cli::command()) };
+    // An option reads its variable when it is declared, so this must be a new declaration.
+    let mut command = Cli::command();
+    let given = command.get_matches_mut();
+    if let Err(error) = empty.refuse(&command, &given) {
+        command.error(clap::error::ErrorKind::InvalidValue, error).exit();
+    }
+    Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit()).command.run()
 }
 
 /// Buffers come and go at hundreds of MiB a second. If their memory went back to the system after

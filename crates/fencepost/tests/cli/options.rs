@@ -71,9 +71,16 @@ async fn an_empty_variable_takes_no_safeguard_away() {
         ("ERASE_LSN", "erase --store $STORE shop-1 --wait 1s", "--lsn"),
         ("EXEC", "follow shop-1 --consumer audit --limit 1 > lines", "--exec"),
         ("RECOVER_TIME", "recover --from $STORE/backup --dry-run", "--time"),
+        ("LOG_BUCKETS_DRY_RUN", "log-buckets --store $STORE --salvage", "--dry-run"),
+        ("TRANSACTIONS_PREFIX", "transactions --store $STORE concurrent", "--prefix"),
+        ("TRANSACTIONS_VOLUME", "transactions --store $STORE concurrent", "--volume"),
+        ("NODE", "head shop-1", "--node"),
     ] {
-        shell.fails(&format!("FENCEPOST_{variable}= fencepost {command}"), option);
+        let said = shell.fails(&format!("FENCEPOST_{variable}= fencepost {command}"), option);
+        assert!(said.contains(&format!("FENCEPOST_{variable} is empty")), "{said}");
     }
+    // Not where the command has no such option, or is given it.
+    shell.ok("FENCEPOST_DRY_RUN= FENCEPOST_LSN= fencepost head shop-1 --lsn 1");
 }
 
 #[tokio::test]
