@@ -109,7 +109,7 @@ impl Revoked {
                 list.tokens.retain(|expires_s, _| is_kept(expires_s, now));
             }
             edit(&mut list);
-            if let Race::Won(_) = store.put(KEY, list.seal(), condition).await? {
+            if let Race::Won(_) = store.replace(KEY, &list, condition).await? {
                 tokio::time::sleep(LAST_USE).await;
                 return Ok(());
             }

@@ -59,22 +59,7 @@ pub trait Stored: Serialize + DeserializeOwned {
 
     /// The same in a given version of the format.
     fn seal_as(&self, format: u16) -> Bytes {
-        let header = [&Self::KIND[..], &format.to_le_bytes()].concat();
-        let encode_after = |bytes| {
-            let mut encoder = Encoder { format, bytes };
-            self.encode(&mut encoder);
-            encoder.bytes
-        };
-        let mut bytes = match Self::COMPRESSES {
-            true => [header, compress(&encode_after(Vec::new()))].concat(),
-            false => encode_after([&header[..], &PLAIN].concat()),
-        };
-        #[cfg(feature = "next-release")]
-        if format == FORMAT_VERSION {
-            bytes.insert(HEADER_BYTES, NEXT_FORMATS_BYTE);
-        }
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        bytes.into()
+        seal_with(self, format, &[])
     }
 
     /// Reads the object that has `key`. Bad bytes are an error that names the key.
@@ -86,6 +71,27 @@ pub trait Stored: Serialize + DeserializeOwned {
         }
         Self::decode(Decoder { kind, format, key, plain: &decompress(key, packed)? })
     }
+}
+
+/// An object's content, with `tail` after the value's fields.
+pub(crate) fn seal_with<T: Stored>(value: &T, format: u16, tail: &[u8]) -> Bytes {
+    let header = [&T::KIND[..], &format.to_le_bytes()].concat();
+    let encode_after = |bytes| {
+        let mut encoder = Encoder { format, bytes };
+        value.encode(&mut encoder);
+        encoder.bytes.extend(tail);
+        encoder.bytes
+    };
+    let mut bytes = match T::COMPRESSES {
+        true => [header, compress(&encode_after(Vec::new()))].concat(),
+        false => encode_after([&header[..], &PLAIN].concat()),
+    };
+    #[cfg(feature = "next-release")]
+    if format == FORMAT_VERSION {
+        bytes.insert(HEADER_BYTES, NEXT_FORMATS_BYTE);
+    }
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    bytes.into()
 }
 
 /// Takes an object's fields. Postcard encodes a tuple as it does a struct with those fields.

@@ -130,7 +130,7 @@ impl Identity {
             let found = store.get(KEY).await?.ok_or(Error::damaged(KEY, "it is missing"))?;
             let (mut identity, version) = (Self::open(KEY, &found.bytes)?, found.version);
             edit(&mut identity);
-            if let Race::Won(_) = store.put(KEY, identity.seal(), Condition::Is(version)).await? {
+            if let Race::Won(_) = store.replace(KEY, &identity, Condition::Is(version)).await? {
                 return Ok(identity);
             }
         }

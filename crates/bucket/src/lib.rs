@@ -26,6 +26,7 @@ mod nesting;
 mod pacer;
 mod pacing;
 mod repeats;
+mod replace;
 mod role;
 mod s3;
 mod s3_error;

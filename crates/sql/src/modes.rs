@@ -93,7 +93,7 @@ impl Modes {
                 let why = format!("at most {RULES_MAX} volumes and prefixes can have a setting");
                 return Err(Error::Invalid(why));
             }
-            let Race::Lost(found) = store.put(KEY, modes.seal(), condition).await? else {
+            let Race::Lost(found) = store.replace(KEY, &modes, condition).await? else {
                 return Ok(modes);
             };
             (modes, condition) = (Self::open(KEY, &found.bytes)?, Condition::Is(found.version));
@@ -150,6 +150,8 @@ impl Follower {
 
 #[cfg(test)]
 mod tests {
+    use fencepost_bucket::{MemoryBucket, SystemHost};
+
     use super::*;
 
     #[test]
@@ -164,5 +166,19 @@ mod tests {
             ["shop-1", "shop-7", "shop-70", "shop-700", "depot"].map(|it| modes.of(&name(it))),
             [Mode::Concurrent, Mode::Serial, Mode::Concurrent, Mode::Serial, DEFAULT]
         );
+    }
+
+    #[tokio::test]
+    async fn a_late_put_cannot_undo_a_rule_that_was_set_back() {
+        let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
+        let set =
+            async |mode| Modes::set(&store, Scope::Prefix("bank".into()), mode).await.unwrap();
+        set(Some(Mode::Serial)).await;
+        let before = store.get(KEY).await.unwrap().unwrap().version;
+        set(None).await;
+        let mistake = store.get(KEY).await.unwrap().unwrap().bytes;
+        set(Some(Mode::Serial)).await;
+        store.put(KEY, mistake, Condition::Is(before)).await.unwrap();
+        assert_eq!(Modes::load(&store).await.unwrap().of(&"bank".parse().unwrap()), Mode::Serial);
     }
 }

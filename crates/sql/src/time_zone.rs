@@ -65,7 +65,7 @@ impl TimeZone {
     /// Makes it the cluster's, also in the place of a damaged one. Nodes follow within [`LEASE`].
     pub async fn save(&self, store: &Store) -> Result<()> {
         let mut condition = Condition::Absent;
-        while let Race::Lost(found) = store.put(KEY, self.seal(), condition).await? {
+        while let Race::Lost(found) = store.replace(KEY, self, condition).await? {
             condition = Condition::Is(found.version);
         }
         Ok(())
@@ -112,5 +112,27 @@ pub(crate) fn offset_at(unix_seconds: i64) -> Result<i32, &'static CStr> {
         Some((Some(zone), _)) => Ok(zone.to_offset(time).seconds()),
         Some((None, _)) => Err(UNSET),
         None => Err(UNKNOWN),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use fencepost_bucket::{MemoryBucket, SystemHost};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_put_cannot_undo_a_zone_that_was_set_back() {
+        let store = Store::new(Arc::new(MemoryBucket::default()), SystemHost::shared());
+        let set = async |name| TimeZone::named(name).unwrap().save(&store).await.unwrap();
+        set("Europe/London").await;
+        let before = store.get(KEY).await.unwrap().unwrap().version;
+        set("Asia/Tokyo").await;
+        let mistake = store.get(KEY).await.unwrap().unwrap().bytes;
+        set("Europe/London").await;
+        store.put(KEY, mistake, Condition::Is(before)).await.unwrap();
+        assert_eq!(TimeZone::load(&store).await.unwrap().unwrap().name, "Europe/London");
     }
 }
