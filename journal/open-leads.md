@@ -9,7 +9,6 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - With Turso's `compat` driver, a failed `RELEASE` in `executeMultiple` seems to leave a transaction open, so that the next statement is not saved.
 - By reading, a sequencer of 0.5 passes a revocation's knock without saving its last commits first.
 - By reading, `migrate` skips a folder's subfolders in silence, and a clone of a node's disk that starts at its address deletes its mark.
-- By reading, a signal handler that raises just as a `with` block of `fencepost.dbapi` ends leaves the block open. A program that catches that and goes on with `autocommit=True` would then save nothing.
 - In one of seven races, at a load of 138, a concurrent transaction got in beside one under `unsaved/`.
 
 ## Possible stalls

@@ -85,4 +85,3 @@ CI runs SQLAlchemy's whole suite and six of Django's apps, and `scripts/test-fra
 - Each savepoint takes a request, and so does its release. They could ride with the next statement.
 - With every transaction forced to be concurrent, two of Django's test classes failed with `RolledBack`. They probably outlasted 5 s, and got other ids in their replay. A lone client now stays serial.
 - A till that restarts cannot give its own id, and there is no form for asyncio.
-- A node answers `STREAM_EXPIRED` whether it has failed or an operator has ended the transaction. So the driver replays that one too. It needs an answer of its own.

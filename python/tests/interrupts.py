@@ -5,9 +5,12 @@ Python runs a handler as a function starts, as a call returns, and as a loop goe
 
 import inspect
 import itertools
+import json
 import linecache
 import sys
+from contextlib import suppress
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import fencepost
 
@@ -82,3 +85,13 @@ def interrupts(kind=Late):
         if interrupt.error is None:
             assert step > 1
             return
+
+
+def end_what_is_open(cluster, volume):
+    """A client that is interrupted as its first answer arrives cannot name its transaction. A node
+    would drop that after some seconds."""
+    url = f"{cluster.urls[0]}/v1/volumes/{volume}"
+    with urlopen(f"{url}/status") as answer:
+        for it in json.load(answer)["transactions"]:
+            with suppress(OSError):
+                urlopen(Request(f"{url}/transactions/{it['id']}", method="DELETE")).close()

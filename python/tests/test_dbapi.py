@@ -263,6 +263,7 @@ def test_a_forked_process_has_its_own_socket_and_not_the_transaction(db, saved):
         ({"mode": "fast"}, "IMMEDIATE"),
         ({"token": "a\nb"}, "line break"),
         ({"ca_file": __file__, "nodes": "https://127.0.0.1:1"}, "PEM"),
+        ({"ca_file": __file__, "nodes": "127.0.0.1:1"}, "https://"),
         ({"at": datetime.datetime(2027, 1, 1)}, "time zone"),
     ],
 )

@@ -1,4 +1,4 @@
-"""The DB-API driver's `with` blocks and `transact` save all or nothing, whatever else is called."""
+"""Where the DB-API driver begins and ends transactions. `test_connect_and_dbapi.py` has more."""
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
@@ -28,29 +28,6 @@ def db(cluster, volume):
 def saved(cluster, volume):
     with closing(dbapi.connect(volume, cluster.urls, autocommit=True)) as other:
         yield lambda: [item for (item,) in other.execute("SELECT item FROM line")]
-
-
-@pytest.mark.parametrize("end", ENDS)
-def test_a_block_goes_on_in_a_new_transaction(db, saved, end):
-    with pytest.raises(KeyError), db:
-        db.execute(ADD, ["tea"])
-        ENDS[end](db)
-        db.execute(ADD, ["rice"])
-        raise KeyError
-    db.execute(ADD, ["salt"])
-    assert saved() == (["tea", "salt"] if end.lower() == "commit" else ["salt"])
-
-
-@pytest.mark.parametrize("end", ENDS)
-def test_the_function_of_transact_cannot_end_its_transaction(db, saved, end):
-    def sell(db):
-        db.execute(ADD, ["tea"])
-        ENDS[end](db)
-        db.execute(ADD, ["rice"])
-
-    with pytest.raises(dbapi.ProgrammingError, match="transact"):
-        db.transact(sell)
-    assert saved() == []
 
 
 def in_a_thread(call):
@@ -109,57 +86,93 @@ def test_a_block_that_rests_on_an_outdated_read_fails(db, saved, cluster, volume
 
 
 def test_a_block_that_closes_its_connection_raises(db, saved):
+    db.autocommit = False
     with pytest.raises(dbapi.ProgrammingError, match="closed"), db:
         db.execute(ADD, ["tea"])
         db.close()
     assert saved() == []
 
 
-async def _coroutine(db):
-    db.execute(ADD, ["tea"])
-
-
-def _generator(db):
-    yield db.execute(ADD, ["tea"])
-
-
-async def _async_generator(db):
-    yield db.execute(ADD, ["tea"])
-
-
-@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-@pytest.mark.parametrize("function", [_coroutine, _generator, _async_generator])
-def test_transact_refuses_a_function_whose_body_would_run_after_the_commit(db, saved, function):
-    def sell(db):
-        db.execute(ADD, ["rice"])
-        return function(db)
-
-    with pytest.raises(TypeError, match="plain function"):
-        db.transact(sell)
-    assert (db.in_transaction, saved()) == (False, [])
-
-
-@pytest.mark.parametrize(("old", "new"), [("ON", "0"), ("OFF", "true")])
-def test_a_change_of_foreign_keys_that_sqlite3_would_heed_is_not_ignored(db, old, new):
-    db.autocommit = False
-    db.execute(f"PRAGMA foreign_keys = {old}")
-    db.execute("PRAGMA foreign_key_check")
-    db.execute(f"PRAGMA foreign_keys = {old}")
-    with pytest.raises(dbapi.ProgrammingError, match="commit or roll back first"):
-        db.execute(f"PRAGMA foreign_keys = {new}")
-    db.rollback()
-    with pytest.raises(dbapi.ProgrammingError, match="before any block"), db:
-        db.execute(f"PRAGMA foreign_keys = {new}")
-    db.execute(f"PRAGMA foreign_keys = {new}")
-    assert db.execute("PRAGMA foreign_keys").fetchall() == [(old == "OFF",)]
-
-
-@pytest.mark.parametrize("first", ["BEGIN", "SAVEPOINT one", "DELETE FROM line"])
-def test_one_that_sqlite3_would_ignore_is_ignored(db, first):
+@pytest.mark.parametrize("first", ["SELECT 1", "BEGIN", "SAVEPOINT one", "DELETE FROM line"])
+def test_foreign_keys_that_cannot_go_off_say_so(db, first):
     db.autocommit = False
     db.execute(first)
-    db.execute("PRAGMA foreign_keys = OFF")
+    db.execute("PRAGMA foreign_keys = ON")
+    with pytest.raises(dbapi.ProgrammingError, match="commit or roll back first"):
+        db.execute("PRAGMA foreign_keys = 0")
+    db.rollback()
     assert db.execute("PRAGMA foreign_keys").fetchall() == [(1,)]
+
+
+def test_no_write_passes_foreign_keys_that_are_due_to_go_on(db, saved):
+    db.execute("PRAGMA foreign_keys = OFF")
+    with db:
+        db.execute(ADD, ["tea"])
+        db.execute("PRAGMA foreign_keys = true")
+        with pytest.raises(dbapi.ProgrammingError, match="when the transaction ends"):
+            db.execute(ADD, ["rice"])
+    assert (db.execute("PRAGMA foreign_keys").fetchall(), saved()) == ([(1,)], ["tea"])
+
+
+@pytest.mark.parametrize("value", ["= of", "= OFF; DELETE FROM line"])
+def test_nor_is_a_slip_in_that_pragma_taken_for_off(db, value):
+    with pytest.raises(dbapi.ProgrammingError, match="ON or OFF"):
+        db.execute(f"PRAGMA foreign_keys {value}")
+
+
+def test_a_pragma_of_the_connection_begins_no_transaction(db):
+    db.autocommit = False
+    for pragma in "busy_timeout = 5000", "main.journal_mode = WAL", "foreign_keys":
+        db.execute(f"PRAGMA {pragma}")
+    assert not db.in_transaction
+
+
+def test_the_mode_cannot_change_in_a_transaction(db):
+    db.begin()
+    with pytest.raises(dbapi.ProgrammingError, match="commit or roll back"):
+        db.mode = "READONLY"
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_no_begin_lets_a_reader_write(db, begin):
+    db.mode = "READONLY"
+    db.execute(begin)
+    with pytest.raises(dbapi.OperationalError, match="READONLY"):
+        db.execute(ADD, ["tea"])
+
+
+@pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
+def test_begin_may_follow_a_query_as_in_sqlite3(db, saved, mode):
+    db.autocommit, db.mode = False, mode
+    db.execute("SELECT * FROM line")
+    db.execute("BEGIN IMMEDIATE TRANSACTION")
+    db.execute(ADD, ["tea"])
+    with pytest.raises(dbapi.OperationalError, match="open already"):
+        db.execute("BEGIN")
+    db.commit()
+    assert saved() == ["tea"]
+
+
+def test_that_query_is_still_checked(db, saved, cluster, volume):
+    with closing(dbapi.connect(volume, cluster.urls, mode="DEFERRED")) as till:
+        [(count,)] = till.execute("SELECT count(*) FROM line")
+        db.execute(ADD, [count])
+        till.execute("BEGIN IMMEDIATE")
+        with pytest.raises(dbapi.RolledBack):
+            till.execute(ADD, [count])
+
+
+@pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
+@pytest.mark.parametrize("rest", [0, 1])
+def test_nothing_is_replayed_across_a_deletion(db, saved, cluster, volume, mode, rest):
+    db.begin(mode)
+    db.execute(ADD, ["of the old shop"])
+    cluster.run("delete", volume)
+    cluster.run("sql", volume, "CREATE TABLE line(item)")
+    with pytest.raises(dbapi.OperationalError, match="deleted") as caught:
+        [db.execute(ADD, ["more"]) for _ in range(rest)]
+        db.commit()
+    assert (saved(), type(caught.value)) == ([], dbapi.OperationalError)
 
 
 def test_a_mode_that_is_set_later_is_read_as_that_of_connect_is(db, saved):

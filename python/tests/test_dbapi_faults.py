@@ -1,12 +1,17 @@
 """Tills sell through the DB-API driver while nodes fail. Their record is then audited."""
 
+import json
 import os
 import random
+import socket
 import threading
 import time
+from base64 import urlsafe_b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
 import pytest
 from tests.independent.proxy import Proxy
@@ -153,3 +158,57 @@ def test_a_commit_is_settled_while_its_node_stays_frozen(start_cluster, sql_path
         cluster.nodes[0].resume()
     with closing(dbapi.connect("shop", cluster.urls[0])) as db:
         assert db.execute("SELECT count(*) FROM sale").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("is_behind_a_balancer", [False, True])
+def test_a_query_leaves_a_frozen_node_without_waiting_for_its_answer(
+    start_cluster, monkeypatch, is_behind_a_balancer
+):
+    monkeypatch.setattr("fencepost.dbapi._link._SILENCE_MAX_S", 3600)
+    cluster = start_cluster(nodes=2)
+    # It gives each later connection to the node that stays well.
+    balancer = Proxy(cluster.nodes[0].port)
+    urls = balancer.address if is_behind_a_balancer else cluster.urls
+    with closing(dbapi.connect("shop", urls, timeout=120)) as db:
+        with db:
+            db.execute(SCHEMA[0])
+        balancer._node = ("127.0.0.1", cluster.nodes[1].port)
+        cluster.nodes[0].pause()
+        assert db.execute("SELECT count(*) FROM sale").fetchone() == (0,)
+
+
+def test_a_node_probes_no_address_that_a_client_makes_up(cluster):
+    name = urlsafe_b64encode(f"node 127.0.0.1:{cluster.nodes[1].port}".encode() + bytes(32))
+    with pytest.raises(HTTPError, match="400"):
+        urlopen(f"{cluster.urls[0]}/v1/probe?node={name.decode().rstrip('=')}")
+
+
+def test_a_lone_query_may_take_the_whole_timeout_on_a_living_node(cluster, volume, monkeypatch):
+    monkeypatch.setattr("fencepost.dbapi._link._SILENCE_MAX_S", 0.001)
+    monkeypatch.setattr("fencepost.dbapi._link._PROBE_GAP_S", 0.01)
+    # That is the limit on each read too, which is not what this tries.
+    monkeypatch.setattr("socket.socket.settimeout", lambda *_: None)
+    query = (
+        "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 500000) SELECT max(i) FROM n"
+    )
+    with closing(dbapi.connect(volume, cluster.urls, autocommit=True, timeout=20)) as db:
+        assert db.execute(query).fetchone() == (500000,)
+
+
+@pytest.mark.parametrize("fault", ["broken connection", "restart"])
+def test_what_an_operator_has_ended_stays_ended_after_a_fault(start_cluster, fault):
+    cluster = start_cluster(nodes=1)
+    cluster.run("sql", "shop", SCHEMA[0])
+    with closing(dbapi.connect("shop", cluster.urls, timeout=120)) as db:
+        db.execute("INSERT INTO sale(name) VALUES ('tea')")
+        [held] = json.loads(cluster.run("status", "shop", "--json"))["transactions"]
+        cluster.run("status", "shop", "--end", held["id"])
+        if fault == "restart":
+            cluster.nodes[0].kill()
+            cluster.nodes[0].start()
+        else:
+            db._stream.link._http.sock.shutdown(socket.SHUT_RDWR)
+        with pytest.raises(dbapi.OperationalError, match="an operator has ended"):
+            db.execute("INSERT INTO sale(name) VALUES ('rice')")
+        db.rollback()
+        assert db.execute("SELECT count(*) FROM sale").fetchone() == (0,)

@@ -4,7 +4,7 @@ import json
 import pickle
 import signal
 import threading
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -28,12 +28,16 @@ class Relay(ThreadingHTTPServer):
 
     def forward(self, path, body):
         with closing(HTTPConnection("127.0.0.1", self.port)) as node:
-            node.request("POST", path, body)
+            node.request("POST" if body else "GET", path, body)
             answer = node.getresponse()
             return answer.status, answer.headers.get("Fencepost-Lsn"), answer.read()
 
 
 class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        if not self.server.is_down:
+            self.answer(*self.server.forward(self.path, None))
+
     def do_POST(self):
         relay, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
         steps = json.loads(body)["requests"][0]["batch"]["steps"]
@@ -46,6 +50,8 @@ class Handler(BaseHTTPRequestHandler):
             return
         if "bad baton" in fault:
             body = body.replace(b'"baton":"', b'"baton":"AAAA')
+        if len(body) > 1 << 20:
+            return self.answer(413, None, b"<h1>Request Entity Too Large</h1>")
         if "garbled" in fault:
             body = body[:-1]
         status, lsn, text = relay.forward(self.path, body)
@@ -57,16 +63,21 @@ class Handler(BaseHTTPRequestHandler):
             return
         if "page" in fault:
             status, text = 502, b"<h1>Bad Gateway</h1>"
+        if "gateway" in fault:
+            status, text = 500, b'{"code":"UND_ERR_SOCKET","error":"Server Error","message":""}'
         if "twice" in fault:
             status, text = 503, b'{"error":"unavailable","code":"UNAVAILABLE","message":""}'
         if "out of time" in fault:
             status, text = 413, b'{"error":"too_large","code":"SQLITE_INTERRUPT","message":""}'
+        self.answer(status, lsn, text, is_cut="half" in fault)
+
+    def answer(self, status, lsn, text, is_cut=False):
         with suppress(OSError):
             self.send_response(status)
             self.send_header("Content-Length", str(len(text)))
             self.send_header("Fencepost-Lsn", lsn or "")
             self.end_headers()
-            self.wfile.write(text[: len(text) // 2] if "half" in fault else text)
+            self.wfile.write(text[: len(text) // 2] if is_cut else text)
 
     def log_message(self, *_):
         pass
@@ -107,7 +118,7 @@ def test_begin_and_the_id_ride_with_the_first_statement(db, relay):
     assert relay.seen == [["BEGIN IMMEDIATE", "SELECT fencepost_id(?)", SELL], ["COMMIT"]]
 
 
-@pytest.mark.parametrize("fault", ["request", "answer", "page", "half", "twice"])
+@pytest.mark.parametrize("fault", ["request", "answer", "page", "gateway", "half", "twice"])
 @pytest.mark.parametrize("word", [COUNT, SELL, "COMMIT"])
 @pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
 def test_a_sale_is_saved_once_whatever_is_lost(db, relay, saved, fault, word, mode):
@@ -150,6 +161,31 @@ def test_a_deferred_transaction_has_its_id_after_a_savepoint_is_undone(db, relay
     relay.faults = [("answer", "COMMIT")]
     db.commit()
     assert saved() == (9, 0)
+
+
+def test_so_it_has_if_that_was_its_last_statement(relay, saved, volume):
+    with closing(dbapi.connect(volume, relay.url, mode="DEFERRED", timeout=5)) as db:
+        for sql in "SAVEPOINT s", SALE, "ROLLBACK TO s":
+            db.execute(sql)
+        relay.faults = [("answer", "COMMIT")]
+        db.commit()
+    assert (saved(), relay.faults) == ((10, 0), [])
+
+
+def test_the_session_is_that_of_a_commit_whose_answer_was_lost(db, relay):
+    db.autocommit = True
+    db.execute(SALE)
+    relay.faults = [("answer", "COMMIT")]
+    db.execute("INSERT INTO sale VALUES (7), (8)")
+    assert db.execute("SELECT last_insert_rowid(), changes()").fetchone() == (8, 2)
+
+
+def test_many_rows_and_their_replay_pass_a_proxy_that_takes_one_mib(db, relay, saved):
+    db.executemany("INSERT INTO stock VALUES (?)", [["x" * 100]] * 7000)
+    relay.faults = [("request", SALE)]
+    db.execute(SALE)
+    db.commit()
+    assert (saved("SELECT count(*) FROM stock"), relay.faults) == ((7001,), [])
 
 
 def test_a_replay_keeps_what_a_failed_statement_told(db, relay, saved):
@@ -209,6 +245,48 @@ def test_an_outcome_that_no_node_can_tell_is_settled_later(relay, saved, volume)
         unknown.settle()
     relay.is_down = False
     assert (unknown.settle(), unknown.settle(), saved()) == (2, 2, (9, 0))
+
+
+def test_no_later_sale_gets_that_outcome(relay, saved, volume):
+    with impatient(relay, volume) as db:
+        db.execute(SELL)
+        relay.faults = [("answer, then down", "COMMIT")]
+        with pytest.raises(dbapi.OutcomeUnknown) as caught:
+            db.commit()
+        relay.is_down = False
+        assert (caught.value.settle(), db.in_transaction) == (2, False)
+        db.execute(SALE)
+        db.commit()
+    assert (saved(), db.lsn) == ((9, 1), 3)
+
+
+@pytest.mark.parametrize("word", [SALE, "COMMIT"])
+def test_a_handler_cannot_write_in_the_middle_of_a_call(db, relay, saved, word):
+    db.autocommit, relay.faults = True, [("interrupt", word)]
+    refused = pytest.raises(dbapi.ProgrammingError, match="middle of a call")
+    with handling(lambda *_: db.execute(SELL)), refused:
+        db.execute(SALE)
+    assert saved(COUNT) == (10,)
+
+
+@pytest.mark.parametrize("error", [TimeoutError("timed out"), OSError(62, "Timer expired")])
+def test_a_time_limit_is_not_taken_for_a_broken_connection(db, relay, saved, error):
+    def give_up(*_):
+        raise error
+
+    relay.faults = [("interrupt", SALE)]
+    with handling(give_up), pytest.raises(OSError) as caught, db:
+        db.execute(SELL), db.execute(SALE)
+    assert (caught.value, saved()) == (error, (10, 0))
+
+
+@contextmanager
+def handling(handler):
+    before = signal.signal(signal.SIGINT, handler)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGINT, before)
 
 
 def test_a_commit_that_is_called_unsaved_cannot_arrive_late(relay, saved, volume):

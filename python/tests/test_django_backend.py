@@ -1,5 +1,6 @@
 """The Django backend's SQL gives what Python gives, also where Django's own tests do not look."""
 
+import operator
 import os
 import random
 import statistics
@@ -20,8 +21,9 @@ from django.db import (
     models,
     transaction,
 )
-from django.db.models import F, Max, StdDev, Value, Variance, Window, functions
+from django.db.models import Count, F, Max, StdDev, Value, Variance, Window, functions
 from django.db.utils import ConnectionHandler
+from interrupts import end_what_is_open, interrupts
 
 from fencepost import dbapi
 
@@ -38,6 +40,7 @@ if os.environ.get("DJANGO_ZONES") == "all":
 class Event(models.Model):
     id = models.AutoField(primary_key=True)
     at = models.DateTimeField(null=True)
+    day = models.DateField(null=True)
     span = models.DurationField(null=True)
     number = models.BigIntegerField(null=True)
     text = models.TextField(null=True)
@@ -124,6 +127,14 @@ def test_arithmetic_keeps_microseconds():
     assert latest == max(at for at, _ in pairs) + timedelta(1)
 
 
+def test_a_date_moves_by_whole_days_as_in_python():
+    day, spans = date(2027, 3, 28), [timedelta(hours=it) for it in (-48, -36, -5, 0, 5, 13, 36)]
+    Event.objects.bulk_create(Event(day=day, span=by) for by in spans)
+    for sign in operator.add, operator.sub:
+        Event.objects.update(day=sign(sign(Value(day), F("span")), F("span")))
+        assert column("day") == [sign(sign(day, by), by) for by in spans]
+
+
 def test_a_spread_keeps_its_digits_beside_a_large_mean():
     numbers = [10**12 + n for n in (1, 2, 4, 9)]
     Event.objects.bulk_create([*(Event(number=n) for n in numbers), Event()])
@@ -155,6 +166,9 @@ def test_functions_of_texts_and_bits():
         lambda: Event.objects.filter(text__iregex="a"),
         lambda: Event.objects.values_list(functions.SHA256("text")),
         lambda: Event.objects.values_list(Window(StdDev("number"))),
+        lambda: Event.objects.values_list(functions.Reverse(Window(functions.Lag("text")))),
+        lambda: Event.objects.values_list(functions.Reverse(Count("*"))),
+        lambda: Event.objects.values(it=StdDev(Value(1))),
     ],
 )
 def test_what_a_node_cannot_do_says_so(query):
@@ -191,6 +205,72 @@ def test_a_block_that_is_lost_while_an_inner_one_is_undone_raises(cluster, volum
             Event.objects.create(number=20)
     assert isinstance(lost.value.__cause__, dbapi.RolledBack)
     assert column("number") == [1]
+
+
+def test_a_block_that_an_inner_ones_error_has_ended_raises():
+    with pytest.raises(OperationalError, match="rolled back"), transaction.atomic():
+        Event.objects.create(id=1)
+        with suppress(IntegrityError), transaction.atomic(), connection.cursor() as cursor:
+            cursor.execute("INSERT OR ROLLBACK INTO shop_event(id) VALUES (1)")
+    assert Event.objects.count() == 0
+
+
+def test_a_time_limit_at_any_step_of_a_commit_loses_no_later_sale(start_cluster, monkeypatch):
+    def commit():
+        assert interrupt(plain) == (interrupt.error is not None)
+        if interrupt.error:
+            raise interrupt.error
+
+    connection.close()
+    connection.settings_dict.update(HOST=(cluster := start_cluster(nodes=1, latency="0")).urls)
+    with connection.schema_editor() as editor:
+        editor.create_model(Event)
+    plain, hooks = connection._commit, []
+    for number, interrupt in enumerate(interrupts(TimeoutError), 1):
+        monkeypatch.setattr(connection, "_commit", commit)
+        with suppress(TimeoutError), transaction.atomic():
+            transaction.on_commit(lambda it=interrupt: hooks.append(it.error))
+            Event.objects.create()
+        monkeypatch.undo()
+        assert not connection.connection.in_transaction
+        end_what_is_open(cluster, connection.settings_dict["NAME"])
+        Event.objects.create(number=number)
+    connection.close()
+    assert (Event.objects.exclude(number=None).count(), hooks) == (number, [None])
+
+
+def test_a_migration_may_load_a_fixture():
+    with connection.schema_editor():
+        with connection.constraint_checks_disabled():
+            Event.objects.create(id=1, parent_id=2)
+        Event.objects.create(id=2)
+    with transaction.atomic(), connection.constraint_checks_disabled():
+        Event.objects.create(id=3)
+    with pytest.raises(IntegrityError):
+        Event.objects.create(parent_id=99)
+
+
+def other_connection(**options):
+    settings = {**connection.settings_dict, "OPTIONS": options}
+    return closing(ConnectionHandler({"default": settings})["default"])
+
+
+@pytest.mark.parametrize(("option", "mode"), [(None, "IMMEDIATE"), ("exclusive", "IMMEDIATE")])
+def test_the_mode_of_transactions_is_known_before_a_query(option, mode):
+    with other_connection(transaction_mode=option) as other:
+        other.get_connection_params()
+        assert other.transaction_mode == mode
+
+
+def test_the_shell_gets_the_past_state_and_never_writes_for_a_reader():
+    def arguments(**options):
+        with other_connection(**options) as other:
+            return other.client.settings_to_cmd_args_env(other.settings_dict, [])[0][3:]
+
+    assert arguments(at=7) == ["--lsn", "7"]
+    assert arguments(at=datetime(2027, 1, 5, tzinfo=UTC)) == ["--time", "2027-01-05T00:00:00+00:00"]
+    with pytest.raises(ImproperlyConfigured, match="READONLY"):
+        arguments(transaction_mode="readonly")
 
 
 def test_a_test_case_may_outlast_a_nodes_limit_for_a_transaction(sql_path):

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 import tomllib
-from sqlalchemy import create_engine, exc, text
+from sqlalchemy import NullPool, create_engine, event, exc, text
 from sqlalchemy.dialects import registry
 
 PROJECT = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())["project"]
@@ -42,6 +42,29 @@ def test_a_mode_lasts_until_its_connection_goes_back_to_the_pool(engine):
         db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
     with reports.begin() as db:
         assert db.scalar(COUNT) == 1
+
+
+@pytest.mark.parametrize("sql", ["PRAGMA busy_timeout = 5000", "SELECT 1"])
+def test_a_listener_for_new_connections_defeats_no_option(engine, sql):
+    fresh = create_engine(engine.url, poolclass=NullPool)
+    event.listen(fresh, "connect", lambda connection, _: connection.cursor().execute(sql))
+    reports = fresh.execution_options(fencepost_mode="READONLY")
+    with reports.begin() as db, pytest.raises(exc.OperationalError, match="READONLY"):
+        db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
+    with fresh.execution_options(isolation_level="AUTOCOMMIT").connect() as db:
+        db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
+    with engine.connect() as db:
+        assert db.scalar(COUNT) == 1
+
+
+def test_an_engine_that_never_rolls_back_keeps_no_snapshot(engine):
+    lone = create_engine(engine.url, isolation_level="AUTOCOMMIT", skip_autocommit_rollback=True)
+    with lone.connect() as db:
+        assert db.scalar(COUNT) == 0
+        with engine.begin() as other:
+            other.exec_driver_sql("INSERT INTO line VALUES (NULL)")
+        assert db.scalar(COUNT) == 1
+    lone.dispose()
 
 
 def test_a_url_has_the_nodes_the_token_and_the_authority(guarded):

@@ -7,10 +7,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant};
 
-use crate::Request;
 use crate::concurrent::Concurrent;
 use crate::costs::without_values;
 use crate::words::last_statement;
+use crate::{Number, Request};
 
 /// Of a statement, this much is kept.
 const TEXT_BYTES_MAX: usize = 1024;
@@ -34,6 +34,9 @@ pub struct OpenTransaction {
     pub waits_for: Vec<String>,
     /// The last that it has sent, with `?` for each value.
     pub statement: String,
+    /// That of its stream, once its client has a baton. It does not leave this node.
+    #[serde(skip)]
+    pub number: Option<Number>,
 }
 
 /// What has come of a wish to end a transaction.
@@ -62,6 +65,7 @@ struct State {
     turn: TurnState,
     may_write: bool,
     is_ended: bool,
+    number: Option<Number>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -91,6 +95,10 @@ impl Entry {
         let state = &mut *self.state.lock();
         state.idle_since = Some(Instant::now());
         state.turn = if holds_turn { TurnState::Held } else { TurnState::None };
+    }
+
+    pub fn note_stream(&self, number: Number) {
+        self.state.lock().number = Some(number);
     }
 
     /// It gets no further request.
@@ -168,6 +176,7 @@ impl Entries {
                 holds_turn: *turn == TurnState::Held,
                 waits_for,
                 statement: without_values(&state.statement),
+                number: state.number,
             }
         };
         all.iter().map(describe).collect()

@@ -312,6 +312,7 @@ impl Streams {
             None => Ticket::draw(stream.durable, permit()),
         };
         stream.ticket = Some(ticket);
+        stream.entry.as_ref().inspect(|it| it.note_stream(ticket.number));
         let since = Instant::now();
         let expires_at =
             session.as_deref_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);

@@ -1,9 +1,13 @@
-"""Whose `with` block is open on a connection. It has one at a time, and other threads' wait."""
+"""The rules for `with` blocks and `transact`, which both drivers follow.
 
+A connection has one block at a time. A block whose end was skipped, or whose generator was closed,
+is rolled back, and the program hears of that.
+"""
+
+import asyncio
 import functools
 import inspect
 import itertools
-import sqlite3
 import threading
 import time
 import weakref
@@ -12,6 +16,11 @@ from types import CodeType, FrameType
 from typing import Literal
 
 from ._caller import current_caller
+
+ABANDONED = (
+    "a `with connection:` block was left unfinished, so its transaction was rolled back, with "
+    "all that was written since it began; do not `yield` or `close()` inside a block"
+)
 
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
@@ -89,9 +98,28 @@ class Exit:
 
 
 class Blocks:
-    def __init__(self) -> None:
+    """Each driver gives its own errors: one for a wrong call, and one for a wait that fails."""
+
+    def __init__(self, misuse: type[Exception], locked: type[Exception]) -> None:
+        self._misuse, self._locked = misuse, locked
         # The open block, and then those that wait. Each change is one step.
         self.line: list[Block] = []
+        # Whether a generator has undone writes, and the program may not have heard of it.
+        self.is_untold = False
+
+    def left(self) -> Block | None:
+        """The open block, if its `with` statement is over and its `__exit__` never ran."""
+        return next((first for first in self.line[:1] if first.is_left()), None)
+
+    def ends_unseen(self, failure: BaseException | None) -> bool:
+        """Whether the open block ends by an exception that nobody sees, as a generator's does.
+
+        A write that the program made while the generator waited looks like the block's own, so the
+        program must hear that it is undone.
+        """
+        # As it stops, asyncio cancels the task that was to close a generator.
+        is_cancelled = isinstance(failure, asyncio.CancelledError) and not self.is_caller()
+        return is_cancelled or isinstance(failure, GeneratorExit)
 
     def is_caller(self) -> bool:
         """Whether the calling thread or task has a block open."""
@@ -104,7 +132,7 @@ class Blocks:
     def enter(self, block: Block) -> None:
         """Returns once the block is the open one."""
         if self.is_caller():
-            raise sqlite3.ProgrammingError(
+            raise self._misuse(
                 "this connection has a `with` block or a `transact` open already, and they do not "
                 "nest; use SAVEPOINT inside one, do not `yield` inside one, and open the "
                 "connection again if a signal has kept one from ending"
@@ -114,7 +142,7 @@ class Blocks:
         while (first := self.line[0]) is not block:
             # A task that waited would stop the one that it waits for.
             if first.caller[0] is block.caller[0] or time.monotonic() > deadline:
-                raise sqlite3.OperationalError(
+                raise self._locked(
                     "database is locked: another thread or task has a `with` block open on this "
                     "connection; give each a connection of its own"
                 )
@@ -129,7 +157,7 @@ class Blocks:
     def check_write(self) -> None:
         """Raises if a second run of the open block would leave the caller's write out."""
         if self.is_another() and any(first.may_repeat for first in self.line[:1]):
-            raise sqlite3.ProgrammingError(
+            raise self._misuse(
                 "another thread or task is inside `transact` on this connection, which may run its "
                 "transaction again without this write; give each a connection of its own"
             )
@@ -137,7 +165,7 @@ class Blocks:
     def check_lone_write(self) -> None:
         """Raises if a write that looks saved at once would join a block that it is no part of."""
         if not all(first.encloses_caller() for first in self.line[:1]):
-            raise sqlite3.ProgrammingError(
+            raise self._misuse(
                 "this write is outside the `with` block that is open on this connection, and would "
                 "be saved only if that ends well; do not `yield` inside a block, and give each "
                 "thread or task a connection of its own"
@@ -146,13 +174,13 @@ class Blocks:
     def check_early_end(self) -> None:
         """Raises unless the caller may commit or roll back before the open block ends."""
         if self.is_another():
-            raise sqlite3.ProgrammingError(
+            raise self._misuse(
                 "another thread or task has a `with` block open on this connection, and only that "
                 "one may end the transaction, with all that was written in it; give each a "
                 "connection of its own"
             )
         if any(first.may_repeat for first in self.line[:1]):
-            raise sqlite3.ProgrammingError(
+            raise self._misuse(
                 "`transact` ends the transaction itself, so its function may not commit, roll back "
                 "or call `executescript`; return to commit, or raise to roll back"
             )

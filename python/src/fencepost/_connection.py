@@ -1,6 +1,5 @@
 """An `sqlite3` connection that loses no update and hides no failure."""
 
-import asyncio
 import functools
 import re
 import sqlite3
@@ -12,7 +11,7 @@ from weakref import WeakSet
 
 from ._asking import SERIALS, Statement
 from ._blobs import Blob, ReadBlob
-from ._blocks import Block, Blocks, Exit
+from ._blocks import ABANDONED, Block, Blocks, Exit
 from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
@@ -63,7 +62,7 @@ class Connection(Guard):
 
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
-        self._blocks = Blocks()
+        self._blocks = Blocks(sqlite3.ProgrammingError, sqlite3.OperationalError)
         # Whether the open block has begun, and has not reached its end.
         self._is_in_block = False
         # Whether it has a transaction that the program has not ended.
@@ -77,8 +76,6 @@ class Connection(Guard):
         self._keys = ForeignKeys()
         # Whether the open transaction has run anything that may write.
         self._has_written = False
-        # Whether a generator has undone writes, and the program may not have heard of it.
-        self._is_untold = False
         self._written_blobs: WeakSet[Blob] = WeakSet()
 
     def __setattr__(self, name: str, value: Any) -> None:
@@ -104,9 +101,6 @@ class Connection(Guard):
         # No call comes before the `try`, since a signal's handler may raise at any call.
         block = self._blocks.line[0]
         try:
-            # As it stops, asyncio cancels the task that was to close a generator.
-            if isinstance(failure, asyncio.CancelledError) and not self._blocks.is_caller():
-                failure = GeneratorExit()
             self._exit(block, failure)
         except BaseException:
             self._drop(block)
@@ -223,7 +217,7 @@ class Connection(Guard):
                 with suppress(sqlite3.Error):
                     # A block that never ended may hold what the program took for lone writes.
                     is_open = self._is_in_block and self._has_writes()
-                    self._is_untold |= is_open and self._commits_by_itself()
+                    self._blocks.is_untold |= is_open and self._commits_by_itself()
                     super().rollback()
                     for blob in list(self._written_blobs):
                         blob._blob.close()
@@ -280,10 +274,8 @@ class Connection(Guard):
 
     def _exit(self, block: Block, failure: BaseException | None) -> None:
         with self._lock:
-            # A generator is closed by an exception that nobody sees. A write that the program made
-            # while it waited looks like its own, so the program must hear that this is undone.
-            is_abandoned = isinstance(failure, GeneratorExit) and self._has_writes()
-            self._is_untold |= is_abandoned
+            is_abandoned = self._blocks.ends_unseen(failure) and self._has_writes()
+            self._blocks.is_untold |= is_abandoned
             if failure is None and not self._was_undone():
                 self._call(self._commit_block, Statement(self, "COMMIT"))
                 self._is_in_block = self._is_held = False
@@ -316,10 +308,9 @@ class Connection(Guard):
 
     def _refuse_after_left_block(self) -> None:
         """Ends a block whose `__exit__` never ran, so that nothing joins its transaction."""
-        for block in self._blocks.line[:1]:
-            if block.is_left():
-                self._drop(block)
-                raise _abandoned()
+        if block := self._blocks.left():
+            self._drop(block)
+            raise _abandoned()
 
     def _has_writes(self) -> bool:
         return self._has_written and self.in_transaction
@@ -336,14 +327,14 @@ class Connection(Guard):
 
     def _tell(self) -> None:
         """Writes that came after the undone ones may belong with them, so they go too."""
-        if not self._is_untold:
+        if not self._blocks.is_untold:
             return
         with self._lock:
             if self.in_transaction:
                 self._run("ROLLBACK")
                 self._end_reads(goes_on=False)
             self._failed_commit, self._failed_script = _abandoned(), None
-            self._is_untold = False
+            self._blocks.is_untold = False
         raise _abandoned()
 
     def _end_reads(self, *, goes_on: bool) -> None:
@@ -542,10 +533,7 @@ def _undone() -> sqlite3.OperationalError:
 
 
 def _abandoned() -> sqlite3.OperationalError:
-    return _aborted(
-        "a `with connection:` block was left unfinished, so its transaction was rolled back, with "
-        "all that was written since it began; do not `yield` or `close()` inside a block"
-    )
+    return _aborted(ABANDONED)
 
 
 def _is_lost_turn(error: sqlite3.OperationalError) -> bool:

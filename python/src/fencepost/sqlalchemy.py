@@ -26,13 +26,20 @@ class _Mode(characteristics.ConnectionCharacteristic):
     transactional = True
 
     def set_characteristic(self, dialect: Any, connection: Any, value: str) -> None:
+        _end_queries(connection)
         connection.mode = value
 
     def get_characteristic(self, dialect: Any, connection: Any) -> str:
         return str(connection.mode)
 
     def reset_characteristic(self, dialect: Any, connection: Any) -> None:
-        connection.mode = dialect.default_mode
+        self.set_characteristic(dialect, connection, dialect.default_mode)
+
+
+def _end_queries(connection: dbapi.Connection) -> None:
+    """A `connect` listener's query begins a transaction, of which SQLAlchemy knows nothing."""
+    if connection.in_transaction and not connection._has_writes():
+        connection.rollback()
 
 
 class Dialect(SQLiteDialect):
@@ -66,9 +73,13 @@ class Dialect(SQLiteDialect):
     def initialize(self, connection: Connection) -> None:
         own = cast(dbapi.Connection, connection.connection.dbapi_connection)
         self.default_mode = own.mode
-        # The engine rolls this back. It must keep no writer waiting.
+        _end_queries(own)
+        # It must keep no writer waiting.
         own.begin("READONLY")
-        super().initialize(connection)
+        try:
+            super().initialize(connection)
+        finally:
+            own.rollback()
 
     def _get_server_version_info(self, connection: Connection) -> tuple[int, ...]:
         version = connection.exec_driver_sql("SELECT sqlite_version()").scalar_one()
@@ -78,6 +89,8 @@ class Dialect(SQLiteDialect):
         return ["SERIALIZABLE", "AUTOCOMMIT"]
 
     def set_isolation_level(self, connection: Any, level: interfaces.IsolationLevel) -> None:
+        if connection.autocommit != (level == "AUTOCOMMIT"):
+            _end_queries(connection)
         connection.autocommit = level == "AUTOCOMMIT"
 
     def get_isolation_level(self, _: Any) -> interfaces.IsolationLevel:

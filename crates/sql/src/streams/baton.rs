@@ -65,7 +65,8 @@ impl Number {
         Self(u128::from(after.0) << 64 | u128::from(rand::random::<u64>()))
     }
 
-    pub(super) fn after(self) -> Lsn {
+    /// The transaction has shown no state from before this one.
+    pub fn after(self) -> Lsn {
         Lsn((self.0 >> 64) as u64)
     }
 

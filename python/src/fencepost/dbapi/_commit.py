@@ -14,6 +14,15 @@ from ._values import statement
 
 _BEGIN, _COMMIT, ROLLBACK = map(statement, ("BEGIN IMMEDIATE", "COMMIT", "ROLLBACK"))
 
+# With these, a node says that no sending of the COMMIT is saved, or ever will be.
+_ENDED = ("STREAM_EXPIRED", "TRANSACTION_ENDED")
+# With these, it says so of the sending that it answers.
+_REFUSED = (
+    *_ENDED,
+    *("SQLITE_BUSY", "SQLITE_INTERRUPT", "SQLITE_NOMEM", "SQLITE_TOOBIG", "TOO_LARGE"),
+    *("UNAVAILABLE", "OVERLOADED", "INVALID", "FOREIGN_KEYS", "UNAUTHENTICATED", "FORBIDDEN"),
+)
+
 
 def naming(id: str) -> bytes:
     return statement("SELECT fencepost_id(?)", (id,))
@@ -21,16 +30,26 @@ def naming(id: str) -> bytes:
 
 class Commit:
     def __init__(self, link: Link, baton: str, id: str, timeout_s: float) -> None:
-        self._link, self._baton, self._id, self._timeout_s = link, baton, id, timeout_s
+        self._link, self._id, self._timeout_s = link, id, timeout_s
+        # The latest that a node has given for the transaction.
+        self.baton = baton
 
     def send(self) -> Answer:
         """Raises a `Refusal` only if nothing is saved, or ever will be."""
         try:
             return self._send(self._link)
         except Refusal as refusal:
-            if refusal.code not in (NO_ANSWER, "OUTCOME_UNKNOWN", "ALREADY_SAVED"):
+            # A node's own refusal of an open transaction has a baton, which no proxy can make up.
+            if refusal.baton and refusal.code in _REFUSED:
                 raise
-        return self._settle(self._link)
+            first = refusal
+        try:
+            return self._settle(self._link)
+        except Refusal:
+            # If a node gave a lasting cause, a replay would meet that again.
+            if first.is_transient or first.code in (NO_ANSWER, "ALREADY_SAVED"):
+                raise
+            raise first from None
 
     def error(self, why: object) -> OutcomeUnknown:
         message = f"the transaction may or may not be saved, so call this error's settle(): {why}"
@@ -46,17 +65,17 @@ class Commit:
             try:
                 return self._send(link)
             except Refusal as refusal:
-                if refusal.code in ("STREAM_EXPIRED", "TRANSACTION_ENDED"):
+                if refusal.code in _ENDED:
                     raise
                 unknown = self.error(refusal)
             patience.wait(unknown)
 
     def _send(self, link: Link) -> Answer:
         try:
-            return link.send(self._baton, [_COMMIT])
+            return link.send(self.baton, [_COMMIT])
         except Refusal as refusal:
             # With the old baton, nodes would go on asking the stream's holder, which may be gone.
-            self._baton = refusal.baton or self._baton
+            self.baton = refusal.baton or self.baton
             raise
 
     def _lsn_of_id(self, link: Link) -> int | None:

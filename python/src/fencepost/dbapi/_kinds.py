@@ -23,6 +23,8 @@ class Kind(Enum):
     # It works only outside a transaction, and is safe to repeat.
     VACUUM = auto()
     SETS_FOREIGN_KEYS = auto()
+    # A pragma that concerns the connection, and not the volume. It begins no transaction.
+    SETTING = auto()
 
 
 _BY_VERB = {
@@ -40,6 +42,12 @@ _CONTROLS = {
 _WRITING_PRAGMA = re.compile(
     r"OPTIMIZE|INCREMENTAL_VACUUM|(USER_VERSION|APPLICATION_ID)\W* [=(]", re.DOTALL
 )
+_SETTING = re.compile(
+    r"PRAGMA (\S+ \. )?(ANALYSIS_LIMIT|AUTOMATIC_INDEX|BUSY_TIMEOUT|CACHE_SIZE|FOREIGN_KEYS"
+    r"|JOURNAL_MODE|JOURNAL_SIZE_LIMIT|MMAP_SIZE|PAGE_SIZE|SYNCHRONOUS|TEMP_STORE"
+    r"|WAL_AUTOCHECKPOINT|WAL_CHECKPOINT)\b"
+)
+_SWITCH = re.compile(r"""(==?|\() ['"]?((?P<on>ON|YES|TRUE|1)|OFF|NO|FALSE|0)['"]?( \))?""")
 # Longer texts are seldom the same twice, and would fill memory.
 _CACHED_CHARS_MAX = 4096
 
@@ -59,8 +67,10 @@ def _kind_of(sql: str) -> Kind:
     if first == "PRAGMA":
         if foreign_keys_setting(sql):
             return Kind.SETS_FOREIGN_KEYS
-        writes = _WRITING_PRAGMA.search(" ".join(islice(tokens_of(sql), 5)))
-        return Kind.WRITE if writes else Kind.QUERY
+        words = " ".join(islice(tokens_of(sql), 5))
+        if _SETTING.match(words):
+            return Kind.SETTING
+        return Kind.WRITE if _WRITING_PRAGMA.search(words) else Kind.QUERY
     return _BY_VERB.get(first, Kind.WRITE)
 
 
@@ -68,10 +78,12 @@ _cached = lru_cache(maxsize=1024)(_kind_of)
 
 
 def turns_foreign_keys_on(pragma: str) -> bool:
-    return bool(re.search(r"\b(ON|YES|TRUE)\b|[1-9]", foreign_keys_setting(pragma)))
+    if not (switch := _SWITCH.fullmatch(foreign_keys_setting(pragma))):
+        raise ProgrammingError(f"send PRAGMA foreign_keys = ON or OFF alone; got {pragma[:80]!r}")
+    return bool(switch["on"])
 
 
 def mode_of(begin: str) -> str:
     """As in SQLite, a plain `BEGIN` is deferred."""
     word = next(islice(tokens_of(begin), 1, None), "TRANSACTION")
-    return {"TRANSACTION": "DEFERRED", "EXCLUSIVE": "IMMEDIATE"}.get(word, word)
+    return "DEFERRED" if word == "TRANSACTION" else word

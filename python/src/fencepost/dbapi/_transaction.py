@@ -5,29 +5,37 @@ Three rules give that.
 1. Only a request of its own commits. After any failed request the stream is dropped, so no
    `COMMIT` ever follows a gap, and no statement ever runs outside a transaction.
 2. The transaction then *replays* its statements on a new stream. It goes on only if each gives the
-   result that the program has seen, so that nobody can tell that it did not begin there.
+   result that the program has seen, so that nobody can tell that it did not begin there, and
+   if no operator has ended it, and its volume has not been deleted.
 3. A `COMMIT` without a clear answer is settled first, as `_commit.py` describes.
 """
 
 import os
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 
 from .._patience import Patience
 from ._commit import ROLLBACK, Commit, naming
 from ._errors import Error, OperationalError, OutcomeUnknown, ProgrammingError, RolledBack, error_of
+from ._kinds import Kind
 from ._link import Answer, Refusal
 from ._stream import Stream
 from ._values import Outcome, statement
 
 MODES = ("IMMEDIATE", "DEFERRED", "READONLY")
 _BEGIN = {mode: statement(f"BEGIN {mode}") for mode in MODES}
+_NOTHING = statement("SELECT 1")
 # A transaction with more in its requests and answers is not kept, and so fails with its node.
 _TRANSCRIPT_BYTES_MAX = 4 << 20
 # A request that ran out of time within this was not itself too long.
 _BRIEF_S = 1.0
 # For longer than this, a node keeps nobody waiting for a transaction.
 _LONG_S = 5.0
+# Many statements go in requests of about this size, which is within a proxy's usual limit of 1 MiB.
+_REQUEST_BYTES = 512 << 10
+# What a request adds to each statement.
+_STEP_BYTES = 64
 _INTERRUPTED = RolledBack("a call was interrupted, and nothing was saved")
 _TOLD = ("cols", "rows", "affected_row_count", "last_insert_rowid", "code", "message")
 
@@ -37,10 +45,16 @@ class Transaction:
 
     def __init__(self, stream: Stream, mode: str) -> None:
         self._stream, self._link, self._mode = stream, stream.link, mode
+        # A replay needs the setting with which it was first sent.
+        self.has_foreign_keys = stream.has_foreign_keys
         # Both are `None` until a node has the transaction.
         self._baton: str | None = None
         self._id: str | None = None
         self._has_sent_id = self.has_written = False
+        # The baton of the last answer that the program has seen, or of a replay that has passed.
+        self._last_baton: str | None = None
+        # Whether an operator may have ended that stream, which SQLITE_BUSY rules out.
+        self._is_in_doubt = False
         # Whether the program has begun it by name, or has made a savepoint.
         self.is_explicit = False
         self._pid = os.getpid()
@@ -57,16 +71,68 @@ class Transaction:
     def has_failed(self) -> bool:
         return self._failure is not None
 
-    def run(self, statements: list[bytes], writes: bool) -> list[Outcome]:
+    @property
+    def is_over(self) -> bool:
+        """Whether its COMMIT may be saved. Only another `commit` gets that outcome."""
+        return isinstance(self._failure, OutcomeUnknown)
+
+    @property
+    def is_sent(self) -> bool:
+        return self._first_sent_at is not None
+
+    def make_explicit(self, mode: str) -> bool:
+        """Takes a BEGIN, if `sqlite3` would have no transaction yet. Its reads stay part of it."""
+        is_same = mode == self._mode or (mode == "DEFERRED" and self.is_sent)
+        can_change = self._bytes <= _TRANSCRIPT_BYTES_MAX
+        if self.is_explicit or self.has_written or self.has_failed or not (is_same or can_change):
+            return False
+        if not is_same:
+            # The next statement replays them.
+            self.roll_back()
+            self._mode, self._has_sent_id = mode, False
+        self.is_explicit = True
+        return True
+
+    def run(self, kind: Kind, statements: list[bytes]) -> list[Outcome]:
         """Runs statements up to the first that fails. After such an error it may go on."""
         self._enter()
+        self.is_explicit |= kind is Kind.SAVEPOINT
+        self.has_written |= kind in (Kind.CHANGES_ROWS, Kind.WRITE)
+        outcomes: list[Outcome] = []
+        for part in _parts(statements):
+            outcomes += self._run(part)
+            if "code" in outcomes[-1]:
+                break
+        if outcomes[-1].get("code") == "SQLITE_ABORT_ROLLBACK":
+            raise self._fail(error_of(outcomes[-1]["code"], outcomes[-1]["message"]))
+        if kind in (Kind.SAVEPOINT, Kind.ROLLBACK_TO) and "code" in outcomes[-1]:
+            self._check_open()
+        # That undoes an id which came after its savepoint.
+        if kind is Kind.ROLLBACK_TO and self._mode != "IMMEDIATE":
+            self._has_sent_id = False
+        self._failure = None
+        return outcomes
+
+    def _check_open(self) -> None:
+        """A savepoint may be missing as an error has undone everything, as by `OR ROLLBACK`."""
+        if self.has_written and self._mode != "READONLY":
+            # A node refuses an id outside a transaction.
+            self._has_sent_id = False
+            try:
+                self._run([_NOTHING])
+            except OperationalError as error:
+                if error.code != "INVALID":
+                    raise
+                message = "an earlier statement's error has rolled back the whole transaction"
+                raise self._fail(OperationalError(message, "SQLITE_ABORT_ROLLBACK")) from None
+
+    def _run(self, statements: list[bytes]) -> list[Outcome]:
         patience = Patience(self._stream.timeout_s)
         self._first_sent_at = self._first_sent_at or time.monotonic()
-        self.has_written |= writes
         while True:
             try:
                 self._resume()
-                answer = self._send(statements, -1)
+                answer = self._send(statements)
                 break
             except Refusal as refusal:
                 # No COMMIT has been sent under it, and its LSN may be what the node refuses.
@@ -78,17 +144,13 @@ class Transaction:
         if self._bytes <= _TRANSCRIPT_BYTES_MAX:
             self._statements += statements[: len(answer.outcomes)]
             self._outcomes += answer.outcomes
-        self._failure = None
+        self._last_baton = answer.baton
         return answer.outcomes
-
-    def note_partial_rollback(self) -> None:
-        """A `ROLLBACK TO` undoes an id that came after its savepoint."""
-        self._has_sent_id &= self._mode == "IMMEDIATE"
 
     def commit(self) -> int | None:
         """Gives the commit's LSN, or `None` if the transaction has only read."""
         self._enter()
-        if not self.has_written:
+        if not self.has_written or self._mode == "READONLY":
             # Its results are final already, and a COMMIT would save its id.
             self.roll_back()
             return None
@@ -110,7 +172,7 @@ class Transaction:
             with suppress(Refusal):
                 answer = self._link.send(baton, [ROLLBACK])
                 if "code" not in answer.outcomes[0]:
-                    self._stream.baton = answer.baton
+                    self._stream.keep(answer.baton, self.has_foreign_keys)
 
     def _enter(self) -> None:
         if self._pid != os.getpid():
@@ -128,7 +190,7 @@ class Transaction:
         self.roll_back()
         return error
 
-    def _send(self, statements: list[bytes], needs: int) -> Answer:
+    def _send(self, statements: list[bytes], *, is_replay: bool = False) -> Answer:
         """BEGIN and the id ride with the first statement that needs them."""
         first = [] if self._baton else [_BEGIN[self._mode]]
         # An id counts as a write, so a deferred transaction gets it only with its own first.
@@ -136,11 +198,11 @@ class Transaction:
         if needs_id and not self._has_sent_id:
             self._id, self._has_sent_id = self._id or self._link.new_id(), True
             first.append(naming(self._id))
-        needs = needs if needs < 0 else len(first) - 1
+        needed = len(first) if is_replay else None
         if self._baton:
-            answer = self._link.send(self._baton, first + statements, needs)
+            answer = self._link.send(self._baton, first + statements, needed)
         else:
-            answer = self._stream.start(first + statements, needs)
+            answer = self._stream.start(first + statements, self.has_foreign_keys, needed)
         self._baton = answer.baton
         if len(answer.outcomes) <= len(first):
             raise self._fail(error_of(answer.outcomes[-1]["code"], answer.outcomes[-1]["message"]))
@@ -149,10 +211,11 @@ class Transaction:
     def _recover(self, refusal: Refusal, patience: Patience) -> None:
         """Waits until the transaction may be replayed, or ends it."""
         self._baton, self._has_sent_id, self._last_refusal = None, False, self._cause(refusal)
+        self._is_in_doubt |= refusal.code != "SQLITE_BUSY"
         # A node ends a long transaction with STREAM_EXPIRED, or with this if a request is running.
         is_expired = refusal.code == "SQLITE_INTERRUPT" and refusal.took_s < _BRIEF_S
         if not (refusal.is_transient or is_expired):
-            is_reader = refusal.code == "FORBIDDEN" and self._mode == "IMMEDIATE"
+            is_reader = refusal.code == "FORBIDDEN" and "token only reads" in str(refusal)
             hint = "; with a token that only reads, use the mode READONLY" * is_reader
             raise self._fail(error_of(refusal.code, f"{refusal}{hint}")) from None
         self._failure = lost = RolledBack(f"nothing was saved: {self._last_refusal}", refusal.code)
@@ -174,28 +237,51 @@ class Transaction:
     def _resume(self) -> None:
         if self._baton or not self._statements:
             return
-        again = self._send(self._statements, 0).outcomes
-        for new, old in zip(again, self._outcomes, strict=True):
-            if any(new.get(part) != old.get(part) for part in _TOLD):
-                message = (
-                    "nothing was saved, so run the transaction again: its statements gave other "
-                    f"results when they were replayed after this: {self._last_refusal}"
-                )
-                self.is_worth_a_rerun = True
-                raise self._fail(RolledBack(message, "SQLITE_BUSY"))
+        answers = [self._send(part, is_replay=True) for part in _parts(self._statements)]
+        again = [outcome for answer in answers for outcome in answer.outcomes]
+        pairs = zip(again, self._outcomes, strict=True)
+        is_same = all(new.get(part) == old.get(part) for new, old in pairs for part in _TOLD)
+        if not is_same:
+            self.roll_back()
+        if is_same or self._is_in_doubt:
+            self._heed_objections(writes=is_same and self._mode != "READONLY")
+        if not is_same:
+            message = (
+                "nothing was saved, so run the transaction again: its statements gave other "
+                f"results when they were replayed after this: {self._last_refusal}"
+            )
+            self.is_worth_a_rerun = True
+            raise self._fail(RolledBack(message, "SQLITE_BUSY"))
+        self._last_baton, self._is_in_doubt = self._baton, False
+
+    def _heed_objections(self, writes: bool) -> None:
+        """It comes after the replay, whose own node refuses it after any later deletion."""
+        assert self._last_baton
+        try:
+            objections = self._link.objections(self._last_baton, writes)
+        except Refusal:
+            self.roll_back()
+            raise
+        if objections.is_ended:
+            message = "an operator has ended the transaction, and nothing of it was saved"
+            raise self._fail(OperationalError(message, "TRANSACTION_ENDED"))
+        if objections.is_deleted:
+            message = "the volume was deleted during the transaction, and nothing of it was saved"
+            raise self._fail(OperationalError(message, "SQLITE_ABORT_ROLLBACK"))
 
     def _commit(self) -> int | None:
         """Raises a `Refusal` only if nothing is saved, or ever will be."""
         assert self._baton
-        # A deferred transaction has none yet if only a query has written.
-        if not self._id and self._mode == "DEFERRED":
-            self._send([statement("SELECT 1")], -1)
+        # A deferred transaction lacks its id if only a query has written, or after ROLLBACK TO.
+        if not self._has_sent_id:
+            self._send([_NOTHING])
         commit = Commit(self._link, self._baton, self._id or "", self._stream.timeout_s)
         self._failure, self._baton = commit.error("its COMMIT was interrupted"), None
         try:
             answer = commit.send()
         except OutcomeUnknown as unknown:
             self._failure = unknown
+            self._stream.keep_unended(commit.baton, self.has_foreign_keys)
             raise
         except Refusal:
             self._failure = _INTERRUPTED
@@ -203,5 +289,18 @@ class Transaction:
         if answer.outcomes and "code" in (error := answer.outcomes[0]):
             self._baton = answer.baton
             raise self._fail(error_of(error["code"], error["message"]))
-        self._stream.baton = answer.baton or self._stream.baton
+        if answer.baton:
+            self._stream.keep(answer.baton, self.has_foreign_keys)
+        else:
+            self._stream.keep_unended(commit.baton, self.has_foreign_keys)
         return answer.lsn
+
+
+def _parts(statements: list[bytes]) -> Iterator[list[bytes]]:
+    start = size = 0
+    for end, it in enumerate(statements):
+        if end > start and size + len(it) > _REQUEST_BYTES:
+            yield statements[start:end]
+            start, size = end, 0
+        size += len(it) + _STEP_BYTES
+    yield statements[start:]

@@ -87,7 +87,7 @@ def microseconds(moment: Sql) -> Sql:
 
 
 def later(moment: Sql, duration: Sql) -> Sql:
-    """As in Django's own backend, a date stays a date."""
+    """A date stays a date."""
     total = fill("{x} + CAST({by} AS INTEGER)", x=microseconds(moment), by=duration)
     return fill(
         "substr(datetime({total} / 1000000 - {base}, 'unixepoch') || {rest}, 1, "
@@ -96,6 +96,16 @@ def later(moment: Sql, duration: Sql) -> Sql:
         base=_SECONDS_BEFORE_1970,
         rest=_as_fraction(fill("{total} % 1000000", total=total)),
         x=moment,
+    )
+
+
+def as_moved_by(moment: Sql, duration: Sql) -> Sql:
+    """As in Python and in Django's own backend, a date moves only by a duration's whole days."""
+    return fill(
+        "{by} - CASE length({x}) WHEN 10 THEN ({by} % {day} + {day}) % {day} ELSE 0 END",
+        by=fill("CAST({by} AS INTEGER)", by=duration),
+        x=moment,
+        day=86_400_000_000,
     )
 
 

@@ -5,8 +5,8 @@ from typing import Any
 
 from django.core.exceptions import FieldError
 from django.db import NotSupportedError
-from django.db.models import Func, StdDev, Variance, Window, functions, lookups
-from django.db.models.expressions import CombinedExpression, DurationExpression
+from django.db.models import Aggregate, Func, StdDev, Variance, Window, functions, lookups
+from django.db.models.expressions import Col, CombinedExpression, DurationExpression, RawSQL, Ref
 
 from . import _dates
 from ._sql import Sql, fill
@@ -39,10 +39,24 @@ def unsupported(what: str) -> Exception:
 
 def _by_template(compiler: Any, node: Any) -> Sql:
     names, template = next(_TEMPLATES[it] for it in type(node).__mro__ if it in _TEMPLATES)
+    if "SELECT" in template:
+        _refuse_in_a_subquery(node, node.get_source_expressions())
     # This form deals with an argument that is known to be empty.
     parts = (Func(it, template="%(expressions)s") for it in node.get_source_expressions())
     compiled = (it.as_sql(compiler, compiler.connection) for it in parts)
     return _comparable(node, fill(template, **dict(zip(names.split(), compiled, strict=True))))
+
+
+def _refuse_in_a_subquery(node: Any, arguments: list[Any]) -> None:
+    """SQLite would work out a window, or an aggregate of no column, over the subquery's rows."""
+    for it in (part for argument in arguments for part in argument.flatten()):
+        is_aggregate = isinstance(it, Aggregate)
+        if isinstance(it, Window) or (is_aggregate and not _has_column(it)):
+            raise unsupported(f"{type(node).__name__} of {it!r}")
+
+
+def _has_column(aggregate: Any) -> bool:
+    return any(isinstance(it, (Col, RawSQL, Ref)) for it in aggregate.flatten())
 
 
 def _refuse(_: Any, node: Any) -> Sql:
@@ -52,6 +66,7 @@ def _refuse(_: Any, node: Any) -> Sql:
 
 def _spread(compiler: Any, node: Any) -> Sql:
     """It takes the mean first, as the mean of the squares would lose most digits."""
+    _refuse_in_a_subquery(node, [node])
     variance = "sum((value - mean) * (value - mean)) / (count(value) - {lost})"
     spread = fill(
         f"SELECT {'sqrt' if isinstance(node, StdDev) else ''}({variance}) "
@@ -110,7 +125,10 @@ def _moment_and_duration(compiler: Any, node: Any) -> tuple[Any, Sql]:
     earlier: Sql | int = 0
     if _moves_a_moment(moment):
         moment, earlier = _moment_and_duration(compiler, moment)
-    return moment, fill(f"{{a}} {node.connector} {{b}}", a=earlier, b=compiler.compile(by))
+    step = compiler.compile(by)
+    if _type_of(moment) != "TimeField":
+        step = _dates.as_moved_by(compiler.compile(moment), step)
+    return moment, fill(f"{{a}} {node.connector} {{b}}", a=earlier, b=step)
 
 
 # Each gives `None` where Django's own SQL will do.

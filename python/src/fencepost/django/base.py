@@ -1,11 +1,14 @@
 """The connection. Django loads the module of this name."""
 
+import datetime
+import sys
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from functools import lru_cache
 from typing import Any
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db import Error
+from django.db import Error, ProgrammingError
 from django.db.backends.base.base import BaseDatabaseWrapper
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.sqlite3 import base, features, schema
@@ -14,6 +17,7 @@ from django.utils.dateparse import parse_date, parse_datetime, parse_time
 
 from .. import dbapi
 from .._settings import listed
+from ..dbapi._connection import checked_mode
 from ..dbapi._values import Outcome, Row
 from .creation import DatabaseCreation
 from .operations import DatabaseOperations
@@ -93,12 +97,20 @@ class DatabaseClient(BaseDatabaseClient):
     def settings_to_cmd_args_env(
         cls, settings: dict[str, Any], parameters: list[str]
     ) -> tuple[list[str], dict[str, str]]:
+        options = settings["OPTIONS"]
+        at, mode = options.get("at"), options.get("transaction_mode") or ""
+        if at is None and mode.upper() == "READONLY":
+            raise ImproperlyConfigured(
+                "the shell has no mode READONLY; run `fencepost sql` with a token that only reads"
+            )
+        at = at.isoformat() if isinstance(at, datetime.datetime) else at
+        state = [] if at is None else ["--lsn" if str(at).isdigit() else "--time", str(at)]
         variables = {
             "FENCEPOST_NODE": ",".join(_nodes(settings) or ()),
             "FENCEPOST_TOKEN": settings["PASSWORD"],
-            "FENCEPOST_CA_FILE": settings["OPTIONS"].get("ca_file"),
+            "FENCEPOST_CA_FILE": options.get("ca_file"),
         }
-        command = [cls.executable_name, "sql", settings["NAME"], *parameters]
+        command = [cls.executable_name, "sql", settings["NAME"], *state, *parameters]
         return command, {name: str(value) for name, value in variables.items() if value}
 
 
@@ -128,23 +140,59 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if settings["PORT"] and not settings["HOST"]:
             raise ImproperlyConfigured(f"the database {self.alias!r} has a PORT, but no HOST")
         options = {_OPTIONS[name]: it for name, it in settings["OPTIONS"].items() if it is not None}
+        try:
+            # Each `atomic` begins in this mode, and programs read and set it.
+            mode = "READONLY" if "at" in options else options.get("mode", "IMMEDIATE")
+            self.transaction_mode = checked_mode(mode)
+        except dbapi.InterfaceError as error:
+            raise self._misconfigured(error) from None
         place = {"volume": settings["NAME"], "nodes": _nodes(settings)}
         return {**place, "token": settings["PASSWORD"], **options}
 
     @async_unsafe
     def get_new_connection(self, conn_params: dict[str, Any]) -> dbapi.Connection:
         try:
-            connection = dbapi.connect(**conn_params)
+            return dbapi.connect(**conn_params)
         except dbapi.InterfaceError as error:
-            raise ImproperlyConfigured(f"the database {self.alias!r}: {error}") from None
-        self.transaction_mode = connection.mode
-        return connection
+            raise self._misconfigured(error) from None
+
+    def _misconfigured(self, error: Exception) -> Exception:
+        misconfigured: Exception = ImproperlyConfigured(f"the database {self.alias!r}: {error}")
+        return misconfigured
+
+    def _start_transaction_under_autocommit(self) -> None:
+        """If `atomic` fails here, it never ends the transaction, and later writes would join it."""
+        was_open = self.connection.in_transaction
+        try:
+            super()._start_transaction_under_autocommit()
+        except BaseException:
+            if not was_open:
+                self.connection.rollback()
+            raise
+
+    def disable_constraint_checking(self) -> bool:
+        """Django tries this inside `atomic` too, and goes by the result."""
+        with suppress(ProgrammingError):
+            return bool(super().disable_constraint_checking())
+        return False
+
+    def enable_constraint_checking(self) -> None:
+        """Inside `atomic` they were off before it, as when a migration loads a fixture."""
+        if not self.in_atomic_block:
+            super().enable_constraint_checking()
 
     def create_cursor(self, name: str | None = None) -> Cursor:
         self.connection._check_open()
         return Cursor(self.connection)
 
     def _set_autocommit(self, autocommit: bool) -> None:
+        # `atomic` ends with this call. If its commit raised no `DatabaseError`, as at a time limit,
+        # it has not rolled back.
+        ends_atomic = autocommit and self.connection.autocommit and not self.autocommit
+        is_committed = self.run_commit_hooks_on_set_autocommit_on
+        if ends_atomic and not is_committed and sys.exc_info()[1]:
+            self.connection.rollback()
+            self.run_on_commit: list[object] = []
         with self.wrap_database_errors:
             self.connection.autocommit = autocommit
 

@@ -75,7 +75,7 @@ pub async fn end_transaction(
     params: Params,
 ) -> Answer<Json<serde_json::Value>> {
     let (volume, id) = (params.volume()?, params.in_path("id").unwrap_or_default().to_owned());
-    params.finish().and(observe(&caller)).and(caller.grant().may_write(&volume))?;
+    params.finish().and(observe(&caller)).and(caller.grant().may_steer_all())?;
     let question = Question { volume, end: Added(Some(id.clone())) };
     let (_, reports) = since(Instant::now(), sql.ask_around(&question)).await?;
     let silent = reports.iter().find(|(_, report)| report.is_none());
@@ -98,8 +98,13 @@ fn observe(caller: &Caller) -> Result<(), Error> {
 
 impl Sql {
     pub async fn report_to_peer(self: Arc<Self>, question: Bytes) -> Bytes {
-        let report = postcard::from_bytes(&question).map(|it| self.answer_here(&it));
-        postcard::to_stdvec(&report.unwrap_or_default()).expect("a report is plain data").into()
+        let report = match postcard::from_bytes(&question) {
+            Ok(question) => self.answer_here(&question).await,
+            Err(_) => Some(NodeReport::default()),
+        };
+        // The peer takes what it cannot decode for silence.
+        let encode = |it| postcard::to_stdvec(&it).expect("a report is plain data");
+        report.map(encode).unwrap_or_default().into()
     }
 
     async fn diagnose(&self, caller: &Caller, volume: VolumeName) -> Result<Diagnosis, Error> {
@@ -163,18 +168,26 @@ impl Sql {
         Ok((activity, nodes.into_iter().zip(reports).collect()))
     }
 
-    fn answer_here(&self, Question { volume, end }: &Question) -> NodeReport {
-        NodeReport {
+    /// With `None` it has the transaction to end, but could not keep its client from replaying it.
+    async fn answer_here(&self, Question { volume, end }: &Question) -> Option<NodeReport> {
+        if let Some(id) = &end.0 {
+            let mut open = self.runner.open_transactions(volume).into_iter();
+            let found = open.find(|it| it.id.eq_ignore_ascii_case(id.trim()));
+            if let Some(number) = found.and_then(|it| it.number) {
+                self.forbid_replay(number).await.ok()?;
+            }
+        }
+        Some(NodeReport {
             ended: Added(end.0.as_ref().and_then(|id| self.runner.end_transaction(volume, id))),
             statements: costs::of(volume),
             waiting: Added(self.service.waiting(volume)),
             transactions: Added(self.runner.open_transactions(volume)),
-        }
+        })
     }
 
     async fn report_of(&self, node: &str, question: &Question) -> Option<NodeReport> {
         if node == self.address {
-            return Some(self.answer_here(question));
+            return self.answer_here(question).await;
         }
         let question = postcard::to_stdvec(question).ok()?.into();
         let answer = self.network.post(COSTS_ROUTE, node, question, PEER_TIME_MAX);

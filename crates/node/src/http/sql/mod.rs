@@ -9,7 +9,9 @@ mod forward;
 mod overview;
 mod packing;
 mod past;
+mod probe;
 mod refusal;
+mod replays;
 mod requests;
 mod results;
 mod searched;
@@ -25,7 +27,7 @@ use axum::routing::{delete, get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_access::Keys;
-use fencepost_bucket::{again_if_unfit, leave_loop};
+use fencepost_bucket::{Store, again_if_unfit, leave_loop};
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
 use fencepost_service::{At, Deferrable, Service};
 use fencepost_sql::hrana::PipelineReqBody;
@@ -63,6 +65,7 @@ const PIECE_BYTES: usize = 64 << 10;
 pub struct Sql {
     runner: Arc<Runner>,
     service: Arc<dyn Service>,
+    store: Store,
     starts: Arc<Starts>,
     requests: Budget,
     address: String,
@@ -158,6 +161,8 @@ pub fn router(sql: Arc<Sql>) -> Router {
             .route(&path("v3/cursor"), answer(Endpoint::Cursor, false));
     }
     router
+        .route("/v1/probe", get(probe::answer))
+        .route("/v1/volumes/{volume}/replay", get(replays::check))
         .route("/v1/status/volumes", get(overview::report))
         .route("/v1/volumes/{volume}/status", get(diagnosis::report))
         .route("/v1/volumes/{volume}/transactions/{id}", delete(diagnosis::end_transaction))
@@ -176,6 +181,7 @@ impl Sql {
         Arc::new(Self {
             runner: Runner::new(service.clone(), attach).into(),
             service: service.clone(),
+            store: parts.store.clone(),
             starts,
             requests: Budget::new(budgets.sql_requests),
             address: address.clone(),
@@ -350,6 +356,7 @@ impl Sql {
             (header::CONTENT_LENGTH, length.into()),
         ];
         let mut response = (headers, body).into_response();
+        response.headers_mut().insert(probe::NODE_HEADER, self.signed_name());
         if let Ok(home) = answered.home.try_into() {
             response.headers_mut().insert(HOME_HEADER, home);
         }
