@@ -9,6 +9,7 @@ mod pass;
 mod policy;
 mod revoked;
 mod rotation;
+mod subjects;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -20,4 +21,5 @@ pub use marker::{Tokens, guard};
 pub use pass::Pass;
 pub use revoked::{last_revocation, merge_revoked, revoke, revoke_subject};
 pub use rotation::{IDENTITY_LOOK_GAP, await_known, retire, rotate};
+pub use subjects::{is_subject_recorded, record_subject};
 pub use tls::{Tls, authorities_pem};

@@ -108,7 +108,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         change(access::revoke_subject(&store, &subject))
             .await
             .context("cannot revoke the tokens")?;
-        return settle_last_commits(&store).await;
+        settle_last_commits(&store).await?;
+        // Only now, so that a stolen token ends even if its subject is not on record.
+        anyhow::ensure!(
+            access::is_subject_recorded(&store, &subject).await?,
+            "no token is on record for the subject {:?}, so check its spelling in `fencepost log`. \
+             If it is right, its tokens are from release 0.7 or earlier, or from before a recovery, \
+             and they are now revoked",
+            subject.as_str()
+        );
+        return Ok(());
     }
     if let Some(overlap) = args.overlap.filter(|_| args.rotate) {
         let end = change(access::rotate(&store, &identity, overlap)).await?;
@@ -139,7 +148,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .context("cannot record in the bucket that the store has issued a token")?;
     let expires = Duration::from_micros(store.host().now().0) + args.expires;
     let after_revocation = match &args.subject {
-        Some(subject) => access::last_revocation(&store, subject).await?,
+        Some(subject) => {
+            let recorded = access::record_subject(&store, subject).await;
+            recorded.context("cannot record the subject under subjects/ in the bucket")?;
+            access::last_revocation(&store, subject).await?
+        }
         None => 0,
     };
     let grant = Grant {

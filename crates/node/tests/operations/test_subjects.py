@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from urllib.error import HTTPError
 from urllib.request import Request
@@ -118,3 +119,15 @@ def test_a_revoked_subject_stays_out_after_a_recovery_but_can_get_a_new_token(
     cluster.run("recover", "--from", "s3://test/vault", "--time", before)
     cluster.add_node()
     assert list(map(works, tokens)) == expected
+
+
+def test_a_misspelt_subject_is_not_called_revoked(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.run("token", "--all", "--subject", TILL)
+    with ThreadPoolExecutor() as pool:
+        right, wrong = (
+            pool.submit(cluster.run, "token", "--revoke-subject", it)
+            for it in (TILL.upper(), TILL.replace(" ", ""))
+        )
+    assert right.result() == ""
+    assert "check its spelling" in str(wrong.exception())
