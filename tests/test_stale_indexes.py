@@ -111,6 +111,17 @@ def test_it_names_each_index_that_it_cannot_compare(cluster, tmp_path):
     assert named(cluster, "--trust-index", ",".join(advice)) == {}
 
 
+def test_nor_does_it_pass_one_that_inserts_do_not_fill_or_whose_words_hide_a_column(cluster):
+    late = indexed("late", *INDEXES["own5"]).replace("AFTER INSERT", "AFTER UPDATE OF is_listed")
+    module = (
+        "fts5(word, email UNINDEXED, content='', contentless_delete=1, contentless_unindexed=1)"
+    )
+    cluster.run("sql", "shop", CUSTOMERS + late + indexed("hidden", module, ADD, DELETE))
+    advice = named(cluster)
+    assert set(advice) == {"late", "hidden"}
+    assert all("cannot be compared" in line for line in advice.values()), advice
+
+
 def test_it_compares_the_oldest_state_that_stays(cluster):
     cluster.run("sql", "shop", CUSTOMERS + indexed("search", *INDEXES["outer5"]))
     for email in ("xyzzq", "ann"):

@@ -85,6 +85,11 @@ pub trait Bucket: Send + Sync {
         String::new()
     }
 
+    /// Whether a put so far has shown that it has versioning, or once had. It then keeps what is deleted.
+    fn has_shown_versions(&self) -> bool {
+        false
+    }
+
     /// Reads an object, or the part of `range` that it has. `None` if there is no such key.
     async fn get(
         &self,

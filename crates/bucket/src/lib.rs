@@ -59,5 +59,5 @@ pub use spread::{open_bucket, server_of};
 pub use store::{Race, RequestCounts, RequestKind, Store};
 pub use threads::with_lasting_threads;
 pub use transfers::{Progress, TransferId};
-pub use trial::{probe_conditions, probe_listing, probe_size, prove_conditions};
+pub use trial::{probe_conditions, probe_listing, probe_size, probe_versions, prove_conditions};
 pub use virtual_host::VirtualHost;

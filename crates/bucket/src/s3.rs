@@ -1,6 +1,7 @@
 //! Requests to one S3-compatible server.
 
 use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -58,6 +59,7 @@ pub struct S3Bucket {
     sends_md5: bool,
     transfers: Transfers,
     warning_of_versions: Once,
+    has_shown_versions: AtomicBool,
 }
 
 impl S3Bucket {
@@ -84,6 +86,7 @@ impl S3Bucket {
             sends_md5: options.sends_md5(),
             transfers: Transfers::default(),
             warning_of_versions: Once::new(),
+            has_shown_versions: AtomicBool::new(false),
         })
     }
 
@@ -136,6 +139,10 @@ impl Bucket for S3Bucket {
         self.address.clone()
     }
 
+    fn has_shown_versions(&self) -> bool {
+        self.has_shown_versions.load(Relaxed)
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -186,6 +193,9 @@ impl Bucket for S3Bucket {
         }
         let put = self.client.put_opts(&self.path(key)?, bytes.into(), options).await;
         let put = put.map_err(|error| self.classify_put(error.into()))?;
+        if put.version.is_some() {
+            self.has_shown_versions.store(true, Relaxed);
+        }
         // A bucket whose versioning is suspended gives every object the version `null`.
         if put.version.is_some_and(|version| version != "null") {
             self.warning_of_versions.call_once(|| tracing::warn!("{VERSIONING_ADVICE}"));

@@ -47,6 +47,10 @@ impl Bucket for Spread {
         self.servers[0].address()
     }
 
+    fn has_shown_versions(&self) -> bool {
+        self.servers.iter().any(|server| server.has_shown_versions())
+    }
+
     async fn get(
         &self,
         key: &str,

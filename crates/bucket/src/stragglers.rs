@@ -63,6 +63,10 @@ impl Bucket for Stragglers {
         self.bucket.address()
     }
 
+    fn has_shown_versions(&self) -> bool {
+        self.bucket.has_shown_versions()
+    }
+
     async fn get(
         &self,
         key: &str,

@@ -67,6 +67,13 @@ fn delete_later(store: &Store, keys: Vec<String>) {
     store.host().clone().detach(async move { drop(store.delete(&keys).await) });
 }
 
+/// Whether the bucket has versioning, or once had, and so keeps what is deleted.
+pub async fn probe_versions(store: &Store) -> Result<bool> {
+    // Only the answer to a put shows it.
+    store.time().await?;
+    Ok(store.bucket().has_shown_versions())
+}
+
 /// Fails only if the store takes puts whose conditions do not hold. `key` stays, for the next call.
 pub async fn probe_conditions(store: &Store, key: &str) -> Result<()> {
     for condition in [Condition::Absent, Condition::Is(format!("\"{:032x}\"", 0))] {

@@ -77,16 +77,24 @@ fn comparison(table: &Entry, entries: &[Entry]) -> Option<Result<Comparison, &'s
     let command = |word| format!("INSERT INTO {name}({name}) VALUES ('{word}')");
     Some(match (&*module, option("content")) {
         ("fts4", Some(_)) if option("languageid").is_some() => Err("it has several languages"),
+        ("fts5", _) if option("contentless_unindexed").is_some_and(|it| it != "0") => {
+            Err("it stores columns beside its words")
+        }
         ("fts4" | "fts5", Some(content)) if !content.is_empty() => {
             let refills = [command("rebuild")].into_iter().chain(by_triggers).collect();
             Ok(of_words(refills, format!("run {}", command("rebuild"))))
         }
         ("fts4" | "fts5", Some(_)) => match by_triggers {
             Some(refill) => Ok(of_words(vec![refill], "make it anew and fill it".into())),
-            None => Err("it has no content table, and no trigger fills it"),
+            None => Err("it has no content table, and no trigger on INSERT fills it"),
         },
         ("fts3" | "fts4" | "fts5" | "geopoly" | "rtree" | "rtree_i32", _) => {
-            Ok(of_rows(&name, &columns, &stamps, by_triggers?))
+            let is_filled = |it| trigger_parts(it, &table.name).is_some();
+            match by_triggers {
+                Some(refill) => Ok(of_rows(&name, &columns, &stamps, refill)),
+                None if entries.iter().any(is_filled) => Err("no trigger on INSERT fills it"),
+                None => return None,
+            }
         }
         _ if VIEWS.contains(&&*module) || !has_own_tables(table, entries) => return None,
         _ => Err("only its own program has its module"),
@@ -155,38 +163,42 @@ fn of_rows(name: &str, columns: &[String], stamps: &[usize], refill: String) -> 
     }
 }
 
-/// If `trigger` fills the index as rows are inserted, a script that does so for each row of its table,
-/// and the words of each statement that it runs.
-fn firing<'a>(trigger: &'a Entry, index: &str) -> Option<(String, Vec<Vec<&'a str>>)> {
+/// If `trigger` adds rows to the index, the words before its body, and those of each such statement.
+fn trigger_parts<'a>(trigger: &'a Entry, index: &str) -> Option<(Vec<&'a str>, Vec<Vec<&'a str>>)> {
     let words = (trigger.kind == "trigger").then(|| token_list(&trigger.sql))?;
     let begin = 1 + words.windows(2).position(|it| it[0] != "." && is(it[1], "BEGIN"))?;
-    let (header, body) = (&words[..begin], &words[begin + 1..]);
-    header.windows(2).find(|it| is(it[0], "INSERT") && is(it[1], "ON"))?;
     let adds_a_row = |statement: &&[&str]| match inserted(statement) {
         // A column with the index's own name takes a command.
         Some((_, ["(", column, ..])) if is(&folded(column), index) => false,
         target => target.is_some_and(|(table, _)| is(&table, index)),
     };
-    let statements = body.split(|word| *word == ";").filter(adds_a_row);
+    let statements = words[begin + 1..].split(|word| *word == ";").filter(adds_a_row);
     let statements = Vec::from_iter(statements.map(<[_]>::to_vec));
+    (!statements.is_empty()).then(|| (words[..begin].to_vec(), statements))
+}
+
+/// If `trigger` fills the index as rows are inserted, a script that does so for each row of its table,
+/// and the words of each statement that it runs.
+fn firing<'a>(trigger: &'a Entry, index: &str) -> Option<(String, Vec<Vec<&'a str>>)> {
+    let (header, statements) = trigger_parts(trigger, index)?;
+    header.windows(2).find(|it| is(it[0], "INSERT") && is(it[1], "ON"))?;
+    let words = token_list(&trigger.sql);
     let inserts = String::from_iter(statements.iter().map(|statement| statement.join(" ") + ";"));
-    let when = header.iter().position(|word| is(word, "WHEN")).unwrap_or(begin);
+    let when = header.iter().position(|word| is(word, "WHEN")).unwrap_or(header.len());
     let rowids = ROWIDS.iter().filter(|name| {
         words.windows(3).any(|it| is(&folded(it[0]), "new") && is(&folded(it[2]), name))
     });
     let rowids = String::from_iter(rowids.map(|name| format!("{name} AS {name}, ")));
-    (!inserts.is_empty()).then(|| {
-        let script = format!(
-            "DROP VIEW IF EXISTS temp.fencepost_rows;
+    let script = format!(
+        "DROP VIEW IF EXISTS temp.fencepost_rows;
              CREATE TEMP VIEW fencepost_rows AS SELECT {rowids}* FROM main.{};
              CREATE TEMP TRIGGER fencepost_fill INSTEAD OF INSERT ON fencepost_rows {}
              BEGIN {inserts} END;
              INSERT INTO fencepost_rows SELECT * FROM fencepost_rows;",
-            quoted(&trigger.table),
-            header[when..].join(" ")
-        );
-        (script, statements)
-    })
+        quoted(&trigger.table),
+        header[when..].join(" ")
+    );
+    Some((script, statements))
 }
 
 /// SQLite's modules keep their data in tables whose names start with the virtual table's.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use fencepost_bucket::{Mark, RollCall, Store};
+use fencepost_bucket::{Mark, RollCall, Store, probe_versions};
 use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
 use fencepost_core::{Error, Lsn, VolumeName};
 use fencepost_history::Pin;
@@ -46,6 +46,10 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ERASE_WITHOUT_VACUUM")]
     without_vacuum: bool,
 
+    /// Go on although the bucket has versioning, as its lifecycle rule will expire the old versions.
+    #[arg(long, env = "FENCEPOST_ERASE_TRUST_LIFECYCLE")]
+    trust_lifecycle: bool,
+
     #[command(flatten)]
     roll: Roll,
 }
@@ -57,6 +61,12 @@ pub async fn run(args: Args) -> Result<()> {
     refuse_old_nodes(&store, &args.roll).await?;
     let began = Instant::now();
     let is_late = || began.elapsed() > args.wait;
+    ensure!(
+        args.trust_lifecycle || !patiently(is_late, async || probe_versions(&store).await).await?,
+        "nothing was erased, as the bucket has versioning, or once had, and would keep the erased \
+         states in old versions of its objects; see that a lifecycle rule expires those, and pass \
+         --trust-lifecycle"
+    );
     let states = states_to_keep(&store, &args, is_late).await?;
     let mut remains =
         Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
@@ -92,6 +102,10 @@ pub async fn run(args: Args) -> Result<()> {
         {
             lines.push(format!("It is a fork, so {parent} keeps what it had at LSN {at}."));
         }
+    }
+    if args.trust_lifecycle {
+        lines
+            .push("Old versions of its objects stay until the lifecycle rule expires them.".into());
     }
     remark(format_args!(
         "Note: the state that stays may have traces of a row that was deleted after its last \

@@ -5,6 +5,8 @@ import subprocess
 import threading
 from contextlib import suppress
 
+import pytest
+
 
 def test_an_endpoint_with_the_buckets_name_ends_the_node(start_cluster, binary, tmp_path):
     cluster = start_cluster(nodes=0)
@@ -45,3 +47,19 @@ def test_only_a_bucket_with_versioning_gets_a_warning_and_only_one(start_cluster
             node.stop()
     logs = [node.log.read_text() for node in cluster.nodes]
     assert [log.count("NewerNoncurrentVersions") for log in logs] == [0, 1]
+
+
+def test_erase_refuses_a_bucket_that_would_keep_old_versions(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.run("sql", "shop", "CREATE TABLE customers(name); INSERT INTO customers VALUES (1)")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        args = listener, cluster.store.port
+        threading.Thread(target=add_versions, args=args, daemon=True).start()
+        cluster.env["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        erase = ["erase", "shop", "--without-vacuum", "--wait", "1s"]
+        with pytest.raises(AssertionError, match=r"nothing was erased.*has versioning"):
+            cluster.run(*erase)
+        assert not cluster.keys("retention")
+        with suppress(AssertionError):
+            cluster.run(*erase, "--trust-lifecycle")
+        assert cluster.keys("retention")
