@@ -36,7 +36,7 @@ The setting is one object, with rules for volumes and prefixes. Nodes read the t
 
 ## Silent and slow clients
 
-- Locks, places and the reservation all wait for the volume's [patience](../crates/sql/src/patience.rs), which concurrent writers now teach too. So a client with pauses of 0.7 s fails once at most, as on the serial path. A silence of over 5 s teaches nothing.
+- Locks, places and the reservation all wait for the volume's [patience](patience.md), which concurrent writers now teach too. So a client with pauses of 0.7 s fails once at most, as on the serial path. A silence of over 5 s teaches nothing.
 - A transaction that has lost its place used to fail. So did every program that logs through a second connection inside a transaction. It now goes on as a serial one that has given way: it steps out, and is replayed without pins. After 5 s it fails at once, so that a stalled session does not delay the others twice.
 - A `BEGIN IMMEDIATE` that loses a deadlock, outgrows its ids or is overtaken does the same. Twelve tills that copy a counter with `INSERT ... SELECT` lost ten sales at their start before that, and none after.
 

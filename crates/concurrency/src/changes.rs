@@ -23,6 +23,10 @@ type Generation = FxHashMap<Item, (u64, Lsn)>;
 impl Changes {
     pub fn note(&mut self, claims: &Claims, saved: Lsn) {
         self.latest = self.latest.max(saved);
+        // One that had the volume to itself may have changed what it has not locked.
+        if claims.of(Item::Volume).exclusive != 0 {
+            self.forgotten = self.forgotten.max(saved);
+        }
         for (item, claim) in
             claims.iter().filter(|(item, claim)| claim.write != 0 && item.is_stored())
         {
@@ -37,14 +41,19 @@ impl Changes {
 
     /// Whether anything that `claims` read may have changed after `snapshot`.
     pub fn outdate(&self, claims: &Claims, snapshot: Lsn) -> bool {
-        claims.iter().filter(|(item, claim)| claim.read != 0 && item.is_stored()).any(
-            |(item, claim)| {
-                let mut changes =
-                    [&self.newer, &self.older].into_iter().flat_map(|it| it.get(&item));
-                snapshot < self.forgotten
-                    || changes.any(|(columns, lsn)| columns & claim.read != 0 && *lsn > snapshot)
-            },
-        )
+        let has_changed = |item, read: u64| {
+            let mut changes = [&self.newer, &self.older].into_iter().flat_map(|it| it.get(&item));
+            snapshot < self.forgotten
+                || changes.any(|(columns, lsn)| columns & read != 0 && *lsn > snapshot)
+        };
+        claims.iter().filter(|(_, claim)| claim.read != 0).any(|(item, claim)| match item {
+            Item::Row(tree, _) | Item::Key(tree, _) => {
+                has_changed(item, claim.read) || has_changed(Item::AnyRow(tree), claim.read)
+            }
+            Item::Tree(_) | Item::Schema => has_changed(item, claim.read),
+            Item::Volume => claim.exclusive != 0 && snapshot < self.latest,
+            _ => false,
+        })
     }
 
     /// Whether one of the last `commits` may have changed anything that `claims` read.

@@ -12,6 +12,10 @@ pub type Tree = u32;
 /// The column of an [`Item::Tree`] that stands for which rows it has.
 pub const MEMBERS: u64 = 1 << 63;
 
+/// The two columns of an [`Item::Holds`]: that some of the tree's rows are held, and that some are heeded.
+const HELD: u64 = 1;
+const HEEDED: u64 = 2;
+
 /// A set with this many items takes no more rows or keys, and claims their whole trees instead.
 const ITEMS_MAX: usize = 2048;
 
@@ -30,6 +34,8 @@ pub enum Item {
     Question,
     /// Every row of a tree. Whoever writes a row or a key also claims to write here.
     Tree(Tree),
+    /// Whoever reads a row or a key also reads here, and a write that claims no single rows also writes here.
+    AnyRow(Tree),
     /// A row, by its rowid or by the hash of its primary key.
     Row(Tree, u64),
     /// Whether a tree has the unique key with this hash.
@@ -37,8 +43,10 @@ pub enum Item {
     /// A row's [distance](crate::Take) from the bound of a `CHECK`. Whoever takes of it writes here.
     /// A read only waits for those, and holds nothing.
     Margin(Tree, u64),
-    /// A row, a key or a tree that only one client at a time may act on, though its lock is shared.
-    Latch(Tree, u64),
+    /// A whole row or a key, on which only one client at a time may act. See [`Claims::hold`].
+    Hold(Tree, u64),
+    /// All of a tree's holds.
+    Holds(Tree),
 }
 
 /// Two programs may ask one thing in different ways, as whether an order is marked as paid, and whether it
@@ -65,7 +73,8 @@ impl Question {
             columns.rotate_left(whole.wrapping_mul(0x9e37_79b9) >> 26)
         };
         let asked = reads.iter().map(|(item, it)| bits(item, it.read & writes.of(item).write));
-        let written = writes.iter().map(|(item, it)| bits(item, it.write));
+        let written =
+            writes.iter().filter(|it| it.0.is_stored()).map(|(item, it)| bits(item, it.write));
         Self { asks: asked.fold(0, BitOr::bitor), writes: written.fold(0, BitOr::bitor) }
     }
 }
@@ -73,20 +82,14 @@ impl Question {
 impl Item {
     /// Whether it stands for something that the volume stores.
     pub fn is_stored(self) -> bool {
-        matches!(self, Self::Schema | Self::Tree(_) | Self::Row(..) | Self::Key(..))
+        matches!(
+            self,
+            Self::Schema | Self::Tree(_) | Self::AnyRow(_) | Self::Row(..) | Self::Key(..)
+        )
     }
 
-    /// That of a row, a key or a tree.
-    pub fn latch(self) -> Option<Self> {
-        match self {
-            Self::Row(tree, key) | Self::Key(tree, key) => Some(Self::Latch(tree, key)),
-            Self::Tree(tree) => Some(Self::Latch(tree, 1 << 63)),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn is_latch(self) -> bool {
-        matches!(self, Self::Latch(..))
+    pub(crate) fn is_hold(self) -> bool {
+        matches!(self, Self::Hold(..) | Self::Holds(_))
     }
 
     pub(crate) fn is_of_gate(self) -> bool {
@@ -153,18 +156,82 @@ impl Claims {
         self.add(item, Claim { write: columns, ..Claim::default() });
     }
 
-    fn add(&mut self, item: Item, claim: Claim) {
-        let (Item::Row(tree, _) | Item::Key(tree, _)) = item else {
-            return self.merge(item, claim);
-        };
-        let has_room = self.items.len() < ITEMS_MAX || self.items.contains_key(&item);
-        if has_room {
-            self.merge(item, claim);
+    /// Adds a write of every row and key of a tree.
+    pub fn write_all(&mut self, tree: Tree) {
+        self.widen(Item::Row(tree, 0), Claim { write: u64::MAX, ..Claim::default() });
+        self.heed(Item::Tree(tree));
+    }
+
+    /// Adds that nobody else may hold or heed a stored item, whichever of its columns they want.
+    pub fn hold(&mut self, item: Item) {
+        self.add_hold(item, Claim { read: 1, exclusive: 1, write: 0 });
+    }
+
+    /// Adds that nobody else may hold it. Many may heed it at once, as those do who change it without looking.
+    pub fn heed(&mut self, item: Item) {
+        self.add_hold(item, Claim { write: 1, ..Claim::default() });
+    }
+
+    /// Whether it [holds](Self::hold) anything.
+    pub fn holds_any(&self) -> bool {
+        self.iter().any(|(item, claim)| item.is_hold() && claim.read != 0)
+    }
+
+    fn add_hold(&mut self, item: Item, claim: Claim) {
+        match item {
+            Item::Row(tree, key) | Item::Key(tree, key) => self.add(Item::Hold(tree, key), claim),
+            Item::Tree(tree) => self.widen(Item::Hold(tree, 0), claim),
+            // No tree has the root 0.
+            Item::Schema => self.add(Item::Hold(0, 0), claim),
+            _ => {}
         }
-        if !has_room || claim.write != 0 {
-            let whole =
-                if has_room { Claim { write: claim.write, ..Claim::default() } } else { claim };
-            self.merge(Item::Tree(tree), whole);
+    }
+
+    fn add(&mut self, item: Item, claim: Claim) {
+        if self.items.len() >= ITEMS_MAX && !self.items.contains_key(&item) {
+            return self.widen(item, claim);
+        }
+        self.merge(item, claim);
+        if let Item::Row(tree, _) | Item::Key(tree, _) = item
+            && claim.write != 0
+        {
+            self.merge(Item::Tree(tree), Claim { write: claim.write, ..Claim::default() });
+        }
+    }
+
+    /// Claims as much of every row or key of the item's tree.
+    fn widen(&mut self, item: Item, claim: Claim) {
+        match item {
+            Item::Row(tree, _) | Item::Key(tree, _) => {
+                self.merge(Item::Tree(tree), claim);
+                if claim.write != 0 {
+                    let written = Claim { write: claim.write, ..Claim::default() };
+                    self.merge(Item::AnyRow(tree), written);
+                }
+            }
+            Item::Hold(tree, _) => {
+                let Claim { read, exclusive, write } = claim;
+                let (read, write) = (read * (HELD | HEEDED), write * (HELD | HEEDED));
+                self.merge(Item::Holds(tree), Claim { read, exclusive: exclusive * HELD, write });
+            }
+            _ => self.merge(item, claim),
+        }
+    }
+
+    /// Adds the *intention locks*, by which its rows and keys meet claims that have been widened.
+    pub(crate) fn add_intentions(&mut self) {
+        let intention = |(item, Claim { read, write, .. })| match item {
+            Item::Row(tree, _) | Item::Key(tree, _) if read != 0 => {
+                Some((Item::AnyRow(tree), Claim { read, ..Claim::default() }))
+            }
+            Item::Hold(tree, _) => Some((
+                Item::Holds(tree),
+                Claim { read: read * HELD, exclusive: 0, write: write * HEEDED },
+            )),
+            _ => None,
+        };
+        for (item, claim) in Vec::from_iter(self.iter().filter_map(intention)) {
+            self.merge(item, claim);
         }
     }
 
@@ -229,10 +296,7 @@ impl Claims {
             return;
         }
         for (item, claim) in std::mem::take(&mut self.items) {
-            match item {
-                Item::Row(tree, _) | Item::Key(tree, _) => self.merge(Item::Tree(tree), claim),
-                _ => self.merge(item, claim),
-            }
+            self.widen(item, claim);
         }
     }
 }
@@ -286,16 +350,16 @@ impl Locks {
         held.peek().is_some() && held.all(|(item, claim)| gate.of(item) == claim)
     }
 
-    /// Gives those that it had.
+    /// Says whether it had any.
     pub fn release_some(
         &mut self,
         holder: TransactionNo,
-        is_it: impl Fn(Item) -> bool,
-    ) -> Vec<(Item, Claim)> {
-        let Some(held) = self.by_holder.get_mut(&holder) else { return Vec::new() };
-        let some = Vec::from_iter(held.items.extract_if(|item, _| is_it(*item)));
+        is_it: impl Fn(Item, Claim) -> bool,
+    ) -> bool {
+        let Some(held) = self.by_holder.get_mut(&holder) else { return false };
+        let some = Vec::from_iter(held.items.extract_if(|item, claim| is_it(*item, *claim)));
         some.iter().for_each(|(item, _)| self.remove(holder, *item));
-        some
+        !some.is_empty()
     }
 
     /// Others may now be told of what it has read, unless it changes that.

@@ -1,13 +1,10 @@
-//! What a volume's statements have led to, by which their next runs are locked.
+//! What a volume's statements have led to, by which their next runs take more locks than their text asks for.
+//!
+//! That only prevents deadlocks. No promise rests on it, as a volume forgets it all when it is idle.
 
 use crate::recent::Recent;
 use crate::{Exposure, Question, Shape};
 
-/// A statement's locks are shared after this many commits in a row that wrote nothing which it read.
-/// [Latches](crate::Item::Latch) then keep its clients apart.
-const HARMLESS_COMMITS_LEAST: u32 = 8;
-/// The same once it has been seen to lead to such a write.
-const HARMLESS_COMMITS_AFTER_WRITE: u32 = 100_000;
 /// A deadlock takes two transactions that each wait while they hold something. Each wait out of the
 /// [order](Exposure) counts as this much risk, and each transaction without one takes 1 away.
 const RISK_OF_WAIT: u32 = 16;
@@ -25,7 +22,6 @@ pub struct Habits(Recent<Habit>);
 
 #[derive(Clone, Copy)]
 struct Habit {
-    harmless_commits: u32,
     /// It asks nothing until the statement has led to a write of what it read.
     question: Question,
     /// That of the transactions which begin with it.
@@ -38,7 +34,6 @@ struct Habit {
 impl Default for Habit {
     fn default() -> Self {
         Self {
-            harmless_commits: 0,
             question: Question::default(),
             risk: RISK_AT_FIRST,
             is_gated: true,
@@ -49,30 +44,19 @@ impl Default for Habit {
 }
 
 impl Habits {
-    /// Whether a statement locks what it tells exclusively. Programs use `BEGIN IMMEDIATE` as a lock,
-    /// so there it does until it has proved harmless. Elsewhere it does once it has led to a write.
-    pub fn is_exclusive(&self, statement: Shape, is_immediate: bool) -> bool {
-        let habit = self.get(statement);
-        if habit.question.asks != 0 {
-            return habit.harmless_commits < HARMLESS_COMMITS_AFTER_WRITE;
-        }
-        is_immediate && habit.harmless_commits < HARMLESS_COMMITS_LEAST
-    }
-
-    /// What a query has been asked for, unless it has proved harmless since.
+    /// What a statement has been asked for, if it has led to a write of what it read. It then locks that
+    /// exclusively, as two that shared it would deadlock at their writes.
     pub fn question(&self, statement: Shape) -> Option<Question> {
-        self.is_exclusive(statement, false).then(|| self.get(statement).question)
+        Some(self.get(statement).question).filter(|it| it.asks != 0)
     }
 
     /// Notes what a transaction that has committed wrote, of all and of what this statement had read.
     pub fn note_commit(&mut self, statement: Shape, Question { asks, writes }: Question) {
-        let Habit { harmless_commits, question, .. } = self.0.entry(statement);
         if asks != 0 {
+            let question = &mut self.0.entry(statement).question;
             *question = Question { asks: question.asks | asks, writes: question.writes | writes };
-            *harmless_commits = 0;
-        } else if writes != 0 {
-            // One that wrote nothing shows nothing, as when a worker finds no job.
-            *harmless_commits = harmless_commits.saturating_add(1);
+        } else {
+            self.0.touch(statement);
         }
     }
 
@@ -90,14 +74,6 @@ impl Habits {
     /// Notes one that has.
     pub fn note_writer(&mut self, first: Shape) {
         self.0.entry(first).begins_writers = true;
-    }
-
-    /// A statement of those that begin with `first` has come to share its locks. So their risks may be gone.
-    /// But if another `is_exclusive`, that may now need what they all share, and they must prove themselves again.
-    pub fn note_relaxed(&mut self, first: Shape, is_exclusive: bool) {
-        let habit = self.0.entry(first);
-        (habit.was_exposed, habit.is_gated) = (false, habit.is_gated || is_exclusive);
-        habit.risk = if is_exclusive { RISK_AT_FIRST } else { habit.risk.min(RISK_AT_FIRST) };
     }
 
     /// Notes the end of a transaction that began with `first`.
@@ -125,17 +101,13 @@ mod tests {
     const HARMLESS: Question = Question { asks: 0, writes: 1 };
 
     #[test]
-    fn a_lock_is_exclusive_until_its_statement_has_proved_harmless_and_again_after_one_write() {
+    fn a_lock_is_exclusive_from_the_first_write_of_what_its_statement_has_read() {
         let mut habits = Habits::default();
-        (0..1000).for_each(|_| habits.note_commit(1, Question::default()));
-        for _ in 0..HARMLESS_COMMITS_LEAST {
-            assert!(habits.is_exclusive(1, true) && !habits.is_exclusive(1, false));
-            habits.note_commit(1, HARMLESS);
-        }
-        assert!(!habits.is_exclusive(1, true));
+        (0..1000).for_each(|_| habits.note_commit(1, HARMLESS));
+        assert_eq!(habits.question(1), None);
         habits.note_commit(1, Question { asks: 1, writes: 1 });
         (0..1000).for_each(|_| habits.note_commit(1, HARMLESS));
-        assert!(habits.is_exclusive(1, true) && habits.is_exclusive(1, false));
+        assert_eq!(habits.question(1), Some(Question { asks: 1, writes: 1 }));
     }
 
     #[test]

@@ -9,19 +9,18 @@
 //! |---|---|
 //! | [`Admission`] | They run while the node has reserved the volume, which it hands over between them. |
 //! | [`Claims`] | Nobody commits a change to what an open transaction was told. |
-//! | latches | Two clients act on one row at once only if it has proved to be mere data. |
+//! | holds | A row that `BEGIN IMMEDIATE` has shown is its client's alone. Nobody else holds or changes it. |
 //! | the order | A transaction that draws an id or the time takes a *place*. Commits go by place. |
 //! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
 //! | margins | Blind changes of one row pass each other only while all of them fit its `CHECK`. |
 //! | [`Scheduler`] | All waits are in one wait-for graph. It breaks deadlocks, and evicts silent clients. |
-//! | [`Habits`] | What a statement has led to decides whether its locks are shared, and who takes the gate. |
+//! | [`Habits`] | What a statement has led to may add to its locks, and decides who takes the gate. |
 //!
 //! `journal/locks-and-ids.md` has the reasons, and `tests/scheduler/` checks the rules.
 
 mod admission;
 mod changes;
 mod claims;
-mod crowds;
 mod demand;
 mod exposure;
 mod habits;

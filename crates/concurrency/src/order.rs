@@ -15,6 +15,9 @@ use crate::TransactionNo;
 /// A tip that falls back further than this many commits is taken for another writer's.
 const MADE_STATES_MAX: usize = 1024;
 
+/// A commit without a place gets no time that is older than this many milliseconds. No lock lasts longer either.
+const BORROWED_AGE_MAX: i64 = 5000;
+
 /// A state that includes commits which are still on their way to the bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tip {
@@ -62,6 +65,19 @@ struct Time {
     value: i64,
     /// Every commit up to this came before the clock was read.
     snapshot: Lsn,
+}
+
+impl Entry {
+    /// The time that no commit ahead of it may pass.
+    fn told(&self) -> Option<Time> {
+        self.time.filter(|_| !self.is_overtaken)
+    }
+}
+
+impl Time {
+    fn is_old(self, clock: i64) -> bool {
+        clock - self.value > BORROWED_AGE_MAX
+    }
 }
 
 impl Order {
@@ -136,6 +152,22 @@ impl Order {
         self.in_doubt().for_each(|entry| entry.is_overtaken = true);
     }
 
+    /// Whether a commit without a place would get too old a time.
+    pub fn has_old(&self, clock: i64) -> bool {
+        self.open.values().find_map(Entry::told).is_some_and(|it| it.is_old(clock))
+    }
+
+    pub fn overtake_old(&mut self, clock: i64) {
+        for entry in self.open.values_mut() {
+            entry.is_overtaken |= entry.told().is_some_and(|it| it.is_old(clock));
+        }
+    }
+
+    /// Whether nobody has been given a later time.
+    pub fn is_latest(&self, time: i64) -> bool {
+        self.clock <= time
+    }
+
     pub fn note_made(&mut self, state: Head) {
         if self.made.len() == MADE_STATES_MAX {
             self.made.pop_front();
@@ -154,8 +186,7 @@ impl Order {
         let behind = self.open.range(Place(place.unwrap_or_default().0 + 1)..).map(|it| it.1);
         // Those that were sent after a commit which is made again are lost with it.
         let lost = place.into_iter().flat_map(|it| self.sent.range(it..)).map(|(_, it)| &it.0);
-        let told_to = |entry: &Entry| entry.time.filter(|_| !entry.is_overtaken);
-        let told = behind.filter_map(told_to).take(1).chain(lost.filter_map(told_to));
+        let told = behind.filter_map(Entry::told).take(1).chain(lost.filter_map(Entry::told));
         let told = told.min_by_key(|time| time.value);
         let time = told.unwrap_or(Time { value: self.clock, snapshot });
         if let Some(entry) = place.and_then(|place| self.open.get_mut(&place)) {

@@ -6,15 +6,15 @@ use rustc_hash::FxHashMap;
 pub type Shape = u64;
 
 /// With half this many shapes, those that have not been changed since the last such time are forgotten.
-pub const SHAPES_MAX: usize = 1024;
+const SHAPES_MAX: usize = 1024;
 
 #[derive(Default)]
-pub struct Recent<T, const MAX: usize = SHAPES_MAX> {
+pub struct Recent<T> {
     newer: FxHashMap<Shape, T>,
     older: FxHashMap<Shape, T>,
 }
 
-impl<T: Default, const MAX: usize> Recent<T, MAX> {
+impl<T: Default> Recent<T> {
     pub fn get(&self, shape: Shape) -> Option<&T> {
         self.newer.get(&shape).or_else(|| self.older.get(&shape))
     }
@@ -26,7 +26,7 @@ impl<T: Default, const MAX: usize> Recent<T, MAX> {
 
     pub fn entry(&mut self, shape: Shape) -> &mut T {
         let older = self.older.remove(&shape);
-        if self.newer.len() >= MAX / 2 && !self.newer.contains_key(&shape) {
+        if self.newer.len() >= SHAPES_MAX / 2 && !self.newer.contains_key(&shape) {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.entry(shape).or_insert_with(|| older.unwrap_or_default())

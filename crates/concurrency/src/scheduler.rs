@@ -5,9 +5,10 @@
 //! a cycle, so that is when deadlocks are broken.
 
 mod deadlocks;
-mod latches;
+mod holds;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fencepost_core::Lsn;
@@ -15,13 +16,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::changes::Changes;
 use crate::claims::Locks;
-use crate::crowds::Crowds;
 use crate::exposure::{self, LockOrder, Position};
 use crate::ids::Ids;
 use crate::margins::Margins;
 use crate::order::{Order, Place};
 use crate::rivals::Rivals;
-use crate::{Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
+use crate::{Claim, Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
 
 /// A deadlock's victim is of the first kind that it has. Of those it is the youngest, unless that may have acted on a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +37,7 @@ pub enum Kind {
 /// What a transaction must have before it goes on.
 #[derive(Clone, Debug)]
 pub enum Need {
-    /// It holds them until it ends. It holds the gate and its latches only until its commit is sent.
+    /// It holds them until it ends. It has the gate and its holds only until its commit is sent.
     Locks(Claims),
     /// All that are ahead of it in the order have sent their commits.
     Front,
@@ -102,9 +102,6 @@ pub struct Scheduler {
     margins: Margins,
     lock_order: LockOrder,
     rivals: Rivals,
-    crowds: Crowds,
-    /// The crowds have heard of every commit up to this.
-    known: Lsn,
     grants_all: bool,
 }
 
@@ -115,7 +112,8 @@ struct Transaction {
     place: Option<Place>,
     /// Whether anything that it drew in that place has left the node.
     is_place_told: bool,
-    has_lost_place: bool,
+    /// Whether it has lost a place, or locks on which its client counts.
+    is_ousted: bool,
     is_sent: bool,
     /// The last of its locks, in the order in which they are best taken.
     last_lock: Option<Position>,
@@ -123,22 +121,16 @@ struct Transaction {
     /// Whether it may pass those who asked earlier, as one of them waits for it.
     passes_queue: bool,
     exposure: Exposure,
-    /// Whether it has written what it [latched](latches).
-    is_firm: bool,
-    /// The latches that have given way. It takes them back with its next locks, and so before its next answer.
-    lent: Claims,
+    is_committing: bool,
+    /// Whether it has ever sent its commit, though that may be lost.
+    has_sent: bool,
     /// While its client has not sent its next request: until when others wait for that.
     awaited_until: Option<Duration>,
 }
 
 impl Transaction {
-    fn wants_latch(&self, is_its_tree: impl Fn(Tree) -> bool) -> bool {
-        let is_it = |(item, _)| matches!(item, Item::Latch(tree, _) if is_its_tree(tree));
-        matches!(&self.need, Some(Need::Locks(it)) if it.iter().any(is_it))
-    }
-
-    fn wants_volume(&self) -> bool {
-        matches!(&self.need, Some(Need::Locks(it)) if it.of(Item::Volume).exclusive != 0)
+    fn is_overdue(&self, now: Duration) -> bool {
+        self.awaited_until.is_some_and(|until| now >= until)
     }
 }
 
@@ -158,12 +150,12 @@ impl Scheduler {
             is_place_told: false,
             is_sent: false,
             last_lock: None,
-            has_lost_place: false,
+            is_ousted: false,
             need: None,
             passes_queue: false,
             exposure: Exposure::None,
-            is_firm: false,
-            lent: Claims::default(),
+            is_committing: false,
+            has_sent: false,
             awaited_until: None,
         };
         self.transactions.insert(TransactionNo(self.last), transaction);
@@ -178,7 +170,7 @@ impl Scheduler {
         self.rivals.of(first, self.last).for_each(|rival| gate.write(Item::Program(rival), 1));
         self.get(asker).first = Some(first);
         if !self.locks.has_gate(asker, &gate)
-            && !self.locks.release_some(asker, Item::is_of_gate).is_empty()
+            && self.locks.release_some(asker, |item, _| item.is_of_gate())
         {
             self.grant_all();
         }
@@ -192,11 +184,12 @@ impl Scheduler {
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
         match &mut need {
             Need::Locks(wanted) => {
-                wanted.extend(&std::mem::take(&mut self.get(asker).lent));
-                wanted.retain(|item, claim| match self.grants_all {
-                    true => item == Item::Volume,
-                    false => !self.crowds.is_shared(item, claim.read),
-                });
+                wanted.add_intentions();
+                // A commit that is sent again comes before those who have taken its holds since.
+                let has_sent = self.transactions[&asker].has_sent;
+                if self.grants_all || has_sent {
+                    wanted.retain(|it, _| it == Item::Volume || !(self.grants_all || it.is_hold()));
+                }
                 wanted.read(Item::Volume, 1, false);
                 let held = self.locks.of(asker);
                 held.inspect(|held| wanted.drop_covered(held))
@@ -213,20 +206,15 @@ impl Scheduler {
         assert!(own.need.replace(need).is_none(), "a transaction waits for one thing at a time");
         own.passes_queue = false;
         let is_held_up = self.holders(asker).next().is_some();
-        // A wait for a latch fails nobody.
-        let is_at_risk = self.holders(asker).any(|(_, item)| !item.is_latch());
-        let has_latch = self.transactions[&asker].wants_latch(|_| true);
         let leaves_place =
             is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker);
         let if_waiting = self.expose(asker);
         let is_granted = self.try_grant(asker) || {
             self.break_deadlocks(asker);
             let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
-            // One that has lent a latch meanwhile must run again, and so ask for it.
-            let may_go_on = !leaves_place && self.transactions[&asker].lent.is_empty();
-            granted.filter(|_| may_go_on).and_then(|at| self.verdicts.remove(at)).is_some()
+            granted.filter(|_| !leaves_place).and_then(|at| self.verdicts.remove(at)).is_some()
         };
-        if is_at_risk || !(is_granted || has_latch) {
+        if is_held_up || !is_granted {
             let own = self.get(asker);
             own.exposure = own.exposure.max(if_waiting);
         }
@@ -251,8 +239,10 @@ impl Scheduler {
         if held < Some(first) {
             return Exposure::None;
         }
-        let is_risk = |item: Item| item.is_stored() && !matches!(item, Item::Key(..));
-        if wanted.iter().any(|(item, it)| it.exclusive != 0 && is_risk(item)) {
+        let is_risk = |item: Item| matches!(item, Item::Schema | Item::Tree(_) | Item::Row(..));
+        let holds = wanted.holds_any();
+        let excludes = |it: Claim| it.exclusive != 0 || (holds && it.read != 0);
+        if wanted.iter().any(|(item, it)| excludes(it) && is_risk(item)) {
             // At the gate it meets nobody. Without that, as many would be open as have just committed.
             let exposure = match company {
                 0 => Exposure::Untried,
@@ -262,22 +252,6 @@ impl Scheduler {
             own.exposure = own.exposure.max(exposure);
         }
         Exposure::Waited
-    }
-
-    /// A statement's locks have become shared. So those who wait for their first locks ask again, and what the
-    /// others have risked so far shows nothing.
-    pub fn reconsider(&mut self) {
-        self.transactions.values_mut().for_each(|it| it.exposure = Exposure::None);
-        let is_first = |it: &mut TransactionNo| {
-            let mut held = self.locks.of(*it).into_iter().flat_map(Claims::iter);
-            self.transactions[it].first.is_some() && !held.any(|(item, _)| item.is_stored())
-        };
-        for waiter in Vec::from_iter(self.queue.extract_if(.., is_first)) {
-            let own = self.get(waiter);
-            (own.need, own.last_lock) = (None, None);
-            self.verdicts.push_back((waiter, Verdict::Granted));
-        }
-        self.grant_all();
     }
 
     /// Notes its takes of rows' margins, unless one might not hold after those that it cannot see. Then it
@@ -404,23 +378,36 @@ impl Scheduler {
     }
 
     /// The time for a row that is committed at once, by a writer that can neither wait nor start again.
-    pub fn time_at_front(&mut self, clock: i64) -> i64 {
+    pub fn time_at_front(&mut self, of: TransactionNo, clock: i64) -> i64 {
         self.order.overtake_doubtful();
-        self.order.time(None, clock, Lsn::EMPTY)
+        self.order.overtake_old(clock);
+        self.order.time(self.transactions[&of].place, clock, Lsn::EMPTY)
     }
 
-    /// The same for one that can. It takes a place only while a tip may have been lost, so its
-    /// [standing](Self::standing_on) must be asked both before and after.
+    /// The same for one that can. It takes a place only while a tip may have been lost, or if it would get
+    /// too old a time without. So its [standing](Self::standing_on) must be asked both before and after.
     pub fn stamp(&mut self, of: TransactionNo, program: Shape, clock: i64, snapshot: Lsn) -> i64 {
-        if self.has_place(of) || self.order.has_doubts() {
+        if self.has_place(of) || self.order.has_doubts() || self.order.has_old(clock) {
             return self.draw_time(of, program, clock, snapshot);
         }
-        self.time_at_front(clock)
+        self.time_at_front(of, clock)
     }
 
-    /// Whether it was evicted after it had drawn an id or a time. It must then not commit.
-    pub fn has_lost_place(&self, transaction: TransactionNo) -> bool {
-        self.transactions[&transaction].has_lost_place
+    /// Gives it a place for the `times` that it has read without one, on `snapshot`, unless a later time has been
+    /// given out since. Says whether so.
+    pub fn adopt_times(
+        &mut self,
+        of: TransactionNo,
+        program: Shape,
+        times: RangeInclusive<i64>,
+        snapshot: Lsn,
+    ) -> bool {
+        let may = self.order.is_latest(*times.start());
+        if may {
+            self.draw_time(of, program, *times.start(), snapshot);
+            self.draw_time(of, program, *times.end(), snapshot);
+        }
+        may
     }
 
     /// For [`Habits::note_end`](crate::Habits::note_end).
@@ -444,14 +431,12 @@ impl Scheduler {
     pub fn note_sent(&mut self, transaction: TransactionNo, made: Tip) {
         self.order.note_made(made.state);
         let own = self.get(transaction);
-        (own.is_sent, own.is_place_told) = (true, true);
+        (own.is_sent, own.has_sent, own.is_place_told) = (true, true, true);
         if let Some(place) = own.place {
             self.order.note_sent(place, made);
             self.ids.note_sent(place, made.state.lsn);
         }
-        self.known = self.known.max(made.state.lsn);
-        self.release_latches_if_harmless(transaction);
-        self.locks.release_some(transaction, |item| item.is_of_gate() || item.is_latch());
+        self.locks.release_some(transaction, |item, _| item.is_of_gate() || item.is_hold());
         self.locks.share(transaction);
         self.grant_all();
     }
@@ -464,20 +449,37 @@ impl Scheduler {
         }
     }
 
-    /// Its client has been answered, and is waited for `until` then. With `None` it has sent its next request.
-    pub fn set_silent(&mut self, transaction: TransactionNo, until: Option<Duration>) {
+    /// Its client has been answered. Others wait for it `until` then, however many requests it sends meanwhile.
+    pub fn note_silent(&mut self, transaction: TransactionNo, until: Duration) {
         let own = self.get(transaction);
-        own.awaited_until = until;
-        own.is_place_told |= until.is_some() && own.place.is_some();
+        own.awaited_until = Some(until);
+        own.is_place_told |= own.place.is_some();
+    }
+
+    /// Its client has sent its next request. Says whether it may go on, which it may not once it has been
+    /// evicted from a place or from `BEGIN IMMEDIATE`.
+    pub fn resume(&mut self, transaction: TransactionNo, now: Duration) -> bool {
+        // Those who wait may never look between two of its requests.
+        if self.get(transaction).is_overdue(now) {
+            self.evict_silent(now);
+        }
+        let own = self.get(transaction);
+        own.awaited_until = None;
+        !own.is_ousted
     }
 
     /// Takes the locks and the place of each silent transaction that keeps another waiting, and says
     /// how many those were. It must be called now and then while any waits.
     pub fn evict_silent(&mut self, now: Duration) -> usize {
-        let is_silent = |it: &Transaction| it.awaited_until.is_some_and(|until| now >= until);
+        let is_silent = |it: &Transaction| it.is_overdue(now);
         if !self.transactions.values().any(is_silent) {
             return 0;
         }
+        // The gate promises nothing, so one that keeps others only from that goes on without it.
+        for (number, _) in self.transactions.iter().filter(|(_, it)| is_silent(it)) {
+            self.locks.release_some(*number, |item, _| item.is_of_gate());
+        }
+        self.grant_all();
         let blockers = self.transactions.keys().flat_map(|waiter| self.blockers(*waiter));
         let silent: FxHashSet<_> =
             blockers.filter(|it| is_silent(&self.transactions[it])).collect();
@@ -491,12 +493,11 @@ impl Scheduler {
         self.get(transaction).place.inspect(|place| self.ids.leave(*place, saved.is_some()));
         let held = self.release(transaction);
         saved.inspect(|saved| self.changes.note(&held, *saved));
-        saved.inspect(|_| self.crowds.note_commit(&held));
         self.margins.end(transaction, saved);
         self.transactions.remove(&transaction);
         self.verdicts.retain(|it| it.0 != transaction);
         if self.transactions.is_empty() {
-            (self.changes, self.margins, self.crowds) = Default::default();
+            (self.changes, self.margins) = Default::default();
             self.ids.rest();
             self.order.rest();
         }
@@ -544,7 +545,7 @@ impl Scheduler {
 
     fn take_place(&mut self, transaction: TransactionNo, program: Shape) -> Option<Place> {
         let own = self.transactions.get_mut(&transaction).expect("it has not ended");
-        if own.place.is_none() && !own.has_lost_place {
+        if own.place.is_none() && !own.is_ousted {
             let place = self.order.join(transaction);
             self.ids.join(place, program);
             own.place = Some(place);
@@ -629,7 +630,8 @@ impl Scheduler {
     fn release(&mut self, transaction: TransactionNo) -> Claims {
         let had_place = self.leave_place(transaction);
         let own = self.get(transaction);
-        (own.need, own.has_lost_place) = (None, own.has_lost_place || had_place);
+        own.need = None;
+        own.is_ousted |= had_place || own.kind == Kind::Immediate;
         self.queue.retain(|it| *it != transaction);
         self.block_queue.retain(|it| *it != transaction);
         self.locks.release(transaction)

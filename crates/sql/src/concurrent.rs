@@ -16,11 +16,11 @@
 //! out. See `journal/concurrent-transactions.md`.
 
 mod footprint;
-mod latches;
 mod membership;
 mod observing;
 mod pins;
 mod rowids;
+mod sending;
 mod shared;
 mod stamps;
 mod touches;
@@ -45,7 +45,10 @@ use crate::sqlite::memory::Charge;
 use crate::streams::Stream;
 use crate::transcript::Transcript;
 use crate::volumes::Volume;
-use crate::words::{end_before_writing, last_statement, leave_open, verb};
+use crate::words::{
+    begin_immediate, count_statements, end_before_writing, last_statement, leave_open,
+    run_no_query, verb,
+};
 use crate::{Failure, Request, Terms};
 use footprint::Footprint;
 pub use footprint::Outcome;
@@ -74,9 +77,6 @@ enum Stage {
     OnSnapshot,
     /// Its running request needs a turn.
     InTurn,
-    /// It has lost its place. It is replayed on a snapshot with no pins, and goes on alone if that succeeds. So
-    /// one that must fail does not keep the others waiting again.
-    Trial,
     /// Its running request needs a turn, but no pins and no locks, as it waits until all the others have finished.
     Alone,
     /// An earlier request has left it open in a turn, so it can neither wait nor start again.
@@ -85,7 +85,7 @@ enum Stage {
 
 impl Stage {
     fn is_unordered(self) -> bool {
-        matches!(self, Self::Trial | Self::Alone | Self::Serial)
+        matches!(self, Self::Alone | Self::Serial)
     }
 }
 
@@ -98,6 +98,8 @@ struct State {
     snapshot: Option<Head>,
     /// The last LSN that was saved in the state which the running statement sees.
     durable: Lsn,
+    /// The same for the running request's first statement inside the transaction, on a snapshot.
+    read_on: Option<Lsn>,
     /// That of the last reservation to which it was admitted.
     floor: Lsn,
     pins: Pins,
@@ -108,16 +110,20 @@ struct State {
     charged: usize,
     /// Whether it has come to a statement that writes.
     has_written: bool,
+    /// The same in the present run.
+    is_writing: bool,
     /// How long after `began` it was first answered under a lock.
     locked_after: Option<Duration>,
     /// Whether its running request ends with its COMMIT.
     is_committing: bool,
+    /// Whether it has no other statement.
+    only_commits: bool,
     /// Whether it must be the only one that is open, as it goes on in a turn.
     needs_volume: bool,
     /// The snapshot of its last answer.
     answered_on: Option<Head>,
     wait: Option<oneshot::Receiver<Verdict>>,
-    /// When it began, moved on by the time of its waits.
+    /// When its first request with a lock began, moved on by the time of its waits.
     began: Instant,
     is_sent: bool,
     losses: u8,
@@ -148,11 +154,7 @@ impl Concurrent {
                 && is_wanted()
                 && allow_concurrent(&request.volume).await =>
             {
-                if request.will_write {
-                    Kind::Immediate
-                } else {
-                    Kind::Deferred
-                }
+                if begin_immediate(&request.requests) { Kind::Immediate } else { Kind::Deferred }
             }
             _ => return None,
         };
@@ -164,6 +166,7 @@ impl Concurrent {
             earlier: None,
             snapshot: None,
             durable: Lsn::EMPTY,
+            read_on: None,
             floor: Lsn::EMPTY,
             pins: Pins::default(),
             footprint: Footprint::default(),
@@ -171,8 +174,10 @@ impl Concurrent {
             charge: Charge::default(),
             charged: 0,
             has_written: false,
+            is_writing: false,
             locked_after: None,
             is_committing: false,
+            only_commits: false,
             needs_volume: false,
             answered_on: None,
             wait: None,
@@ -201,27 +206,18 @@ impl Concurrent {
             return Ok(None);
         }
         state.is_committing = last_statement(&request.requests).map(verb) == Some(Verb::Commit);
+        state.only_commits = state.is_committing
+            && (count_statements(&request.requests) == 1 || run_no_query(&request.requests));
         if state.reads_until().is_some_and(|until| until <= Instant::now()) {
             state.footprint.become_reader();
         }
-        let is_evicted = !request.intent.only_rolls_back
-            & this.volume.concurrency.with(|it| {
-                it.scheduler.set_silent(state.number, None);
-                it.scheduler.has_lost_place(state.number)
-            });
-        if is_evicted && state.began.elapsed() >= RUN_TIME_MAX {
-            return Err(rival("evicted", "it kept others waiting while its client was silent"));
+        if state.membership == Membership::None {
+            state.began = Instant::now();
         }
-        // Its next turn comes after all who are admitted, so none of them may wait for it.
-        if is_evicted || session.has_given_way() {
-            this.step_out(state);
+        if !this.volume.concurrency.resume(state.number) && !request.intent.only_rolls_back {
+            return Err(rival("evicted", "it kept others waiting for over 5 s"));
         }
         match state.stage {
-            // It goes on as a serial one that has given way, if it gets the same results without pins.
-            Stage::OnSnapshot if is_evicted => {
-                (state.stage, state.earlier) = (Stage::Trial, session.transcript.take());
-                (state.snapshot, *open) = (None, None);
-            }
             Stage::OnSnapshot => state.earlier = session.transcript.clone(),
             _ => (state.stage, state.earlier) = (Stage::Serial, None),
         }
@@ -243,7 +239,7 @@ impl Concurrent {
     }
 
     pub fn is_on_snapshot(&self) -> bool {
-        matches!(self.state.lock().stage, Stage::OnSnapshot | Stage::Trial)
+        self.state.lock().stage == Stage::OnSnapshot
     }
 
     /// Whether its running request is known to wait for a turn, given whether that `writes`.
@@ -299,11 +295,9 @@ impl Concurrent {
                 || state.goes_on_reading();
         }
         let runs_again = failure.is_blocked() || failure.is_for_want_of_turn();
-        if runs_again && state.stage == Stage::Trial {
-            state.stage = Stage::Alone;
-        } else if failure.is_for_want_of_turn() {
+        if failure.is_for_want_of_turn() {
             state.stage = Stage::InTurn;
-            if state.is_committing {
+            if state.only_commits {
                 self.volume.concurrency.with(|it| it.scheduler.note_committing(state.number));
             }
         }
@@ -320,6 +314,7 @@ impl Concurrent {
         let state = &mut *self.state.lock();
         self.check_order(state, turn)?;
         state.footprint.start_run(!has_open);
+        state.read_on = None;
         if has_open {
             return Ok(None);
         }
@@ -334,11 +329,11 @@ impl Concurrent {
     pub fn end_run(&self, session: &mut Session) -> Result<(), Failure> {
         let state = &mut *self.state.lock();
         let (is_writing, stage) = (session.connection.is_writing(), state.stage);
+        let has_ended = session.connection.is_autocommit();
         match stage {
-            Stage::Trial => return Err(Failure::blocked()),
             Stage::Alone | Stage::Serial => {}
             // It would go on as a serial one, past the locks and places of those who are open.
-            Stage::InTurn if !session.connection.is_autocommit() && self.go_alone(state) => {
+            Stage::InTurn if !has_ended && self.go_alone(state) => {
                 return Err(Failure::blocked());
             }
             Stage::InTurn => {
@@ -347,13 +342,18 @@ impl Concurrent {
                 self.ask(state, Need::Locks(state.footprint.writes().clone()))?;
                 self.take_margins(state, None)?;
             }
-            Stage::OnSnapshot if session.transcript.is_none() || state.pins.is_full() => {
+            Stage::OnSnapshot
+                if has_ended || session.transcript.is_none() || state.pins.is_full() =>
+            {
                 if is_writing {
                     self.volume.concurrency.with(|it| it.scheduler.outgrow(state.number));
                     state.needs_volume = state.membership.has_told();
                     return Err(Failure::for_want_of_turn());
                 }
-                // It has ended, or goes on as an ordinary reader.
+                // It has ended, or goes on as an ordinary reader. An error that has rolled it back is a result too.
+                if let Some(snapshot) = state.read_on.filter(|_| state.has_written) {
+                    self.lock_reads(state, true, snapshot)?;
+                }
                 session.concurrent = None;
             }
             Stage::OnSnapshot => {
@@ -371,12 +371,10 @@ impl Concurrent {
         let (Ending::Commit(turn, _) | Ending::Confirm(turn)) = ending else { return };
         let state = &mut *self.state.lock();
         state.is_sent = true;
-        state.pins.note_told();
+        state.pins.note_told(state.has_written);
         self.reservation.note_sent(self.member);
         self.volume.concurrency.with(|it| {
-            if state.footprint.teach(&mut it.habits) {
-                it.scheduler.reconsider();
-            }
+            state.footprint.teach(&mut it.habits);
             for (table, used) in state.rowids.used() {
                 // It has its ids, whatever becomes of those behind it.
                 _ = it.scheduler.note_ids(state.number, table, used, true);
@@ -385,14 +383,18 @@ impl Concurrent {
         });
     }
 
-    /// Its client is about to be answered. `saved` is the commit that the request has made.
-    pub fn note_answer(&self, saved: Option<Lsn>, patience: Duration) {
+    /// Its client is about to be answered. `saved` is the commit that the request has made. It `is_between_turns`
+    /// if it stays open and holds none.
+    pub fn note_answer(&self, saved: Option<Lsn>, is_between_turns: bool) {
         let state = &mut *self.state.lock();
         (state.saved, state.earlier) = (saved, None);
+        // Its next turn comes after all who are admitted, so none of them may wait for it.
+        if is_between_turns && state.stage != Stage::OnSnapshot {
+            self.step_out(state);
+        }
         state.footprint.note_answer();
-        state.pins.note_told();
-        // One that began too long ago counts as silent whenever it is between two requests.
-        let until = (Instant::now() + patience).min(state.began + RUN_TIME_MAX);
+        state.pins.note_told(state.has_written);
+        let until = state.began + RUN_TIME_MAX;
         if state.membership != Membership::None {
             state.locked_after.get_or_insert_with(|| state.began.elapsed());
         }
@@ -408,7 +410,6 @@ impl Concurrent {
         }
         // Whoever it waits for will probably have changed what it reads.
         state.snapshot = None;
-        state.pins.forget_untold();
         Err(Failure::blocked())
     }
 

@@ -44,7 +44,6 @@ pub mod modes;
 mod nesting;
 mod open;
 pub mod overview;
-mod patience;
 mod pauses;
 mod pipeline;
 mod read_ahead;

@@ -13,14 +13,8 @@ pub const ANSWER_TIME_MAX: Duration = Duration::from_millis(8500);
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 /// Such streams on one node.
 pub const STREAMS_MAX: usize = 1024;
-/// A transaction that writes gives way after this much silence, unless its volume has slow clients.
-pub const SILENCE_MAX_LEAST: Duration = Duration::from_millis(500);
-/// With those it waits this long at most, but for a client that has failed for its silence.
-pub const SILENCE_MAX_SHARED: Duration = Duration::from_millis(800);
 /// A deferred transaction that has not written within this is taken for a reader, and keeps nobody waiting.
 pub const READING_TIME_MAX: Duration = Duration::from_millis(100);
-/// How long a volume remembers a slow client.
-pub const SILENCE_TIME_KEPT: Duration = Duration::from_secs(60);
 /// The statements and arguments of a transaction that can be run again.
 pub const TRANSCRIPT_BYTES_MAX: usize = 256 << 10;
 /// Its instructions in SQLite and the bytes of its results. Other writers wait while it runs again.

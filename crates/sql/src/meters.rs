@@ -27,7 +27,6 @@ pub(crate) struct Meters {
     replays: Counters,
     rivals: Counters,
     pub reservations: Counter,
-    pub gave_way: Counter,
     pub expired: Counter,
     pub unshared_indexes: Counter,
     open: Gauge,
@@ -45,8 +44,7 @@ impl Meters {
     fn new() -> Self {
         // From 0.1 ms to 6.6 s.
         let times: fn() -> _ = || Histogram::new(exponential_buckets(0.0001, 2.0, 17));
-        let (requests, reruns, replays, rivals, reservations, gave_way, expired, open) =
-            Default::default();
+        let (requests, reruns, replays, rivals, reservations, expired, open) = Default::default();
         let (turn_waits, waits, runs) = (times(), Family::new_with_constructor(times), times());
         let this = Self {
             requests,
@@ -58,7 +56,6 @@ impl Meters {
             replays,
             rivals,
             reservations,
-            gave_way,
             expired,
             unshared_indexes: Counter::default(),
             open,
@@ -146,7 +143,6 @@ pub fn register(registry: &mut Registry) {
         replays,
         rivals,
         reservations,
-        gave_way,
         expired,
         unshared_indexes,
         open,
@@ -161,7 +157,7 @@ pub fn register(registry: &mut Registry) {
     sql.register("replays", "Open transactions that met a later state", replays.clone());
     sql.register("rivals", "Concurrent transactions that failed for another", rivals.clone());
     sql.register("reservations", "Times that it has reserved a volume", reservations.clone());
-    sql.register("gave_way", "Turns taken from silent transactions", gave_way.clone());
+
     sql.register("expired", "Transactions whose clients never came back", expired.clone());
     let help = "New indexes that keep the extension from writing to their table";
     sql.register("unshared_indexes", help, unshared_indexes.clone());

@@ -373,7 +373,7 @@ impl Pipeline<'_> {
             Ok(_) => Some(Outcome::Rows),
         };
         if let Some((concurrent, outcome)) = self.concurrent.zip(outcome) {
-            concurrent.end_statement(outcome, result.as_ref().map_or(&[], |it| &it.rows))?;
+            concurrent.end_statement(outcome)?;
         }
         Ok(hrana::StmtResult { query_duration_ms: time.as_secs_f64() * 1e3, ..result? })
     }

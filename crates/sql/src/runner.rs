@@ -206,7 +206,7 @@ impl Runner {
         let remote = Remote { past: request.past, ..self.remote(&request.volume) };
         let (mut stream, open) = self.streams.resume(request, &remote, deadline).await?;
         let outcome = self.run_on(request, remote, &mut stream, open, deadline).await;
-        outcome.inspect_err(|failure| self.streams.note_failure(&request.volume, &stream, failure))
+        outcome.inspect_err(|failure| self.streams.note_failure(&stream, failure))
     }
 
     async fn run_on(
@@ -291,6 +291,7 @@ impl Runner {
     ) -> Result<Reply, Failure> {
         let (request, deadline) = (attempt.request.clone(), attempt.deadline);
         let (volume, concurrent) = (attempt.volume.clone(), attempt.concurrent.clone());
+        let remote = concurrent.is_some().then(|| attempt.remote.clone());
         if first_in_line.is_some() {
             volume.threads.choose_thread().await;
         }
@@ -306,6 +307,10 @@ impl Runner {
         let Ran { mut stream, mut open, share, results, charge, overdraft, commits, durable } =
             ran?;
         drop(first_in_line);
+        let durable = match concurrent.clone().zip(remote).filter(|_| commits) {
+            Some((concurrent, remote)) => concurrent.see_through(durable, remote),
+            None => durable,
+        };
         let lsn = match timeout_at(deadline, durable).await {
             Ok(Err(failure)) if is_optimistic && failure.is_lost() => {
                 return Err(Failure::for_want_of_turn());
@@ -315,15 +320,16 @@ impl Runner {
             Err(_) => return Err(Failure::late()),
         };
         lsn.inspect(|lsn| volume.note_saved(*lsn));
-        let patience = self.streams.patience(&request, open.as_deref());
-        concurrent.inspect(|it| it.note_answer(lsn.filter(|_| commits), patience));
+        let is_between_turns =
+            !commits && open.as_mut().is_some_and(|it| it.turn_ends_at().is_none());
+        concurrent.inspect(|it| it.note_answer(lsn.filter(|_| commits), is_between_turns));
         // The later it is, the fewer commits must look for a ban.
         let permit = || {
             let asked = self.service.homes().map(|homes| homes.last_permit(&request.volume));
             volume.permit().max(asked.unwrap_or_default())
         };
         list(&request, &volume, &mut stream, open.as_deref_mut());
-        let baton = self.streams.suspend(&request.volume, stream, open, (share, patience), permit);
+        let baton = self.streams.suspend(&request.volume, stream, open, share, permit);
         Ok(Reply { baton, results, lsn, has_saved: commits, charge, _overdraft: overdraft })
     }
 

@@ -3,7 +3,7 @@
 //! A request that is known to write starts in a turn, and any other on a snapshot. The first
 //! statement that writes moves it into a turn. If its transaction has read by then, and that turn
 //! brings another state, the transaction [runs again](crate::transcript) there. So does one that
-//! gave its turn away while its client was silent.
+//! gave its turn away, as it had only begun.
 //!
 //! A turn's state may never be saved, so results wait until it is durable. Those of an open
 //! transaction that writes wait only if they tell something, and [rest on](crate::unsaved) that state.
@@ -361,14 +361,6 @@ impl Session {
         self.connection.disk().source.as_mut()?.turn.take()
     }
 
-    /// Takes the turn from an open transaction that can run again. Its next request needs another.
-    pub fn give_way(&mut self) -> Option<Turn> {
-        self.transcript.as_ref()?;
-        let turn = self.take_turn()?;
-        self.gave_way = Some(turn.ends_at);
-        Some(turn)
-    }
-
     /// A transaction that has only begun has shown nothing, so it need keep neither turn nor state.
     fn give_way_if_only_begun(&mut self) -> Result<(), Failure> {
         let has_only_begun = self.transcript.as_ref().is_some_and(|it| it.steps.len() == 1);
@@ -378,7 +370,7 @@ impl Session {
             if self.transcript.as_ref().is_some_and(|it| it.defers_keys) {
                 self.connection.defer_keys()?;
             }
-            self.give_way();
+            self.gave_way = self.take_turn().map(|turn| turn.ends_at).or(self.gave_way);
             self.connection.disk().source = None;
         }
         Ok(())

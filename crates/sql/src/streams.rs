@@ -14,13 +14,12 @@ use fencepost_core::{Lsn, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Duration, Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{IDLE_TIME_MAX, RUN_TIME_MAX, SILENCE_MAX_SHARED};
+use crate::limits::IDLE_TIME_MAX;
 use crate::meters::{METERS, Open};
 use crate::open::{self, Ended, TurnState};
-use crate::patience::{Likeness, Patience};
 use crate::session::Session;
 use crate::source::Remote;
 use crate::volumes::Writer;
@@ -50,8 +49,6 @@ pub struct Stream {
     pub writer: Option<Writer>,
     /// That of its open transaction, or of the one that its request seems to leave open.
     pub entry: Option<Arc<open::Entry>>,
-    /// The last long silence of its open transaction.
-    silence: Option<Arc<(Likeness, Duration)>>,
     /// Set while a request has taken it from this node's held streams.
     run: Option<Arc<Run>>,
 }
@@ -87,14 +84,9 @@ impl Stream {
             ticket: None,
             writer: None,
             entry: None,
-            silence: None,
             run: None,
         }
     }
-}
-
-fn likeness(request: &Request, open: Option<&Session>) -> Option<Likeness> {
-    Some(Likeness::of(request.author.as_ref(), open?.transcript.as_ref()?))
 }
 
 struct Held {
@@ -104,7 +96,6 @@ struct Held {
     stream: Stream,
     /// The connection with its open transaction.
     session: Option<Box<Session>>,
-    since: Instant,
     share: Share,
     _open: Option<Open>,
     _expiry: AbortOnDropHandle<()>,
@@ -120,7 +111,6 @@ pub struct Streams {
     /// The sum of all [shares](Share), also of those that are not held yet.
     idle_bytes: Arc<AtomicUsize>,
     runs: Runs,
-    patience: Arc<Mutex<Patience>>,
 }
 
 impl Streams {
@@ -144,18 +134,8 @@ impl Streams {
         if let Some(held) = held.take_if(is_over) {
             self.note_unsaved(number, &held.stream);
         }
-        let is_writer =
-            held.as_mut().and_then(|it| it.session.as_deref_mut()).is_some_and(Session::is_writer);
         let stream = match held {
-            Some(Held { mut stream, session, since, .. }) => {
-                // A longer silence is a stall, for which nobody should learn to wait.
-                let silence = now - since;
-                if is_writer && silence < RUN_TIME_MAX {
-                    let client = || likeness(request, session.as_deref());
-                    self.patience.lock().note_silence(&request.volume, client, silence, now);
-                    let long = (silence > SILENCE_MAX_SHARED).then(client).flatten();
-                    stream.silence = long.map(|it| (it, silence).into()).or(stream.silence);
-                }
+            Some(Held { stream, session, .. }) => {
                 // One that has given way need not run again only to be rolled back.
                 let has_given_way = session.as_deref().is_some_and(Session::has_given_way);
                 if !has_given_way || !request.intent.only_rolls_back {
@@ -250,11 +230,6 @@ impl Streams {
         }
     }
 
-    /// For how long the transaction that a request has left `open` may be silent while others wait for it.
-    pub fn patience(&self, request: &Request, open: Option<&Session>) -> Duration {
-        self.patience.lock().of(&request.volume, || likeness(request, open), Instant::now())
-    }
-
     /// Ends a stream that this node holds, unless it is another volume's.
     pub fn end(&self, volume: &VolumeName, number: Number) {
         _ = self.take(volume, number, false);
@@ -274,10 +249,7 @@ impl Streams {
     }
 
     /// Spares the client's next statements an inquiry, if a request that resumed `stream` has failed.
-    pub fn note_failure(&self, volume: &VolumeName, stream: &Stream, failure: &Failure) {
-        if let Some((client, silence)) = stream.silence.as_deref().filter(|_| failure.is_lost()) {
-            self.patience.lock().note_failure(volume, client.clone(), *silence, Instant::now());
-        }
+    pub fn note_failure(&self, stream: &Stream, failure: &Failure) {
         if let Some(run) = stream.run.as_ref().filter(|_| !failure.may_be_saved()) {
             self.note_unsaved(run.number(), stream);
         }
@@ -289,21 +261,19 @@ impl Streams {
         unsaved.push_front((number.transaction(), stream.is_ended()));
     }
 
-    /// Keeps what the next request needs. If that does not come, an open transaction first gives
-    /// way to other writers, and is later rolled back.
+    /// Keeps what the next request needs. If that does not come, an open transaction is rolled back.
     pub fn suspend(
         &self,
         volume: &VolumeName,
         mut stream: Stream,
         mut session: Option<Box<Session>>,
-        (share, patience): (Share, Duration),
+        share: Share,
         permit: impl FnOnce() -> Permit,
     ) -> Option<Baton> {
         if stream.is_closed || (stream.texts.is_empty() && session.is_none()) {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
         stream.run = None;
-        stream.silence.take_if(|_| !session.as_ref().is_some_and(|it| it.goes_on));
         if !session.as_deref_mut().is_some_and(Session::is_writer) {
             stream.writer = None;
         }
@@ -317,20 +287,12 @@ impl Streams {
         let expires_at =
             session.as_deref_mut().and_then(Session::expires_at).unwrap_or(since + IDLE_TIME_MAX);
         let expires_at = if stream.is_ended() { since } else { expires_at };
-        let gives_way_at = since + patience;
         let provisional = session.as_deref_mut().and_then(Session::provisional_state);
         let (settings, is_open) = (stream.settings, session.is_some());
         debug_assert_eq!(settings.state.is_held_open(), is_open, "{settings:?}");
         let _open = is_open.then(|| METERS.open());
         let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
-            sleep_until(gives_way_at.min(expires_at)).await;
-            let turn = this.if_current(number, |mut held| {
-                let Held { session, stream, .. } = held.get_mut();
-                session.as_mut()?.give_way().inspect(|_| stream.note_turn(TurnState::None))
-            });
-            METERS.gave_way.inc_by(turn.is_some().into());
-            drop(turn);
             sleep_until(expires_at).await;
             let Some(held) = this.if_current(number, |held| Some(held.remove())) else { return };
             this.note_unsaved(number, &held.stream);
@@ -338,7 +300,7 @@ impl Streams {
         }));
         locked.insert(
             number.transaction(),
-            Held { number, volume: volume.clone(), stream, session, since, share, _open, _expiry },
+            Held { number, volume: volume.clone(), stream, session, share, _open, _expiry },
         );
         Some(Baton::Held { number, settings, provisional })
     }

@@ -10,7 +10,6 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use fencepost_core::Lsn;
-use rustc_hash::FxHasher;
 
 use crate::hrana::{self, Stmt, StmtResult, Value};
 use crate::limits::{TRANSCRIPT_BYTES_MAX, TRANSCRIPT_WORK_MAX};
@@ -94,13 +93,6 @@ impl Transcript {
     }
 }
 
-/// Unlike a [transcript's](Transcript::digest), it is the same in every transaction.
-pub fn digest_of_rows(rows: &[hrana::Row]) -> u64 {
-    let hasher = &mut FxHasher::default();
-    rows.iter().flat_map(|row| &row.values).for_each(|it| hash_value(it, hasher));
-    hasher.finish()
-}
-
 fn hash_value(value: &Value, hasher: &mut impl Hasher) {
     discriminant(value).hash(hasher);
     match value {
@@ -113,24 +105,6 @@ fn hash_value(value: &Value, hasher: &mut impl Hasher) {
 }
 
 impl Step {
-    pub fn sql(&self) -> &str {
-        match self {
-            Self::Execute(stmt) => stmt.sql.as_deref().unwrap_or_default(),
-            Self::Script(sql) => sql,
-        }
-    }
-
-    /// The hash of its text and its values.
-    pub fn digest(&self) -> u64 {
-        let hasher = &mut FxHasher::default();
-        self.sql().hash(hasher);
-        if let Self::Execute(Stmt { args, named_args, .. }) = self {
-            let named = named_args.iter().map(|arg| &arg.value);
-            args.iter().chain(named).for_each(|it| hash_value(it, hasher));
-        }
-        hasher.finish()
-    }
-
     fn bytes(&self) -> usize {
         let value_bytes = |value: &Value| match value {
             Value::Text { value } => ITEM_BYTES + value.len(),

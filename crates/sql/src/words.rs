@@ -56,12 +56,21 @@ pub fn verb(sql: &str) -> Verb {
 
 /// Whether the first thing that the requests run is a BEGIN.
 fn start_with_begin(requests: &[StreamRequest]) -> bool {
+    first_run(requests).map(verb) == Some(Verb::Begin)
+}
+
+/// Whether that BEGIN takes SQLite's lock for writing.
+pub fn begin_immediate(requests: &[StreamRequest]) -> bool {
+    let mode = first_run(requests).and_then(|sql| words(sql).nth(1)).unwrap_or_default();
+    ["IMMEDIATE", "EXCLUSIVE"].iter().any(|it| it.eq_ignore_ascii_case(mode))
+}
+
+fn first_run(requests: &[StreamRequest]) -> Option<&str> {
     let first = requests.iter().position(|it| run_statements(std::slice::from_ref(it)));
-    let sql = match &requests[first.unwrap_or_default()..] {
+    match &requests[first.unwrap_or_default()..] {
         [StreamRequest::Sequence(sequence), ..] => sequence.sql.as_deref(),
         requests => first_statement(requests),
-    };
-    sql.map(verb) == Some(Verb::Begin)
+    }
 }
 
 fn first_statement(requests: &[StreamRequest]) -> Option<&str> {

@@ -153,9 +153,9 @@ def test_the_python_client_raises_a_refusal_of_its_commit(cluster, volume, till)
     db = libsql.connect(url(cluster.urls[0], volume))
     db.execute(SELL)
     db.execute(TEA).fetchall()
-    # This waits until the silent transaction gives way.
+    # This waits until the silent transaction has expired.
     till.run(SELL)
-    with pytest.raises(ValueError, match="SQLITE_BUSY"):
+    with pytest.raises(ValueError, match="kept other writers waiting"):
         db.commit()
     db.rollback()
     assert db.execute(TEA).fetchall() == [(9,)]

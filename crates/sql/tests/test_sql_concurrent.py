@@ -120,10 +120,11 @@ def test_a_time_is_never_saved_after_a_later_one_of_a_serial_writer(tills, strea
         assert stream().one(TEA) >= stream().one(RICE_LEFT) > 1000
 
 
-def test_a_batch_waits_its_place_and_a_silent_client_loses_its_own(tills, stream):
-    silent = tills()()
+def test_a_batch_waits_its_place_and_a_client_loses_its_own_after_five_seconds(tills, stream):
+    silent, began = tills()(), time.monotonic()
     silent.run("BEGIN IMMEDIATE", SALE)
     [[row]] = stream().run(SALE)
+    assert time.monotonic() - began >= 5
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
         silent.run("COMMIT")
     assert stream().run(SALES) == [[row]]
@@ -143,7 +144,7 @@ def test_a_reader_keeps_nobody_waiting_and_keeps_its_snapshot_just_until_it_ends
 def test_a_resend_is_refused_whether_or_not_its_snapshot_shows_the_first(tills, stream):
     till = tills()
     early = till()
-    early.run("BEGIN IMMEDIATE", naming("a"), SELL)
+    early.run("BEGIN IMMEDIATE", naming("a"), RICE_LEFT, SELL)
     stream().run("BEGIN IMMEDIATE", naming("a"), SELL, "COMMIT")
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
         early.run("COMMIT")

@@ -1,6 +1,5 @@
 """Which concurrent transactions wait for each other, and which ids and times they get."""
 
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -143,46 +142,13 @@ def test_a_statement_that_has_only_shown_orders_still_locks_one_that_is_paid(sho
     assert not race(first, second, lambda: may_go(second, IS_UNPAID, 7), [PAY.format(7)])
 
 
-def is_shared(till, query, tills):
-    """Whether some others are all answered while one that has read the same is open."""
-
-    def sell(it, is_told):
-        begin(it, [query], 0)
-        is_told.set()
-        it.run(RECORD.format(0), "COMMIT")
-
-    first, others = till(), [(till(), threading.Event()) for _ in range(tills)]
-    begin(first, [query], 0)
-    with ThreadPoolExecutor(tills) as pool:
-        sales = [pool.submit(sell, *it) for it in others]
-        for _ in range(30):
-            first.run("SELECT 1")
-        are_told = all(is_told.is_set() for _, is_told in others)
-        first.run("COMMIT")
-    return [sale.result() for sale in sales] and are_told
-
-
-@pytest.mark.parametrize("is_serial", [False, True])
-def test_a_row_for_which_a_crowd_has_queued_in_vain_is_shared_until_it_changes(shop, is_serial):
+def test_a_row_that_many_tills_have_only_read_still_goes_to_one_at_a_time(shop):
+    """The program decides by its own clock, so the node sees nothing new before the write."""
     till = shop()
-    first, second, is_due = till(), till(), "SELECT at AND NOT paid FROM orders WHERE id = 1"
-    make_known(first, [is_due, RECORD])
-    assert not any(is_shared(till, is_due, tills=3) for _ in range(3)), "so few can take turns"
-    assert any(is_shared(till, is_due, tills=12) for _ in range(9))
-    begin(first, ["SELECT * FROM tags"], 0)
-    till(unsaved=is_serial).run("BEGIN IMMEDIATE", "UPDATE orders SET at = 1", "COMMIT")
-    first.run("COMMIT")
-    assert begin(first, [is_due], 0) == [(1,)]
-    assert race(first, second, lambda: begin(second, [is_due], 0), [PAY.format(1)]) == [(0,)]
-
-
-def test_a_new_answer_on_a_shared_row_goes_to_one_till_at_a_time(shop):
-    till = shop()
-    first, second, is_due = till(), till(), "SELECT n + paid < {} FROM orders WHERE id = 1"
-    make_known(first, [is_due.format(1), RECORD])
-    assert any(is_shared(till, is_due.format(1), tills=12) for _ in range(9))
-    assert begin(first, [is_due], 2) == [(1,)]
-    assert race(first, second, lambda: begin(second, [is_due], 2), [PAY.format(1)]) == [(0,)]
+    first, second, is_paid = till(), till(), "SELECT paid FROM orders WHERE id = 1"
+    sell_at_once(till, [is_paid, RECORD], tills=12)
+    assert begin(first, [is_paid], 0) == [(0,)]
+    assert race(first, second, lambda: begin(second, [is_paid], 0), [PAY.format(1)]) == [(1,)]
 
 
 def test_a_price_may_change_beside_a_sale_that_logs_to_the_same_table(shop):
@@ -261,7 +227,7 @@ def sell_at_once(till, statements, tills=8, sales=12):
         list(pool.map(sell, [till() for _ in range(tills)]))
 
 
-def test_tills_do_not_deadlock_when_the_first_of_their_locks_becomes_shared(shop):
+def test_tills_that_count_and_then_read_their_count_do_not_deadlock(shop):
     till = shop("CREATE TABLE last AS SELECT 0 AS n")
     sell_at_once(till, ["UPDATE last SET n = n + 1", "INSERT INTO tags SELECT n, n FROM last"])
     assert till().one("SELECT max(id) FROM tags") == 96

@@ -98,22 +98,23 @@ def test_metrics_count_what_clients_did(start_cluster):
     till.run("BEGIN", TEA)
     assert metrics(url)["open_transactions"] == 1
     rival.run(RICE)
-    till.run(f"{SELL} RETURNING count")
+    till.run(SELL, "COMMIT")
+    till.run("BEGIN", TEA)
     rival.run(HIDDEN)
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
-        till.run("COMMIT")
+        till.run(SELL)
     with pytest.raises(SqlError):
         till.post("v3/pipeline", b"[]")
     seen = metrics(url)
     assert {name: value for name, value in seen.items() if name.startswith("requests")} == {
-        'requests_total{kind="read",outcome="ok"}': 2,
+        'requests_total{kind="read",outcome="ok"}': 3,
         'requests_total{kind="write",outcome="ok"}': 2,
         'requests_total{kind="held",outcome="ok"}': 1,
         'requests_total{kind="held",outcome="sqlite_busy"}': 1,
         'requests_total{kind="unread",outcome="invalid"}': 1,
     }
     assert seen['replays_total{outcome="same"}'] == seen['replays_total{outcome="changed"}'] == 1
-    assert seen['reruns_total{cause="unforeseen_write"}'] == seen["gave_way_total"] == 1
+    assert seen['reruns_total{cause="unforeseen_write"}'] == 1
     assert seen["turn_wait_seconds_count"] >= 4 and seen["turn_wait_seconds_sum"] > 0
     assert seen["run_seconds_count"] >= 7 and seen["open_transactions"] == 0
     assert 0 < seen["memory_bytes"] < seen["memory_limit_bytes"]

@@ -76,7 +76,7 @@ def test_an_error_is_a_result(till, stream):
         till.run(SELL)
 
 
-def test_a_replay_keeps_arguments_scripts_savepoints_notes_and_ids(till, stream):
+def test_a_replay_keeps_arguments_scripts_savepoints_notes_and_ids(till, stream, mode):
     sql = {"type": "store_sql", "sql_id": 1, "sql": "SELECT count FROM stock WHERE item = :item"}
     stmt = {
         "sql_id": 1,
@@ -87,7 +87,8 @@ def test_a_replay_keeps_arguments_scripts_savepoints_notes_and_ids(till, stream)
     stream(1).run(RICE)
     till.run(naming("a"), SELL, "ROLLBACK TO s", SELL)
     assert till.one("PRAGMA defer_foreign_keys") == 1
-    stream(1).run("DELETE FROM stock WHERE item = 'rice'")
+    if mode == "concurrent":
+        stream(1).run("DELETE FROM stock WHERE item = 'rice'")
     till.run("COMMIT")
     assert till.one(TEA) == 9
     with pytest.raises(SqlError, match="ALREADY_SAVED"):
@@ -109,23 +110,15 @@ def test_a_transaction_that_has_only_begun_keeps_nobody_waiting(till, stream):
     assert [each.run(TAKE, "COMMIT")[0] for each in tills] == [[(n,)] for n in range(8, 2, -1)]
 
 
-@pytest.mark.parametrize(
-    ("work", "ending", "code", "left"),
-    [
-        (SELL, "COMMIT", None, 8),
-        (TAKE, "COMMIT", "SQLITE_BUSY", 9),
-        (TAKE, "ROLLBACK", None, 9),
-    ],
-)
-def test_a_silent_transaction_gives_way(till, stream, work, ending, code, left):
-    till.run("BEGIN IMMEDIATE", work)
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+def test_a_silent_writer_keeps_its_locks_for_five_seconds_and_no_longer(till, stream, mode, begin):
+    began = time.monotonic()
+    till.run(begin, TAKE)
     assert stream(1).one(TAKE) == 9
-    if code:
-        with pytest.raises(SqlError, match=code):
-            till.run(ending)
-    else:
-        till.run(ending)
-    assert stream(2).one(TEA) == left
+    assert time.monotonic() - began >= 4.9
+    with pytest.raises(SqlError, match="STREAM_EXPIRED" if mode == "serial" else "SQLITE_BUSY"):
+        till.run("COMMIT")
+    assert stream(2).one(TEA) == 9
 
 
 @pytest.mark.parametrize("mode", ["serial"])
@@ -150,11 +143,7 @@ def test_a_slow_client_finishes_on_a_busy_row(till, stream):
         till.run(f"UPDATE stock SET count = {count - 1}", "COMMIT")
 
     with busy(stream, SELL) as others:
-        try:
-            sell()
-        except SqlError as error:
-            assert error.code == "SQLITE_BUSY"
-            sell()
+        sell()
         sell()
     assert till.one(TEA) == 10 - 2 - len(others)
 
@@ -216,16 +205,19 @@ def test_transactions_on_a_busy_volume_match_a_serial_run(stream, seed):
         assert first.run(*end) == [model.execute(sql).fetchall() for sql in end]
 
 
-def test_the_count_of_changes_is_that_of_the_run_that_commits(till, stream):
-    till.script(f"BEGIN; {RICE}; {SELL} AND count = 10")
+@pytest.mark.parametrize("mode", ["concurrent"])
+def test_the_count_of_changes_is_that_of_the_run_that_commits(till, stream, mode):
+    till.script(f"BEGIN; {SELL} AND count = 10")
+    # This waits until the first has lost its locks.
     stream(1).run(SELL)
+    till.run("COMMIT")
     assert till.one("SELECT changes()") == 0
 
 
 def test_no_replay_crosses_a_deletion(cluster, volume, till, stream, mode):
-    till.run("BEGIN IMMEDIATE", TEA, SELL)
+    till.run("BEGIN", TEA)
     cluster.run("delete", volume)
     successor = stream().script(SHOP)
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
-        till.run("COMMIT")
+        till.run(SELL, "COMMIT")
     assert successor.one(TEA) == 10

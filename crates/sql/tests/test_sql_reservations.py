@@ -33,13 +33,6 @@ def shop(stream, cluster, volume):
     return till
 
 
-@pytest.fixture
-def patient_shop(shop):
-    """It has had a slow client, so a busy machine's pauses evict nobody."""
-    transact(shop, pause=0.4)
-    return shop
-
-
 def transact(till, *statements, pause=0.0):
     for sql in ["BEGIN IMMEDIATE", *statements]:
         till.run(sql)
@@ -85,7 +78,6 @@ RIVALS = {
 }
 
 
-@pytest.mark.usefixtures("patient_shop")
 @pytest.mark.parametrize("rival", RIVALS)
 def test_another_writer_waits_for_an_open_sale(cluster, volume, shop, extension, rival):
     [told] = shop.run("BEGIN IMMEDIATE", SALE)[1]
@@ -101,7 +93,6 @@ def test_another_writer_waits_for_an_open_sale(cluster, volume, shop, extension,
     assert len(rows) == 2 and rows[0] == told and rows[1][1] >= told[1]
 
 
-@pytest.mark.usefixtures("patient_shop")
 @pytest.mark.parametrize("rival", ["unsaved", "extension elsewhere"])
 def test_tills_on_all_nodes_and_another_writer_neither_fail_nor_starve(
     cluster, volume, shop, stream, extension, rival
@@ -158,14 +149,13 @@ def test_transactions_that_each_come_in_one_request_are_never_concurrent(start_c
     assert reservations(cluster) == before
 
 
-def test_a_program_may_write_through_a_second_connection_inside_its_transaction(shop, stream):
+def test_a_program_may_change_other_rows_through_a_second_connection(shop, stream):
     [told] = shop.run("BEGIN IMMEDIATE", LOG)[1]
-    stream().run(SALE)
+    stream().run(SELL)
     shop.run("COMMIT")
     assert shop.run("SELECT id FROM log") == [[told]]
 
 
-@pytest.mark.usefixtures("patient_shop")
 def test_a_migration_that_has_read_under_a_lock_waits_for_an_open_sale(shop, stream):
     migration = stream()
     for _ in range(10):
@@ -183,16 +173,14 @@ def test_a_migration_that_has_read_under_a_lock_waits_for_an_open_sale(shop, str
     assert shop.run("SELECT * FROM stock") == [[("tea", 1000, None)]]
 
 
-@pytest.mark.parametrize("mode", ["serial", "concurrent"])
-def test_a_slow_client_does_not_make_a_shop_wait_for_another_that_stalls(stream, mode):
-    slow, stalled = stream().script(SCHEMA), stream()
-    slow.run("BEGIN IMMEDIATE", LOG)
-    time.sleep(2.5)
-    slow.run("COMMIT")
-    stalled.run("BEGIN IMMEDIATE", SALE)
-    began = time.monotonic()
-    transact(stream(), SALE)
-    assert time.monotonic() - began < 4, "it was waited for as long as for the slow one"
+def test_a_transaction_that_has_made_no_change_of_schema_keeps_nobody_waiting(shop, stream):
+    for _ in range(3):
+        transact(shop, TEA, SELL)
+    shop.run("BEGIN", TEA)
+    shop.run("CREATE TABLE IF NOT EXISTS log(id)")
+    transact(stream(), LOG)
+    shop.run(SELL, "COMMIT")
+    assert shop.one(TEA) == 996
 
 
 def test_tills_that_begin_by_reading_are_concurrent_from_their_start(start_cluster, stream):
@@ -211,23 +199,17 @@ def test_tills_that_begin_by_reading_are_concurrent_from_their_start(start_clust
     pytest.fail("they were all serial")
 
 
-@pytest.mark.parametrize("pause", [0.7, 1.0])
-def test_a_slow_client_finishes_on_a_busy_row(shop, stream, pause):
+def test_a_slow_client_finishes_on_a_busy_row(shop, stream):
     is_over = threading.Event()
 
     def sell(till):
         while not is_over.is_set():
             transact(till, TEA, SELL)
 
-    def is_done_slowly():
-        with suppress(SqlError):
-            transact(stream(), TEA, LOG, SELL, pause=pause)
-            return True
-
     with ThreadPoolExecutor(2) as pool:
         tills = [pool.submit(sell, stream()) for _ in range(2)]
         try:
-            assert is_done_slowly() or is_done_slowly()
+            transact(stream(), TEA, LOG, SELL, pause=0.9)
         finally:
             is_over.set()
     for till in tills:
@@ -235,12 +217,12 @@ def test_a_slow_client_finishes_on_a_busy_row(shop, stream, pause):
     assert shop.one("SELECT count(*) FROM log") == 1
 
 
-def test_a_deadlocks_victim_goes_on_alone_if_all_that_it_was_told_still_holds(patient_shop, stream):
-    patient_shop.script("CREATE TABLE counter(n); INSERT INTO counter VALUES (0)")
+def test_a_deadlocks_victim_goes_on_alone_if_all_that_it_was_told_still_holds(shop, stream):
+    shop.script("CREATE TABLE counter(n); INSERT INTO counter VALUES (0)")
     steps = ["UPDATE counter SET n = n + 1", "INSERT INTO log SELECT n FROM counter"]
     # A shop lets transactions pass each other once it has seen them do no harm.
     for _ in range(70):
-        transact(patient_shop, steps[0])
+        transact(shop, steps[0])
     tills, counted = [stream() for _ in range(3)], threading.Barrier(3)
 
     def number(till):
@@ -253,7 +235,7 @@ def test_a_deadlocks_victim_goes_on_alone_if_all_that_it_was_told_still_holds(pa
 
     with ThreadPoolExecutor(3) as pool:
         list(pool.map(number, tills))
-    assert patient_shop.run("SELECT id FROM log") == [[(71,), (72,), (73,)]]
+    assert shop.run("SELECT id FROM log") == [[(71,), (72,), (73,)]]
 
 
 def test_no_sale_is_told_anything_while_another_writer_keeps_the_volume(

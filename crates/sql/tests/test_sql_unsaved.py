@@ -150,19 +150,20 @@ def test_a_concurrent_transaction_is_told_the_saved_columns(shop, stream):
     assert len(described["cols"]) == 1
 
 
-def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream):
+@pytest.mark.parametrize("reads", [True, False])
+def test_writes_and_rows_of_other_pages_do_not_wait(shop, stream, reads):
     cluster, leave_unsaved = shop
     # The file grows, so the first page changes too.
     leave_unsaved("INSERT INTO stock VALUES ('rice', zeroblob(9000))")
     till = stream(on=cluster)
-    assert till.run("BEGIN IMMEDIATE", PRICES)[1] == [(3,)]
-    till.run("UPDATE prices SET rowid = 2")
-    till.send({"type": "describe", "sql": ITEMS})
-    # This one gets its turn when the first has been silent for long enough.
-    other = stream(on=cluster)
-    other.run("BEGIN IMMEDIATE", "INSERT INTO sales VALUES (1)")
+    if reads:
+        assert till.run("BEGIN IMMEDIATE", PRICES)[1] == [(3,)]
+        till.run("UPDATE prices SET rowid = 2")
+        till.send({"type": "describe", "sql": ITEMS})
+    else:
+        till.run("BEGIN IMMEDIATE", "INSERT INTO sales VALUES (1)")
     cluster.set_store_faults()
-    other.run("COMMIT")
+    till.run("COMMIT")
 
 
 @pytest.mark.parametrize("shops_mode", ["serial", "concurrent"])

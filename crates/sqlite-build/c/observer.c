@@ -14,6 +14,7 @@ struct Observer {
   i64 (*xNewRowid)(Observer*, u32 iTree, i64 iLeast, int isAutoincrement);
   void (*xRead)(Observer*, Site, u64 iRow, u32 iColumn, int bSteers);
   void (*xProbe)(Observer*, Site, u64 iKey, int bFound);
+  void (*xVisit)(Observer*, Site, u64 iRow);
   void (*xScan)(Observer*, Site);
   void (*xUpdate)(Observer*, Site, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew);
   void (*xCheck)(Observer*, Site, u64 iRow, u64 mColumns, double rBefore, double rAfter);
@@ -206,7 +207,7 @@ static i64 observeNewRowid(sqlite3 *db, VdbeCursor *pC, i64 iLeast, int isAutoin
   return MAX(iChosen, iLeast);
 }
 
-/* A value from another index needs no call, since a change to it removes that index's entry. */
+/* A value from another index needs no call, since a change to it removes the entry that was visited. */
 static int observeColumn(sqlite3 *db, VdbeCursor *pC, VdbeOp *pOp){
   u64 iRow = 0;
   int hasRow = 1, rc = SQLITE_OK;
@@ -234,6 +235,46 @@ static int observeColumn(sqlite3 *db, VdbeCursor *pC, VdbeOp *pOp){
   return rc;
 }
 
+/* The hash of the primary key that an entry has, in an index of a table WITHOUT ROWID. */
+static int hashPrimaryKey(sqlite3 *db, Index *pIndex, UnpackedRecord *pFields, u64 *piKey){
+  Index *pPrimary = sqlite3PrimaryKeyIndex(pIndex->pTable);
+  Mem *aKey = sqlite3DbMallocZero(db, pPrimary->nKeyCol * sizeof(Mem));
+  if( !aKey ) return SQLITE_NOMEM_BKPT;
+  for(int i=0; i<pPrimary->nKeyCol; i++){
+    int iField = sqlite3TableColumnToIndex(pIndex, pPrimary->aiColumn[i]);
+    if( iField>=0 && iField<pFields->nField ) aKey[i] = pFields->aMem[iField];
+  }
+  hashKey(aKey, pPrimary->nKeyCol, piKey);
+  sqlite3DbFree(db, aKey);
+  return SQLITE_OK;
+}
+
+/*
+** A cursor has come to an entry. If that is of an index, this tells of the table's row, which the statement
+** may never open. pNext runs next. If it tests for the end of a range, it makes this call for an entry within.
+*/
+static int observeVisit(sqlite3 *db, VdbeCursor *pC, const VdbeOp *pNext){
+  int eNext = pNext ? pNext->opcode : OP_Noop, rc;
+  Index *pIndex;
+  u64 iRow = 0;
+  if( !isObserved(db, pC) || pC->isTable || !sqlite3BtreeCursorIsValidNN(pC->uc.pCursor) ) return SQLITE_OK;
+  if( eNext==OP_IdxGT || eNext==OP_IdxGE || eNext==OP_IdxLT || eNext==OP_IdxLE ) return SQLITE_OK;
+  pIndex = indexOf(db, pC);
+  if( !pIndex ) return SQLITE_OK;
+  if( HasRowid(pIndex->pTable) ){
+    rc = sqlite3VdbeIdxRowid(db, pC->uc.pCursor, (i64*)&iRow);
+  }else{
+    Mem record;
+    Entry entry;
+    rc = readEntry(db, pC, &record, &entry);
+    if( rc==SQLITE_OK && entry.pFields ) rc = hashPrimaryKey(db, pIndex, entry.pFields, &iRow);
+    closeEntry(db, &record, &entry);
+  }
+  if( rc==SQLITE_OK ) db->pObserver->xVisit(db->pObserver, (Site){ pIndex->pTable->tnum, pC->eVia }, iRow);
+  return rc;
+}
+
+/* A pass over an index shows its rows as visits. A pass over a table counts for all of them. */
 static void observeScan(sqlite3 *db, VdbeCursor *pC){
   if( isObserved(db, pC) ) db->pObserver->xScan(db->pObserver, siteOf(pC));
 }

@@ -17,12 +17,9 @@ impl Scheduler {
             let only_queues = |(waiter, next): &(TransactionNo, TransactionNo)| {
                 self.wanted_by(*waiter).is_some() && !self.holders(*waiter).any(|it| it.0 == *next)
             };
-            // The youngest gives way first, so that no two take a latch from each other for ever.
-            let mut by_age = Vec::from_iter(edges.clone());
-            by_age.sort_unstable_by_key(|(_, holder)| Reverse(*holder));
             if let Some((waiter, _)) = edges.clone().find(only_queues) {
                 self.get(waiter).passes_queue = true;
-            } else if !by_age.into_iter().any(|(waiter, holder)| self.give_way(waiter, holder)) {
+            } else if !edges.clone().any(|(waiter, holder)| self.give_way(waiter, holder)) {
                 let victim = self.victim_of(&cycle);
                 self.release(victim);
                 self.verdicts.push_back((victim, Verdict::Deadlock));
@@ -41,7 +38,7 @@ impl Scheduler {
             let mut wanted = self.wanted_by(*it).into_iter().flat_map(|it| it.iter());
             wanted.any(|(item, _)| matches!(item, Item::Margin(..)))
         };
-        // One that keeps a row from a reader, or writes what it has latched, may have acted on it. If it
+        // One that keeps a row from a reader, or changes what it holds, may have acted on it. If it
         // failed, the next reader would do so too.
         let guards_row = |it: &TransactionNo| {
             let waiters = pairs.iter().filter(|pair| pair[1] == *it);
@@ -49,15 +46,18 @@ impl Scheduler {
                 waiters.flat_map(|pair| self.wanted_by(pair[0])).flat_map(Claims::iter);
             let held = |item| self.locks.of(*it).map_or(0, |held| held.of(item).exclusive);
             wanted.any(|(item, claim)| {
-                (item.is_stored() || item.is_latch()) && claim.read & held(item) != 0
+                (item.is_stored() || item.is_hold()) && claim.read & held(item) != 0
             })
         };
-        let may_have_acted = |it: &_| (self.transactions[it].is_firm, guards_row(it));
+        let may_have_acted = |it: &_| {
+            let (has_changed, holds) = self.stake_of(*it);
+            (holds, has_changed, guards_row(it))
+        };
         let cost =
             |it: &_| (self.transactions[it].kind, !is_short(it), may_have_acted(it), Reverse(*it));
         let victim = pairs.iter().flatten().copied().min_by_key(cost);
         let victim = victim.expect("a cycle has a wait for a lock");
-        if self.transactions[&victim].kind == Kind::Immediate && !is_short(&victim) {
+        if self.transactions[&victim].kind != Kind::Batch && !is_short(&victim) {
             for pair in pairs {
                 if let [Some(one), Some(other)] = pair.map(|it| self.transactions[&it].first) {
                     self.rivals.note([one, other], self.last);

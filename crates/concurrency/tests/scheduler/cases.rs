@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, Verdict,
+    Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, TransactionNo, Verdict,
 };
 use fencepost_core::Lsn;
 
@@ -97,82 +97,166 @@ fn nobody_draws_ids_behind_one_that_is_too_large_to_replay() {
     assert_eq!(scheduler.draw_ids(sale, 0, STOCK, (1, Lsn(0))), Err(Refusal::NoBlock(STOCK)));
 }
 
-fn latch(row: u64) -> Need {
+fn locks(add: impl FnOnce(&mut Claims)) -> Need {
     let mut claims = Claims::default();
-    claims.read(Item::Latch(STOCK, row), 1, true);
+    add(&mut claims);
     Need::Locks(claims)
 }
 
+fn hold(row: u64) -> Need {
+    locks(|it| it.hold(Item::Row(STOCK, row)))
+}
+
+fn heed(row: u64) -> Need {
+    locks(|it| it.heed(Item::Row(STOCK, row)))
+}
+
+/// Two that have been told their places.
+fn in_order(scheduler: &mut Scheduler) -> [TransactionNo; 2] {
+    [(); 2].map(|()| {
+        let it = scheduler.begin(Kind::Immediate);
+        scheduler.draw_time(it, 0, 5, Lsn(0));
+        scheduler.note_silent(it, Duration::MAX);
+        it
+    })
+}
+
 #[test]
-fn a_latch_gives_way_in_a_deadlock_unless_it_is_firm() {
-    for (is_firm, verdict) in [(false, Verdict::Granted), (true, Verdict::Deadlock)] {
-        let mut scheduler = Scheduler::default();
-        let [ahead, behind] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-        for it in [ahead, behind] {
-            scheduler.draw_time(it, 0, 5, Lsn(0));
-            scheduler.set_silent(it, Some(Duration::MAX));
+fn claims_on_one_row_clash_alike_however_many_other_rows_come_with_them() {
+    type Add = fn(&mut Claims, Item);
+    let (read, write): (Add, Add) = (|it, row| it.read(row, 1, false), |it, row| it.write(row, 1));
+    let pairs: [(Add, Add, bool); 6] = [
+        (read, write, true),
+        (Claims::hold, Claims::hold, true),
+        (Claims::hold, Claims::heed, true),
+        (read, read, false),
+        (write, write, false),
+        (Claims::heed, Claims::heed, false),
+    ];
+    let sizes = [(1, 1), (1, 3000), (3000, 1), (3000, 3000)];
+    for (at, (one, other, do_clash)) in pairs.into_iter().enumerate() {
+        for (ones, others) in sizes {
+            // The row that they share comes last.
+            let of = |add: Add, rows: u64, from: u64| {
+                let rows = (from + 1..from + rows).chain([0]);
+                locks(|it| rows.for_each(|row| add(it, Item::Row(STOCK, row))))
+            };
+            let needs = [of(one, ones, 10_000), of(other, others, 20_000)];
+            for first in [0, 1] {
+                let mut scheduler = Scheduler::default();
+                let [holder, asker] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+                assert!(scheduler.ask(holder, needs[first].clone()));
+                let is_granted = scheduler.ask(asker, needs[1 - first].clone());
+                assert_eq!(is_granted, !do_clash, "pair {at}, with {ones} and {others} rows");
+            }
         }
-        assert!(scheduler.ask(behind, latch(1)) && !scheduler.ask(ahead, latch(1)));
-        is_firm.then(|| scheduler.make_firm(behind));
-        assert_eq!(scheduler.ask(behind, Need::Front), is_firm);
+    }
+}
+
+#[test]
+fn a_commit_that_has_not_locked_its_single_rows_outdates_them_all() {
+    for need in [locks(|it| it.write_all(STOCK)), Need::volume()] {
+        let mut scheduler = Scheduler::default();
+        let [_, writer] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+        assert!(scheduler.ask(writer, need));
+        scheduler.end(writer, Some(Lsn(2)));
+        let Need::Locks(read) = exclusive(7) else { unreachable!() };
+        assert!(scheduler.is_outdated(&read, Lsn(1)) && !scheduler.is_outdated(&read, Lsn(2)));
+    }
+}
+
+#[test]
+fn a_hold_ends_when_its_client_asks_to_commit_unless_it_has_changed_the_row() {
+    for has_changed in [false, true] {
+        let mut scheduler = Scheduler::default();
+        let [holder, waiter] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+        assert!(scheduler.ask(holder, hold(1)) && !scheduler.ask(waiter, hold(1)));
+        assert!(scheduler.ask(holder, heed(if has_changed { 1 } else { 2 })));
+        scheduler.note_committing(holder);
+        assert_eq!(scheduler.poll(), (!has_changed).then_some((waiter, Verdict::Granted)));
+    }
+}
+
+#[test]
+fn a_hold_gives_way_in_a_deadlock_only_once_its_client_has_asked_to_commit() {
+    for (is_committing, verdict) in [(true, Verdict::Granted), (false, Verdict::Deadlock)] {
+        let mut scheduler = Scheduler::default();
+        let [ahead, behind] = in_order(&mut scheduler);
+        assert!(scheduler.ask(behind, hold(1)) && scheduler.ask(behind, heed(1)));
+        assert!(!scheduler.ask(ahead, hold(1)));
+        is_committing.then(|| scheduler.note_committing(behind));
+        assert_eq!(scheduler.ask(behind, Need::Front), !is_committing);
         assert_eq!(scheduler.poll(), Some((ahead, verdict)));
     }
 }
 
 #[test]
-fn one_whose_latch_has_given_way_goes_on_only_once_it_has_that_back() {
+fn one_that_only_heeds_a_row_gives_way_in_a_deadlock_and_commits_after_the_holder() {
     let mut scheduler = Scheduler::default();
-    let [older, younger] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-    assert!(scheduler.ask(older, latch(1)) && scheduler.ask(younger, latch(2)));
-    assert!(!scheduler.ask(older, latch(2)) && !scheduler.ask(younger, latch(1)));
-    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((older, Verdict::Granted)), None));
-    scheduler.note_committing(older);
-    let third = scheduler.begin(Kind::Immediate);
-    assert_eq!(scheduler.poll(), Some((younger, Verdict::Granted)));
-    assert!(scheduler.ask(third, latch(2)));
-    assert!(!scheduler.ask(younger, latch(1)), "its statement runs again, and asks for both");
+    let [holder, writer] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(holder, hold(1)) && scheduler.ask(writer, heed(2)));
+    assert!(!scheduler.ask(writer, heed(1)) && scheduler.ask(holder, hold(2)));
+    scheduler.note_committing(holder);
+    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((writer, Verdict::Granted)), None));
 }
 
 #[test]
-fn a_deadlock_fails_one_that_waits_for_a_row_and_not_one_that_may_have_acted_on_it() {
+fn of_two_that_hold_rows_in_opposite_orders_the_one_that_has_changed_nothing_fails() {
     let mut scheduler = Scheduler::default();
     let [reader, actor] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-    let (mut read, mut written) = (Claims::default(), Claims::default());
-    read.read(Item::Row(STOCK, 1), 1, false);
-    written.write(Item::Row(STOCK, 1), 1);
-    assert!(scheduler.ask(reader, Need::Locks(read)) && scheduler.ask(actor, latch(1)));
-    assert!(!scheduler.ask(reader, latch(1)));
-    scheduler.make_firm(actor);
-    assert!(scheduler.ask(actor, Need::Locks(written)));
+    assert!(scheduler.ask(reader, hold(2)) && scheduler.ask(actor, hold(1)));
+    assert!(scheduler.ask(actor, heed(1)));
+    assert!(!scheduler.ask(reader, hold(1)) && scheduler.ask(actor, hold(2)));
     assert_eq!(scheduler.poll(), Some((reader, Verdict::Deadlock)));
 }
 
 #[test]
-fn one_that_has_lent_its_latch_fails_before_the_one_that_has_acted_under_it() {
+fn a_migration_passes_nobody_who_holds_a_row() {
     let mut scheduler = Scheduler::default();
-    let [lender, actor] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-    for it in [actor, lender] {
-        scheduler.draw_time(it, 0, 5, Lsn(0));
-        scheduler.set_silent(it, Some(Duration::MAX));
+    let [migration, sale] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(migration, hold(1)) && scheduler.ask(sale, hold(2)));
+    assert!(!scheduler.ask(sale, hold(1)) && scheduler.ask(migration, Need::volume()));
+    assert_eq!(scheduler.poll(), Some((sale, Verdict::Deadlock)));
+}
+
+#[test]
+fn those_who_wait_for_a_row_get_it_in_their_order() {
+    let mut scheduler = Scheduler::default();
+    let all = [(); 4].map(|()| scheduler.begin(Kind::Immediate));
+    let granted = all.iter().zip([heed(1), hold(1), heed(1), hold(1)]);
+    let granted = Vec::from_iter(granted.map(|(it, need)| scheduler.ask(*it, need)));
+    assert_eq!(granted, [true, false, false, false]);
+    for pair in all.windows(2) {
+        scheduler.end(pair[0], None);
+        assert_eq!((scheduler.poll(), scheduler.poll()), (Some((pair[1], Verdict::Granted)), None));
     }
-    let (mut read, mut written) = (Claims::default(), Claims::default());
-    read.read(Item::Row(STOCK, 1), 1, false);
-    written.write(Item::Row(STOCK, 1), 1);
-    assert!(scheduler.ask(lender, Need::Locks(read)) && scheduler.ask(lender, latch(1)));
-    assert!(!scheduler.ask(lender, Need::Front) && scheduler.ask(actor, latch(1)));
-    scheduler.make_firm(actor);
-    assert!(scheduler.ask(actor, Need::Locks(written)));
-    assert_eq!(scheduler.poll(), Some((lender, Verdict::Deadlock)));
 }
 
 #[test]
-fn a_firm_latch_outranks_one_that_only_keeps_a_reader_waiting() {
-    let mut scheduler = Scheduler::default();
-    let [reader, actor] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-    assert!(scheduler.ask(reader, exclusive(2)) && scheduler.ask(actor, latch(1)));
-    scheduler.make_firm(actor);
-    assert!(!scheduler.ask(reader, latch(1)) && scheduler.ask(actor, exclusive(2)));
-    assert_eq!(scheduler.poll(), Some((reader, Verdict::Deadlock)));
+fn one_whose_time_is_over_loses_what_others_wait_for_though_it_is_never_silent() {
+    for needs_row in [false, true] {
+        let mut scheduler = Scheduler::default();
+        let [job, sale] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+        let [alone, shared] = [(job, true), (sale, false)].map(|it| scheduler.gate(it.0, 0, it.1));
+        assert!(scheduler.ask(job, alone) && scheduler.ask(job, hold(1)));
+        assert!(!scheduler.ask(sale, if needs_row { hold(1) } else { shared }));
+        scheduler.note_silent(job, Duration::from_secs(5));
+        assert!(scheduler.resume(job, Duration::from_secs(4)) && scheduler.poll().is_none());
+        scheduler.note_silent(job, Duration::from_secs(5));
+        assert_eq!(scheduler.resume(job, Duration::from_secs(5)), !needs_row);
+        assert_eq!(scheduler.poll(), Some((sale, Verdict::Granted)));
+    }
+}
+
+#[test]
+fn a_commit_waits_in_the_order_rather_than_take_an_old_time() {
+    for (clock, time) in [(5005, 5), (5006, 5006)] {
+        let mut scheduler = Scheduler::default();
+        let [dead, stamper] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
+        scheduler.draw_time(dead, 0, 5, Lsn(0));
+        assert_eq!(scheduler.stamp(stamper, 0, clock, Lsn(0)), time);
+        assert_eq!(scheduler.ask(stamper, Need::Front), time < clock);
+    }
 }
 
 #[test]

@@ -210,6 +210,7 @@ fn two_programs_that_have_deadlocked_are_kept_apart() {
     };
     for seed in 0..10 {
         let tally = World::run(seed, script, false, 20_000);
-        assert!((1..=3).contains(&tally.deadlocks) && tally.commits > 2000, "{tally:?}");
+        assert!(tally.deadlocks > 0 && tally.later_deadlocks == 0, "{tally:?}");
+        assert!(tally.commits > 2000, "{tally:?}");
     }
 }

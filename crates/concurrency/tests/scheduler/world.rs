@@ -82,7 +82,8 @@ struct Open {
     sent: Option<Tip>,
     /// Whether it ever has, though that commit may be lost.
     has_sent: bool,
-    latches: bool,
+    holds: bool,
+    is_after_deadlock: bool,
 }
 
 #[derive(Clone, Default)]
@@ -100,6 +101,8 @@ struct State {
 pub struct Tally {
     pub commits: usize,
     pub deadlocks: usize,
+    /// Those whose victims began after the first.
+    pub later_deadlocks: usize,
     pub waits_out_of_order: usize,
     pub without_room: usize,
     pub sold_out: usize,
@@ -199,7 +202,8 @@ impl World {
             may_be_evicted: false,
             sent: None,
             has_sent: false,
-            latches: is_immediate,
+            holds: is_immediate,
+            is_after_deadlock: self.tally.deadlocks > 0,
         }
     }
 
@@ -211,6 +215,8 @@ impl World {
             let since = client.as_mut().and_then(|it| it.waits_since.take()).expect("it waited");
             self.tally.longest_wait_ms = self.tally.longest_wait_ms.max(self.now - since);
             if verdict == Verdict::Deadlock {
+                let is_later = client.as_ref().is_some_and(|it| it.is_after_deadlock);
+                self.tally.later_deadlocks += usize::from(is_later);
                 (*client, self.tally.deadlocks) = (None, self.tally.deadlocks + 1);
                 self.scheduler.end(number, None);
             }
@@ -236,8 +242,7 @@ impl World {
 
     /// Takes one step, or waits for what that needs. `None` once the transaction is over.
     fn advance(&mut self, mut open: Open) -> Option<Open> {
-        self.scheduler.set_silent(open.number, None);
-        if self.scheduler.has_lost_place(open.number) {
+        if !self.scheduler.resume(open.number, Duration::from_millis(self.now)) {
             assert!(open.may_be_evicted, "it was evicted though its client was not silent");
             return self.fail(&open);
         }
@@ -276,6 +281,7 @@ impl World {
             Step::Write { row } => {
                 let mut claims = Claims::default();
                 claims.write(Item::Row(STOCK, row), 1);
+                claims.heed(Item::Row(STOCK, row));
                 if !self.has(&mut open, Need::Locks(claims)) {
                     return Some(open);
                 }
@@ -316,15 +322,15 @@ impl World {
         }
         open.steps.pop();
         open.ready_at = self.now + pause;
-        self.scheduler.set_silent(open.number, Some(Duration::from_millis(self.now + PATIENCE_MS)));
+        self.scheduler.note_silent(open.number, Duration::from_millis(self.now + PATIENCE_MS));
         Some(open)
     }
 
     fn read(&mut self, open: &mut Open, row: u64, is_exclusive: bool) -> bool {
         let mut claims = Claims::default();
         claims.read(Item::Row(STOCK, row), 1, is_exclusive);
-        if open.latches && !is_exclusive {
-            claims.read(Item::Latch(STOCK, row), 1, true);
+        if open.holds {
+            claims.hold(Item::Row(STOCK, row));
         }
         if !self.has(open, Need::Locks(claims.clone())) {
             return false;
@@ -336,6 +342,8 @@ impl World {
         {
             let is_kept = other.work.exclusive.contains(&row) && !other.has_sent;
             assert!(!is_exclusive && !is_kept, "two hold one lock");
+            let is_held = other.holds && !other.steps.is_empty();
+            assert!(!(is_held && open.holds), "two clients may act on one row");
         }
         let version = self.states[open.snapshot.0 as usize].0.rows.get(&row).copied();
         open.work.told.entry(row).or_insert(version.unwrap_or_default());
@@ -368,12 +376,12 @@ impl World {
             self.scheduler.note_lost(open.number);
             self.tally.sent_again += 1;
         }
-        if open.work.writes.iter().any(|row| open.work.told.contains_key(row)) {
-            self.scheduler.make_firm(open.number);
-        }
         self.scheduler.note_committing(open.number);
         let mut claims = Claims::default();
-        open.work.writes.iter().for_each(|row| claims.write(Item::Row(STOCK, *row), 1));
+        for row in &open.work.writes {
+            claims.write(Item::Row(STOCK, *row), 1);
+            claims.heed(Item::Row(STOCK, *row));
+        }
         let tip = self.states.last().expect("there is a first").0.clone();
         if !self.has(&mut open, Need::Front) || !self.has(&mut open, Need::Locks(claims)) {
             return Some(open);

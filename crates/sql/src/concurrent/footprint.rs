@@ -1,17 +1,22 @@
 //! Turns what a transaction's statements read and wrote into claims.
+//!
+//! | what a statement does | what it claims |
+//! |---|---|
+//! | It tells its client of some columns. | Nobody may change those, so that its replay succeeds. |
+//! | It does that under `BEGIN IMMEDIATE`. | It also holds their whole rows. |
+//! | It changes a row. | Nobody may be told of the changed columns, and it heeds the row's hold. |
+//! | It updates a row, as its transaction's first. | It also holds that row, as a mutex. |
+//! | It tells of a row in the request that commits. | It heeds the row's hold. |
 
 use std::hash::BuildHasher;
 
 use fencepost_concurrency::{Claims, Habits, Item, MEMBERS, Question, Shape, Take};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::latches::Latches;
 use super::stamps::Stamps;
-use super::touches::{DEFINITIONS, Touches, take_of};
-use crate::hrana::Row;
+use super::touches::{DEFINITIONS, SEQUENCES, Touches, take_of};
 use crate::sqlite::Statement;
 use crate::sqlite::observer::{Access, What};
-use crate::transcript::digest_of_rows;
 use crate::words::changes_rows;
 
 /// A transaction tells this many shapes of its statements apart. Later ones teach nothing.
@@ -36,7 +41,12 @@ pub struct Footprint {
     question: Option<(Shape, Question)>,
     lessons: FxHashMap<Shape, Lesson>,
     writes: Claims,
-    latches: Latches,
+    /// Whether it has touched any table, and whether it had by its last answer.
+    has_touched: bool,
+    had_touched: bool,
+    /// The same for whether it holds any row.
+    has_held: bool,
+    had_held: bool,
     pub stamps: Stamps,
     /// Each with whether the scheduler has yet to hear of it.
     takes: FxHashMap<Item, (Take, bool)>,
@@ -55,13 +65,33 @@ struct Lesson {
 struct Running {
     shape: Option<Shape>,
     writes: bool,
-    is_replayed: bool,
+    role: Role,
     /// Whether it writes, and can neither give rows nor `RAISE`.
     is_silent: bool,
-    /// Whether its transaction holds SQLite's lock for writing.
-    is_in_writer: bool,
     /// `None` if it tells its client nothing that needs a lock.
     touches: Option<Touches>,
+}
+
+/// What becomes of a statement's results.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Role {
+    /// Its client has had them already.
+    Replayed,
+    /// They leave while its transaction is open, and are locked for its replay.
+    Locked,
+    /// The same, and its rows are held.
+    Held,
+    /// They leave with its commit.
+    Committed,
+    /// They need no lock, as its transaction has ended or has the volume to itself.
+    #[default]
+    Free,
+}
+
+impl Role {
+    pub fn is_on_snapshot(self) -> bool {
+        matches!(self, Self::Locked | Self::Held)
+    }
 }
 
 /// How a statement has ended.
@@ -87,16 +117,22 @@ impl Footprint {
         &self.writes
     }
 
-    pub fn write(&mut self, item: Item, columns: u64) {
-        self.writes.write(item, columns);
+    fn write(&mut self, add: impl Fn(&mut Claims)) {
+        add(&mut self.writes);
         // To lock it only for the commit would let others read it meanwhile, and then wait behind its place.
-        if self.running.touches.is_some() {
-            self.fresh.write(item, columns);
+        if self.running.role.is_on_snapshot() {
+            add(&mut self.fresh);
         }
     }
 
-    pub fn is_in_writer(&self) -> bool {
-        self.running.is_in_writer
+    /// It may have changed `sqlite_sequence`.
+    pub fn write_sequences(&mut self) {
+        self.write(|it| it.write(Item::Schema, SEQUENCES));
+    }
+
+    /// Whether its client counts on rows to be its alone.
+    pub fn has_told_held_rows(&self) -> bool {
+        self.had_held
     }
 
     /// Whether the running statement's time is [loose](super::stamps), given that it `may` be.
@@ -105,21 +141,21 @@ impl Footprint {
     }
 
     pub fn is_replaying(&self) -> bool {
-        self.running.is_replayed
+        self.running.role == Role::Replayed
     }
 
     /// Roughly the memory that it takes, with the scheduler's copies of its locks.
     pub fn bytes(&self) -> usize {
-        let of_lesson = |it: &Lesson| 3 * it.told.bytes() + it.blind.bytes() + it.derived.bytes();
+        let of_lesson = |it: &Lesson| 5 * it.told.bytes() + it.blind.bytes() + it.derived.bytes();
         let takes = self.takes.capacity() * size_of::<(Item, Take)>();
         let lessons: usize = self.lessons.values().map(of_lesson).sum();
-        lessons + self.unlocked.bytes() + self.writes.bytes() + self.latches.bytes() + 3 * takes
+        lessons + self.unlocked.bytes() + self.writes.bytes() + 3 * takes
     }
 
     /// A run that `is_from_start` begins with the transaction's first statement.
     pub fn start_run(&mut self, is_from_start: bool) {
         self.fresh = Claims::default();
-        self.latches.start_run();
+        (self.has_touched, self.has_held) = (self.had_touched, self.had_held);
         self.first.take_if(|_| !self.is_first_answered);
         if is_from_start {
             (self.takes, self.writes) = Default::default();
@@ -129,38 +165,46 @@ impl Footprint {
 
     pub fn note_answer(&mut self) {
         self.is_first_answered = self.first.is_some();
-        self.latches.note_answer();
+        (self.had_touched, self.had_held) = (self.has_touched, self.has_held);
     }
 
-    /// Whether it has just come to write something that it has latched.
-    pub fn become_firm(&mut self) -> bool {
-        self.latches.become_firm(&self.writes)
-    }
-
-    /// Gives the statement's shape, if it is the first that `tells` its client anything.
-    pub fn start_statement(
-        &mut self,
-        statement: &Statement,
-        (tells, is_replayed): (bool, bool),
-        is_in_writer: bool,
-    ) -> Option<Shape> {
+    /// Gives the statement's shape, if it is the first that tells its client anything on a snapshot.
+    pub fn start_statement(&mut self, statement: &Statement, role: Role) -> Option<Shape> {
         let (shape, writes) = (statement.shape(), statement.writes());
-        let touches = shape.filter(|_| tells).map(|_| Touches::of(statement));
-        if writes && shape.is_some() && !tells && !is_replayed && !changes_rows(&statement.sql()) {
+        // A query that begins with one of Fencepost's functions has no shape, but may read tables too.
+        let tells = (shape.is_some() || statement.column_count() > 0)
+            && !matches!(role, Role::Replayed | Role::Free);
+        let touches = tells.then(|| Touches::of(statement, role != Role::Locked));
+        let is_in_turn = matches!(role, Role::Committed | Role::Free);
+        if writes && shape.is_some() && is_in_turn && !changes_rows(&statement.sql()) {
             self.writes.write(Item::Schema, DEFINITIONS);
         }
         let is_silent = writes && statement.column_count() == 0 && !statement.can_raise();
-        self.running = Running { shape, writes, is_replayed, is_silent, is_in_writer, touches };
-        shape.filter(|_| tells && self.first.is_none()).inspect(|shape| self.first = Some(*shape))
+        self.running = Running { shape, writes, role, is_silent, touches };
+        if writes && statement.traits.names_sequence {
+            self.write_sequences();
+        }
+        if role == Role::Held && statement.traits.reads_pages {
+            self.fresh.read(Item::Volume, 1, true);
+        }
+        let is_first = role.is_on_snapshot() && self.first.is_none();
+        shape.filter(|_| is_first).inspect(|shape| self.first = Some(*shape))
     }
 
     pub fn note(&mut self, access: Access) {
         let tree = access.tree;
         match access.what {
-            What::Changed { row, columns } => self.write(Item::Row(tree, row), columns),
-            What::AddedOrRemoved { key: Some(key) } => self.write(Item::Key(tree, key), MEMBERS),
-            What::AddedOrRemoved { key: None } => self.write(Item::Tree(tree), MEMBERS),
-            What::Cleared => self.write(Item::Tree(tree), u64::MAX),
+            What::Changed { row, columns } => self.write(|it| {
+                it.write(Item::Row(tree, row), columns);
+                it.heed(Item::Row(tree, row));
+            }),
+            // Whoever holds a row has read its key, so a deletion needs no more.
+            What::AddedOrRemoved { key } => {
+                let item = key.map_or(Item::Tree(tree), |key| Item::Key(tree, key));
+                self.write(|it| it.write(item, MEMBERS));
+            }
+            What::Cleared => self.write(|it| it.write_all(tree)),
+            What::NewRow { .. } => return self.write_sequences(),
             _ => {}
         }
         if let Some((margin, Take { amount, left })) = take_of(access)
@@ -169,27 +213,31 @@ impl Footprint {
             let (sum, is_new) =
                 self.takes.entry(margin).or_insert((Take { amount: 0.0, left }, false));
             *sum = Take { amount: sum.amount + amount, left: sum.left.min(left) };
-            *is_new |= !self.running.is_replayed;
+            *is_new |= self.running.role != Role::Replayed;
         }
         self.stamps.note(access);
         self.running.touches.iter_mut().for_each(|touches| touches.note(access));
     }
 
-    /// `habit` says whether a shape locks exclusively, in a transaction that writes or in another, and what it asks.
+    /// `habit` gives what a shape asks, if it has led to a write of what it read.
     pub fn end_statement(
         &mut self,
         outcome: Outcome,
-        rows: &[Row],
-        habit: impl FnOnce(Shape, bool) -> (bool, Option<Question>),
+        habit: impl FnOnce(Shape) -> Option<Question>,
     ) {
         let mut touches = self.running.touches.take();
         touches.iter_mut().for_each(|it| it.decide(outcome == Outcome::Failed));
+        if self.running.role == Role::Committed {
+            let told = touches.take().map(|it| it.told).unwrap_or_default();
+            told.iter().for_each(|(item, _)| self.writes.heed(item));
+        }
         self.stamps.end_statement(touches.as_ref());
         let Some(touches) = touches else { return };
-        let Touches { mut told, found, blind, derived, updated, counts_changes, .. } = touches;
-        if self.running.writes || !told.is_empty() {
-            self.latches.note_statement(&updated, &mut self.fresh);
+        if (self.running.writes || !touches.told.is_empty()) && !self.has_touched {
+            self.fresh.extend(touches.mutex());
+            (self.has_touched, self.has_held) = (true, !touches.mutex().is_empty());
         }
+        let Touches { mut told, found, blind, derived, counts_changes, .. } = touches;
         // What an earlier statement has written blindly tells of that one's reads.
         for lesson in self.lessons.values().filter(|it| !it.blind.is_empty()) {
             if counts_changes || told.clash(&lesson.derived) {
@@ -198,8 +246,8 @@ impl Footprint {
         }
         // To find a job leads to other things than to find none.
         let shape = FxBuildHasher.hash_one((self.running.shape, outcome));
-        let (is_exclusive, question) =
-            if told.is_empty() { (false, None) } else { habit(shape, self.running.is_in_writer) };
+        let question = if told.is_empty() { None } else { habit(shape) };
+        let is_exclusive = question.is_some();
         if let Some(question) = question.filter(|_| !self.running.writes)
             && self.question.is_none_or(|(asker, _)| asker == shape)
         {
@@ -214,9 +262,9 @@ impl Footprint {
         let is_own_key =
             |item| matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item);
         let asked = || told.iter().filter(|it| !is_own_key(it.0)).map(|it| (it.0, it.1.read));
-        if self.running.is_in_writer && !is_exclusive {
-            let answer = FxBuildHasher.hash_one((shape, digest_of_rows(rows)));
-            self.latches.note_reads(asked(), answer, &mut self.fresh);
+        if self.running.role == Role::Held {
+            asked().for_each(|(item, _)| self.fresh.hold(item));
+            self.has_held |= asked().next().is_some();
         }
         if self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape) {
             let lesson = self.lessons.entry(shape).or_default();
@@ -261,19 +309,12 @@ impl Footprint {
         new.collect()
     }
 
-    /// Its commit is sent. Says whether the locks of some statement have just become shared.
-    pub fn teach(&mut self, habits: &mut Habits) -> bool {
-        self.first.filter(|_| !self.writes.is_empty()).inspect(|first| habits.note_writer(*first));
-        let (mut has_relaxed, mut locks_rows) = (false, false);
+    /// Its commit is sent.
+    pub fn teach(&mut self, habits: &mut Habits) {
+        let has_written = self.writes.iter().any(|(item, _)| item.is_stored());
+        self.first.filter(|_| has_written).inspect(|first| habits.note_writer(*first));
         for (shape, lesson) in self.lessons.drain().filter(|(_, it)| !it.told.is_empty()) {
-            let was_exclusive = habits.is_exclusive(shape, true);
             habits.note_commit(shape, Question::of(&lesson.told, &self.writes));
-            let is_exclusive = habits.is_exclusive(shape, true);
-            has_relaxed |= was_exclusive && !is_exclusive;
-            locks_rows |=
-                is_exclusive && lesson.told.iter().any(|it| !matches!(it.0, Item::Key(..)));
         }
-        self.first.filter(|_| has_relaxed).inspect(|first| habits.note_relaxed(*first, locks_rows));
-        has_relaxed
     }
 }

@@ -93,10 +93,7 @@ impl Concurrent {
             Some(_) => Membership::Admitted { has_told },
             None => Membership::Waiting { has_told },
         };
-        if let Some(floor) = floor.filter(|floor| *floor > state.floor) {
-            state.floor = floor;
-            self.volume.concurrency.with(|it| it.scheduler.note_floor(floor));
-        }
+        state.floor = state.floor.max(floor.unwrap_or_default());
         if floor.is_some_and(|floor| floor <= snapshot) {
             return Ok(());
         }
@@ -124,14 +121,16 @@ impl Concurrent {
     }
 
     /// For one that cannot go on beside the others. A program seldom tries `BEGIN IMMEDIATE` again, so
-    /// that is replayed alone, and fails only if its results then differ.
+    /// that is replayed alone, and fails only if its results then differ. But one whose client counts on its rows
+    /// is told at once.
     pub(super) fn fall_back(
         &self,
         state: &mut State,
         cause: &'static str,
         why: &str,
     ) -> Result<(), Failure> {
-        if self.kind != Kind::Immediate {
+        let counts_on_rows = state.footprint.has_told_held_rows() && !state.is_committing;
+        if self.kind != Kind::Immediate || counts_on_rows {
             return Err(rival(cause, why));
         }
         METERS.count_rerun(cause);

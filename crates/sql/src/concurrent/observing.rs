@@ -1,14 +1,12 @@
 //! What happens around each statement of a concurrent transaction: it gets its pins, and its footprint is locked.
 
-use fencepost_concurrency::{Item, Need, Refusal};
+use fencepost_concurrency::{Kind, Need, Refusal};
 use fencepost_core::Lsn;
 use fencepost_outcome::stream::Verb;
 
-use super::footprint::Outcome;
-use super::touches::SEQUENCES;
+use super::footprint::{Outcome, Role};
 use super::{Concurrent, Stage, State};
 use crate::Failure;
-use crate::hrana::Row;
 use crate::session::Session;
 use crate::sqlite::observer::{Access, Observer, What};
 use crate::sqlite::{Statement, out_of_memory};
@@ -18,21 +16,23 @@ impl Concurrent {
     /// Must come before each statement runs.
     pub fn start_statement(&self, statement: &Statement, session: &Session) -> Result<(), Failure> {
         let state = &mut *self.state.lock();
-        if state.stage == Stage::Trial && !session.is_replaying {
-            return Err(Failure::blocked());
-        }
         state.durable = session.durable;
         self.admit_statement(state, statement, session)?;
-        let tells = state.stage == Stage::OnSnapshot && !session.is_replaying;
         let is_writing = session.connection.is_writing() || statement.writes();
-        state.has_written |= is_writing;
-        if tells && !session.has_run && !state.has_written && statement.shape().is_none() {
-            state.forget_if_ended_by(&statement.sql());
+        let role = self.role(state.stage, session);
+        (state.is_writing, state.has_written) = (is_writing, state.has_written || is_writing);
+        if role.is_on_snapshot() {
+            state.read_on.get_or_insert(session.durable);
+            if !session.has_run && !state.has_written && statement.shape().is_none() {
+                state.forget_if_ended_by(&statement.sql());
+            }
         }
-        let role = (tells, session.is_replaying);
-        let Some(first) = state.footprint.start_statement(statement, role, is_writing) else {
-            return Ok(());
-        };
+        state.pins.start_statement(statement.shape());
+        let first = state.footprint.start_statement(statement, role);
+        if is_writing && !state.stage.is_unordered() {
+            self.order_times(state)?;
+        }
+        let Some(first) = first else { return Ok(()) };
         let gate = self.volume.concurrency.with(|it| {
             state.footprint.is_reader = !it.habits.begins_writers(first);
             is_writing.then(|| it.scheduler.gate(state.number, first, it.habits.takes_gate(first)))
@@ -40,18 +40,40 @@ impl Concurrent {
         gate.map_or(Ok(()), |gate| self.ask(state, gate))
     }
 
+    fn role(&self, stage: Stage, session: &Session) -> Role {
+        match stage {
+            _ if session.is_replaying => Role::Replayed,
+            Stage::OnSnapshot if session.connection.is_autocommit() => Role::Free,
+            Stage::OnSnapshot if self.kind == Kind::Immediate => Role::Held,
+            Stage::OnSnapshot => Role::Locked,
+            Stage::InTurn => Role::Committed,
+            Stage::Alone | Stage::Serial => Role::Free,
+        }
+    }
+
+    /// Its client may write a time that it has read before its first write. So that time must have a place, and
+    /// if a later one is out already, the transaction goes on only if its results do not show it.
+    fn order_times(&self, state: &mut State) -> Result<(), Failure> {
+        let State { number, footprint, pins, floor, .. } = state;
+        let Some((times, snapshot)) = pins.unordered_times() else { return Ok(()) };
+        let is_ordered = self.volume.concurrency.with(|it| {
+            it.scheduler.has_place(*number)
+                || (*floor <= snapshot
+                    && it.scheduler.adopt_times(*number, footprint.program(), times, snapshot))
+        });
+        if is_ordered {
+            return Ok(());
+        }
+        pins.forget_times();
+        Err(Failure::blocked())
+    }
+
     /// Must come after each statement has run, also if it failed.
-    pub fn end_statement(&self, outcome: Outcome, rows: &[Row]) -> Result<(), Failure> {
+    pub fn end_statement(&self, outcome: Outcome) -> Result<(), Failure> {
         let (state, shared) = (&mut *self.state.lock(), &self.volume.concurrency);
         let State { number, footprint, rowids, stage, .. } = state;
-        footprint.end_statement(outcome, rows, |shape, is_writing| {
-            shared.with(|it| (it.habits.is_exclusive(shape, is_writing), it.habits.question(shape)))
-        });
-        if footprint.become_firm() {
-            shared.with(|it| it.scheduler.make_firm(*number));
-        }
+        footprint.end_statement(outcome, |shape| shared.with(|it| it.habits.question(shape)));
         if footprint.stamps.must_start_again() && !stage.is_unordered() {
-            state.pins.forget_untold();
             return Err(Failure::blocked());
         }
         // A replay is judged by its results, and a serial transaction can neither wait nor start again.
@@ -158,22 +180,26 @@ impl State {
 /// times and higher ids meanwhile.
 impl Observer for Concurrent {
     fn now(&self, clock: i64) -> i64 {
-        let State { number, stage, pins, footprint, durable, .. } = &mut *self.state.lock();
+        let State { number, stage, pins, footprint, durable, is_writing, .. } =
+            &mut *self.state.lock();
         let shared = &self.volume.concurrency;
         match stage {
-            Stage::Trial => clock,
-            Stage::Alone | Stage::Serial => shared.with(|it| it.scheduler.time_at_front(clock)),
+            Stage::Alone | Stage::Serial => {
+                shared.with(|it| it.scheduler.time_at_front(*number, clock))
+            }
             _ if footprint.has_loose_time(!self.is_batch()) => match stage {
                 Stage::OnSnapshot => clock,
                 _ => shared
                     .with(|it| it.scheduler.stamp(*number, footprint.program(), clock, *durable)),
             },
-            _ if footprint.is_in_writer() => pins.time(|| {
-                shared.with(|it| {
-                    it.scheduler.draw_time(*number, footprint.program(), clock, *durable)
+            _ if *is_writing || shared.with(|it| it.scheduler.has_place(*number)) => {
+                pins.time(|| {
+                    shared.with(|it| {
+                        it.scheduler.draw_time(*number, footprint.program(), clock, *durable)
+                    })
                 })
-            }),
-            _ => pins.time(|| clock),
+            }
+            _ => pins.unordered_time(clock, *durable),
         }
     }
 
@@ -201,16 +227,16 @@ impl Observer for Concurrent {
         });
         if is_autoincrement {
             rowids.note_used(table, id);
-            footprint.write(Item::Schema, SEQUENCES);
+            footprint.write_sequences();
         }
         id
     }
 
     fn access(&self, access: Access) {
         let state = &mut *self.state.lock();
-        match access.what {
-            What::NewRow { rowid } => state.rowids.note_used(access.tree, rowid),
-            _ => state.footprint.note(access),
+        if let What::NewRow { rowid } = access.what {
+            state.rowids.note_used(access.tree, rowid);
         }
+        state.footprint.note(access);
     }
 }

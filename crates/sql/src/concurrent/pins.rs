@@ -1,73 +1,108 @@
-//! The times and random numbers that a transaction has drawn, so that a replay gets the same.
+//! The times and random numbers that a transaction's statements have drawn, so that a replay gets the same.
+//!
+//! Each statement has its own, as its replay may draw fewer or more and still give the same results.
+
+use std::ops::RangeInclusive;
+
+use fencepost_concurrency::Shape;
+use fencepost_core::Lsn;
+use rustc_hash::FxHashMap;
 
 use crate::limits::TRANSCRIPT_BYTES_MAX;
 
+/// A statement, by its number in the transaction. A request that runs again may have another there.
+type Step = (usize, Option<Shape>);
+
 #[derive(Default)]
 pub struct Pins {
+    running: Step,
     times: Recording<i64>,
-    /// How many of those came before its last answer.
-    times_told: usize,
     random: Recording<u8>,
+    /// The times of so many statements have left the node.
+    steps_told: usize,
+    /// Set if it has read a time before its first write, which has no place in the order: the snapshot of the first.
+    unordered_on: Option<Lsn>,
+}
+
+/// Each statement's values, in the order in which it drew them.
+#[derive(Default)]
+struct Recording<T> {
+    values: FxHashMap<Step, Vec<T>>,
+    /// How many the running statement has used.
+    used: usize,
     bytes: usize,
 }
 
-/// Values in the order in which they were drawn, and how many of them the present run has used.
-#[derive(Default)]
-struct Recording<T> {
-    values: Vec<T>,
-    used: usize,
-}
-
 impl<T: Copy> Recording<T> {
-    fn next(&mut self) -> Option<T> {
-        self.values.get(self.used).copied().inspect(|_| self.used += 1)
-    }
-
-    /// Keeps a new value, unless `bytes` are too many already.
-    fn record(&mut self, value: T, bytes: &mut usize) -> T {
-        *bytes += size_of::<T>();
-        if *bytes <= TRANSCRIPT_BYTES_MAX {
-            self.values.push(value);
-            self.used += 1;
-        }
-        value
+    /// It keeps a new value, unless it has too many already.
+    fn next(&mut self, step: Step, draw: impl FnOnce() -> T) -> T {
+        let (values, at) = (self.values.entry(step).or_default(), self.used);
+        self.used += 1;
+        values.get(at).copied().unwrap_or_else(|| {
+            let value = draw();
+            self.bytes += size_of::<T>();
+            values.extend((self.bytes <= TRANSCRIPT_BYTES_MAX).then_some(value));
+            value
+        })
     }
 }
 
 impl Pins {
-    /// The next run starts at the transaction's first statement.
+    /// The next run starts at the transaction's first statement. Times that nobody was told would be old by then.
     pub fn rewind(&mut self) {
+        self.running = Step::default();
+        self.times.values.retain(|(step, _), _| *step <= self.steps_told);
+        self.times.bytes = self.times.values.values().map(|it| size_of_val(&it[..])).sum();
+    }
+
+    pub fn start_statement(&mut self, shape: Option<Shape>) {
+        self.running = (self.running.0 + 1, shape);
         (self.times.used, self.random.used) = (0, 0);
     }
 
     /// Its client is about to be answered, or its commit is sent.
-    pub fn note_told(&mut self) {
-        self.times_told = self.times.values.len();
+    pub fn note_told(&mut self, has_written: bool) {
+        self.steps_told = self.running.0;
+        self.unordered_on.take_if(|_| has_written);
     }
 
-    /// It must wait, and the times of the run that is dropped would be old afterwards.
-    pub fn forget_untold(&mut self) {
-        self.times.values.truncate(self.times_told);
+    /// The first and the last of its times, if some have no place in the order, and the snapshot of the first.
+    pub fn unordered_times(&self) -> Option<(RangeInclusive<i64>, Lsn)> {
+        let (snapshot, times) = (self.unordered_on?, || self.times.values.values().flatten());
+        Some((*times().min()?..=*times().max()?, snapshot))
+    }
+
+    /// Its next run draws all times afresh, and so fails if its client was told one.
+    pub fn forget_times(&mut self) {
+        (self.steps_told, self.unordered_on) = (0, None);
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        let steps = self.times.values.len() + self.random.values.len();
+        self.times.bytes + self.random.bytes + steps * size_of::<(Step, Vec<u8>)>()
     }
 
     /// Whether it has dropped some, so that the transaction cannot be replayed.
     pub fn is_full(&self) -> bool {
-        self.bytes > TRANSCRIPT_BYTES_MAX
+        self.times.bytes.max(self.random.bytes) > TRANSCRIPT_BYTES_MAX
     }
 
     pub fn time(&mut self, draw: impl FnOnce() -> i64) -> i64 {
-        self.times.next().unwrap_or_else(|| self.times.record(draw(), &mut self.bytes))
+        self.times.next(self.running, draw)
+    }
+
+    /// The same for a statement that comes before the first write.
+    pub fn unordered_time(&mut self, clock: i64, snapshot: Lsn) -> i64 {
+        self.times.next(self.running, || {
+            self.unordered_on.get_or_insert(snapshot);
+            clock
+        })
     }
 
     /// The bytes come freshly drawn.
     pub fn random(&mut self, bytes: &mut [u8]) {
         for byte in bytes {
-            *byte =
-                self.random.next().unwrap_or_else(|| self.random.record(*byte, &mut self.bytes));
+            *byte = self.random.next(self.running, || *byte);
         }
     }
 }

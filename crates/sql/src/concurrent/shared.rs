@@ -98,7 +98,12 @@ impl Concurrency {
 
     /// Those who need its locks or its place wait for its client `until` then.
     pub(super) fn note_silent(&self, transaction: TransactionNo, until: Instant) {
-        self.with(|it| it.scheduler.set_silent(transaction, Some(until - it.origin)));
+        self.with(|it| it.scheduler.note_silent(transaction, until - it.origin));
+    }
+
+    /// Its client has sent its next request. Says whether it may go on.
+    pub(super) fn resume(&self, transaction: TransactionNo) -> bool {
+        self.with(|it| it.scheduler.resume(transaction, it.origin.elapsed()))
     }
 
     pub(super) fn end(

@@ -15,8 +15,6 @@ use crate::sqlite::observer::{Access, Via, What};
 /// The columns of [`Item::Schema`].
 pub const DEFINITIONS: u64 = 1;
 pub const SEQUENCES: u64 = 2;
-/// A statement latches at most so many rows and keys.
-pub const LATCHES_MAX: usize = 256;
 
 /// Those of the running statement.
 #[derive(Default)]
@@ -33,21 +31,26 @@ pub struct Touches {
     pub blind: Claims,
     /// What it has written that may rest on those.
     pub derived: Claims,
-    /// The first rows that it has updated itself.
-    pub updated: Vec<Item>,
+    /// Holds for the rows that it has updated itself, and for those that its triggers have.
+    updated: [Claims; 2],
+    /// Whether it has written anything itself, which a statement on a view has not.
+    has_written: bool,
+    /// The keys of the rows that it has come to in an index. `None` unless its rows are held or heeded.
+    visited: Option<Claims>,
     /// Blind if their rows are updated.
     undecided: Claims,
 }
 
 impl Touches {
-    pub fn of(statement: &Statement) -> Self {
+    pub fn of(statement: &Statement, needs_rows: bool) -> Self {
         let (writes, has_columns) = (statement.writes(), statement.column_count() > 0);
         let mut this =
             Self { writes, has_columns, can_raise: statement.can_raise(), ..Self::default() };
+        this.visited = needs_rows.then(Claims::default);
         let traits = &statement.traits;
         this.counts_changes = traits.counts_changes;
         for (reads, column) in
-            [(traits.reads_schema, DEFINITIONS), (traits.reads_sequence, SEQUENCES)]
+            [(traits.reads_schema, DEFINITIONS), (traits.names_sequence, SEQUENCES)]
         {
             if reads {
                 this.told.read(Item::Schema, column, false);
@@ -57,6 +60,8 @@ impl Touches {
     }
 
     pub fn note(&mut self, Access { tree, via, what }: Access) {
+        self.has_written |= via == Via::Itself
+            && matches!(what, What::Changed { .. } | What::AddedOrRemoved { .. } | What::Cleared);
         let claims = if via == Via::Itself { &mut self.told } else { &mut self.blind };
         match what {
             What::Read { row, column, steers } => {
@@ -74,12 +79,15 @@ impl Touches {
                 };
                 claims.read(Item::Key(tree, key), MEMBERS, false);
             }
+            What::Visited { row } => {
+                let Some(visited) = &mut self.visited else { return };
+                let claims = if via == Via::Itself { visited } else { claims };
+                claims.read(Item::Key(tree, row), MEMBERS, false);
+            }
             What::Scanned | What::Cleared => claims.read(Item::Tree(tree), MEMBERS, false),
             What::Changed { row, columns } => {
                 self.derived.write(Item::Row(tree, row), columns);
-                if via == Via::Itself && self.updated.len() < LATCHES_MAX {
-                    self.updated.push(Item::Row(tree, row));
-                }
+                self.updated[usize::from(via != Via::Itself)].hold(Item::Row(tree, row));
             }
             What::AddedOrRemoved { key: Some(key) } if via != Via::Itself => {
                 self.derived.write(Item::Key(tree, key), MEMBERS);
@@ -102,9 +110,22 @@ impl Touches {
             let claims = if is_updated { &mut self.blind } else { &mut self.told };
             claims.read(item, claim.read, false);
         }
+        for (item, claim) in self.visited.take().unwrap_or_default().iter() {
+            let is_updated =
+                matches!(item, Item::Key(tree, row) if self.derived.has(Item::Row(tree, row)));
+            let claims =
+                if is_updated && !self.has_columns { &mut self.found } else { &mut self.told };
+            claims.read(item, claim.read, false);
+        }
         if has_failed || self.can_raise {
             self.told.extend(&std::mem::take(&mut self.blind));
         }
+    }
+
+    /// The holds that it takes as a transaction's first statement. Programs begin with an `UPDATE` of one row in the
+    /// place of `SELECT ... FOR UPDATE`, and perhaps through a view.
+    pub fn mutex(&self) -> &Claims {
+        &self.updated[usize::from(!self.has_written)]
     }
 }
 

@@ -47,6 +47,8 @@ const OF_SCHEMA: [&str; 8] = [
     "table_xinfo",
     "user_version",
 ];
+/// Those that tell of the file's pages, also after `pragma_`.
+const OF_PAGES: [&str; 3] = ["dbstat", "freelist_count", "page_count"];
 /// Tuning that frameworks send to every database. The node does its own.
 const IGNORED: [&str; 12] = [
     "analysis_limit",
@@ -69,8 +71,10 @@ pub struct Traits {
     pub checks_integrity: bool,
     /// Whether it reads the schema or a number in the file's header, which no observer hears of.
     pub reads_schema: bool,
-    /// The same for `sqlite_sequence`.
-    pub reads_sequence: bool,
+    /// Whether it reads or writes `sqlite_sequence`, which none hears of either.
+    pub names_sequence: bool,
+    /// Whether it looks at the file's pages, which any write may change.
+    pub reads_pages: bool,
     /// Whether it calls `total_changes()`.
     pub counts_changes: bool,
     /// Whether it drops a table or an index.
@@ -129,7 +133,11 @@ impl Guard {
             traits.checks_integrity |= is_among(&CHECKS, first);
             traits.reads_schema |=
                 is_among(&OF_SCHEMA, first.map(|it| it.trim_start_matches("pragma_")));
-            traits.reads_sequence |= is_among(&["sqlite_sequence"], first);
+            traits.reads_pages |=
+                is_among(&OF_PAGES, first.map(|it| it.trim_start_matches("pragma_")));
+        }
+        if is_among(&["sqlite_sequence"], first) {
+            self.traits.borrow_mut().names_sequence = true;
         }
         if action == sys::SQLITE_FUNCTION && is_among(&["total_changes"], second) {
             self.traits.borrow_mut().counts_changes = true;

@@ -65,10 +65,12 @@ struct Site {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum What {
     /// A column of a table's row. It `steers` if it is read for a `WHERE` or an `ON`.
-    /// A value that an index supplies shows only as the search of that index.
+    /// A value that an index supplies shows only as the search of that index, and as a visit.
     Read { row: u64, column: u32, steers: bool },
     /// A search for a rowid, a whole unique key or an index's first fields, by a query or by a constraint.
     Probed { key: u64, found: bool },
+    /// A table's row, to whose entry in an index a search or a pass has come.
+    Visited { row: u64 },
     /// Any other search, or a pass over the tree.
     Scanned,
     /// An update of a row, with a bit for each column whose value it changed.
@@ -98,6 +100,7 @@ pub(super) struct Hooks {
     new_rowid: extern "C" fn(&Self, u32, i64, c_int) -> i64,
     read: extern "C" fn(&Self, Site, u64, u32, c_int),
     probe: extern "C" fn(&Self, Site, u64, c_int),
+    visit: extern "C" fn(&Self, Site, u64),
     scan: extern "C" fn(&Self, Site),
     update: unsafe extern "C" fn(&Self, Site, u64, *const u8, c_int, *const u8, c_int),
     check: extern "C" fn(&Self, Site, u64, u64, f64, f64),
@@ -125,6 +128,7 @@ pub(super) unsafe fn install(
             new_rowid,
             read,
             probe,
+            visit,
             scan,
             update,
             check,
@@ -157,6 +161,10 @@ extern "C" fn read(hooks: &Hooks, site: Site, row: u64, column: u32, steers: c_i
 
 extern "C" fn probe(hooks: &Hooks, site: Site, key: u64, found: c_int) {
     hooks.tell(site, What::Probed { key, found: found != 0 });
+}
+
+extern "C" fn visit(hooks: &Hooks, site: Site, row: u64) {
+    hooks.tell(site, What::Visited { row });
 }
 
 extern "C" fn scan(hooks: &Hooks, site: Site) {

@@ -145,6 +145,35 @@ fn a_search_by_the_first_fields_of_an_index_meets_only_the_entries_that_have_the
 }
 
 #[test]
+fn an_index_shows_just_the_rows_that_a_query_comes_to() {
+    for option in ["", "WITHOUT ROWID"] {
+        let shop = Observed::new(&format!(
+            "CREATE TABLE t(a, b, id INTEGER PRIMARY KEY) {option}; CREATE INDEX by_a ON t(a, b);
+             INSERT INTO t VALUES (1, 1, 1), (2, 1, 2), (2, 2, 3), (3, 1, 4)"
+        ));
+        let key_of = |id| match shop.accesses("t", &format!("SELECT 1 FROM t WHERE id = {id}"))[0] {
+            Probed { key, .. } => key,
+            other => panic!("{other:?}"),
+        };
+        for (query, ids) in [
+            ("SELECT 1 FROM t WHERE a = 2", &[2, 3][..]),
+            ("SELECT 1 FROM t WHERE a = 2 ORDER BY b DESC", &[3, 2]),
+            ("SELECT 1 FROM t WHERE a = 7", &[]),
+            ("SELECT count(*) FROM t WHERE a > 2", &[4]),
+            ("SELECT count(*) FROM t WHERE a < 2", &[1]),
+            ("SELECT min(a) FROM t", &[1]),
+            ("SELECT max(a) FROM t", &[4]),
+            ("SELECT 1 WHERE 3 IN (SELECT a FROM t)", &[4]),
+        ] {
+            let mut heard = shop.accesses("t", query);
+            heard.dedup();
+            let visits = Vec::from_iter(ids.iter().map(|id| Visited { row: key_of(*id) }));
+            assert_eq!(heard, visits, "{query} {option}");
+        }
+    }
+}
+
+#[test]
 fn it_hears_how_far_an_update_is_from_each_bound() {
     for option in ["", "WITHOUT ROWID"] {
         let shop = Observed::new(&format!(

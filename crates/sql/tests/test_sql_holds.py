@@ -1,0 +1,147 @@
+"""While a prompt till holds a row under BEGIN IMMEDIATE, no other is told it, no write changes it,
+and the till's commit succeeds.
+
+Each round pairs a way to take the row with a rival's way to ask for it or to change it. A rival
+that wrongly gets in may be too slow to be seen, but one that rightly waits never fails the test.
+"""
+
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from hrana import COUNT_TO
+
+ROWS = 3000
+# The rival has this long to get in.
+WINDOW_S = 0.06
+SEEDS = range(int(os.environ.get("FENCEPOST_TEST_HOLD_SEEDS", "4")))
+ROUNDS = 30
+# So many runs take a statement off the gate, where it would wait for all others anyway.
+RUNS_TO_PASS = 10
+
+INDEXES = [
+    "CREATE UNIQUE INDEX by_code ON orders(code)",
+    "CREATE INDEX by_customer ON orders(customer, state)",
+    "CREATE INDEX unpaid ON orders(customer) WHERE state = 'unpaid'",
+    "CREATE INDEX by_upper ON orders(upper(code))",
+]
+# Each finds the one order, by its number.
+SEARCHES = [
+    "id = {0}",
+    "id IN ({0}, -1)",
+    "id BETWEEN {0} AND {0} + 0.5",
+    "code = 'c{0}'",
+    "upper(code) = 'C{0}'",
+    "customer = {0}",
+    "customer = {0} AND state = 'unpaid'",
+    "customer >= {0} AND customer < {0} + 1",
+    "(id = {0} OR code = 'none')",
+]
+# So does this, among more rows than a transaction can lock one by one.
+WIDE_SEARCHES = ["customer <= {0}", f"id IN ({COUNT_TO} SELECT i FROM n)".replace("{}", "{0}")]
+COLUMNS = ["1", "id", "state", "note", "count(*)", "*"]
+
+
+def schema(dice):
+    spare = "".join(f"c{i} DEFAULT 0, " for i in range(dice.choice([0, 70])))
+    option = dice.choice(["", "WITHOUT ROWID"])
+    return f"""
+    CREATE TABLE orders({spare}id INTEGER PRIMARY KEY, code TEXT, customer, state, note, n)
+        {option};
+    {";".join(index for index in INDEXES if dice.random() < 0.75)};
+    CREATE TABLE log(line); CREATE TABLE tills(id INTEGER PRIMARY KEY);
+    CREATE VIEW shown AS SELECT * FROM orders;
+    CREATE TRIGGER through INSTEAD OF UPDATE ON shown
+        BEGIN UPDATE orders SET note = new.note, n = new.n WHERE id = old.id; END"""
+
+
+FILL = f"""{COUNT_TO.format(ROWS)} INSERT INTO orders(id, code, customer, state, note, n)
+    SELECT i, 'c' || i, i, 'unpaid', '', 0 FROM n WHERE i NOT IN (SELECT id FROM orders)"""
+
+
+def search(dice):
+    return dice.choice(WIDE_SEARCHES if dice.random() < 0.15 else SEARCHES)
+
+
+def query(dice):
+    table, columns = dice.choice(["orders", "shown"]), dice.choice(COLUMNS)
+    if dice.random() < 0.1:
+        columns = f"fencepost_note('sale'), {columns}"
+    return f"SELECT {columns} FROM {table} WHERE {search(dice)}"
+
+
+def update(dice):
+    change = dice.choice(["n = n + 1", "n = n", "note = 'seen'"])
+    return f"UPDATE {dice.choice(['orders', 'shown'])} SET {change} WHERE {search(dice)}"
+
+
+def write(dice):
+    return dice.choice(
+        [
+            *[update(dice)] * 4,
+            f"DELETE FROM orders WHERE {search(dice)}",
+            "DELETE FROM orders",
+            "REPLACE INTO orders(id, code, customer, state) VALUES ({0}, 'c{0}', {0}, 'unpaid')",
+            "INSERT INTO orders(id) VALUES ({0}) ON CONFLICT DO UPDATE SET n = 7",
+        ]
+    )
+
+
+def holder(dice):
+    """Its requests up to the one that takes the row."""
+    # Only a transaction's first UPDATE is a mutex.
+    if dice.random() < 0.25:
+        return [[dice.choice(["BEGIN", "BEGIN IMMEDIATE"])], [update(dice)]]
+    return [[dice.choice(["BEGIN IMMEDIATE", "begin exclusive"])], [query(dice)]]
+
+
+def rival(dice):
+    """Its requests. The last must wait."""
+    other_row = "SELECT 1 FROM tills WHERE id = 1"
+    return dice.choice(
+        [
+            *[[["BEGIN IMMEDIATE"], [query(dice)]]] * 3,
+            [["BEGIN IMMEDIATE", query(dice), "COMMIT"]],
+            [["BEGIN IMMEDIATE"], [other_row], [query(dice), "COMMIT"]],
+            [["BEGIN IMMEDIATE"], [other_row], [write(dice)]],
+            [["BEGIN"], [write(dice)]],
+            [[write(dice)]],
+        ]
+    )
+
+
+def send(till, requests, order):
+    for request in requests:
+        till.run(*(sql.format(order) for sql in request))
+
+
+@pytest.fixture
+def volume(volume):
+    return f"concurrent-{volume}"
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_row_is_one_tills_alone_however_it_and_its_rival_come_to_it(
+    cluster, volume, stream, seed
+):
+    dice = random.Random(seed)
+    first, second = stream().script(schema(dice)), stream()
+    for _ in range(ROUNDS):
+        cluster.make_busy(volume)
+        takes, tries, order = holder(dice), rival(dice), dice.randint(2200, ROWS)
+        first.run(FILL)
+        for till, requests in [(first, takes), (second, tries)]:
+            for _ in range(RUNS_TO_PASS * (len(requests) > 1)):
+                send(till, requests[:2], 1)
+                till.run("ROLLBACK")
+        send(second, tries[:-1], order)
+        send(first, takes, order)
+        with ThreadPoolExecutor(1) as pool:
+            late = pool.submit(send, second, tries[-1:], order)
+            is_in = bool(wait([late], WINDOW_S).done)
+            first.run("INSERT INTO log VALUES ('charged')", "COMMIT")
+        late.result()
+        assert not is_in, f"{tries} passed {takes} for order {order}"
+        if len(tries) > 1 and tries[-1][-1] != "COMMIT":
+            second.run("ROLLBACK")
