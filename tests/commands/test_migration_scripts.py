@@ -51,6 +51,7 @@ def shop(commands):
         (f"{RAISE}{REBUILD.format('false')}{UNDEFER}", "refer to nothing"),
         (f"{RAISE}/* and again\n{RAISE}", "inside a comment"),
         (f"{RAISE}-- and again\r{RAISE}".replace("\n", "\r"), "CR alone"),
+        (f"{RAISE}-- and again\r{RAISE}".replace("\n", "\r") + "\n", "CR alone"),
         (f"{RAISE}CREATE INDEX i ON prices(cents); CREATE INDEX I ON prices(kind);", "i twice"),
     ],
 )

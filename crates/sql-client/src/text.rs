@@ -9,14 +9,16 @@ pub struct Splitter {
     /// The start of a statement.
     partial: String,
     progress: Progress,
-    /// What ends the quotes or the comment that `partial` ends in, and where in it those start.
-    unclosed: Option<(&'static str, usize)>,
+    /// What ends the quotes or the comment that `partial` ends in.
+    unclosed: Option<&'static str>,
+    /// Whether a comment has had a line end that SQLite does not know. No statement follows that.
+    has_lone_return: bool,
 }
 
 impl Splitter {
     /// Gives the statements that end in this text.
     pub fn push(&mut self, mut text: &str) -> Vec<String> {
-        if let Some((closing, _)) = self.unclosed {
+        if let Some(closing) = self.unclosed {
             let end = text.find(closing).map(|at| at + closing.len());
             self.unclosed = self.unclosed.filter(|_| end.is_none());
             let inside;
@@ -25,7 +27,12 @@ impl Splitter {
         }
         let mut whole = Vec::new();
         for piece in pieces(text) {
-            self.unclosed = piece.missing().map(|closing| (closing, self.partial.len()));
+            self.has_lone_return |=
+                piece.text.starts_with("--") && piece.text.trim_end().contains('\r');
+            if self.has_lone_return {
+                break;
+            }
+            self.unclosed = piece.missing();
             self.partial.push_str(piece.text);
             let has_words = self.has_words();
             if piece.class != Class::Blank && self.progress.ends_with(piece.text) {
@@ -47,18 +54,16 @@ impl Splitter {
 
     /// Whether no statement and no comment is under way.
     pub fn is_idle(&self) -> bool {
-        !self.has_words() && self.unclosed.is_none()
+        !self.has_words() && self.unclosed.is_none() && !self.has_lone_return
     }
 
     /// The last statement, if it has no semicolon. SQLite would let a comment swallow the rest.
     pub fn finish(self) -> Result<Option<String>> {
-        if let Some((closing, start)) = self.unclosed {
-            ensure!(closing != "*/", "the SQL ends inside a comment; is its */ missing?");
-            ensure!(
-                closing != "\n" || !self.partial[start..].trim_end().contains('\r'),
-                "the SQL's lines end in CR alone, so all after a -- is a comment; save it with LF"
-            );
-        }
+        ensure!(
+            !self.has_lone_return,
+            "the SQL's lines end in CR alone, so all after a -- is a comment; save it with LF"
+        );
+        ensure!(self.unclosed != Some("*/"), "the SQL ends inside a comment; is its */ missing?");
         // A pasted script may end in a no-break space, which to SQLite is a word.
         let has_words = tokens(&self.partial).any(|token| !token.trim().is_empty());
         Ok(has_words.then_some(self.partial))
