@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 from contextlib import closing
+from datetime import datetime, timedelta, timezone
 
 import libsql
 import pytest
@@ -221,3 +222,17 @@ def test_no_command_takes_any_regions_token_for_the_chains(guarded, binary, tmp_
         assert scope[1] in asked.stdout and "only some of the volumes" in asked.stderr
     whole = run(wide, *total)
     assert (whole.stdout.split(), whole.stderr) == (["n", "3"], "")
+
+
+def test_no_total_is_read_before_its_time_has_come(cluster, commands, volume):
+    def ask(time):
+        return commands.run(
+            "sql", "--prefix", volume, "SELECT n FROM t", "--time", time.isoformat()
+        )
+
+    cluster.run("sql", volume, "CREATE TABLE t AS SELECT 1 n")
+    code, printed = ask(datetime.now(timezone.utc) + timedelta(hours=1))
+    assert code == 1 and "still to come" in printed
+    soon = datetime.now(timezone.utc) + timedelta(seconds=2)
+    assert ask(soon)[0] == 0
+    assert datetime.now(timezone.utc) > soon

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use fencepost_client::Token;
-use fencepost_client::{At, ErrorKind, Options, VolumeName, node_urls};
+use fencepost_client::{At, ErrorKind, Options, Timestamp, VolumeName, node_urls};
 use fencepost_dbfile::words::{starts_with, starts_with_any, tokens};
 use fencepost_sql::hrana::{
     self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
     StreamResponse, StreamResult,
 };
-use reqwest::Response;
+use futures::{FutureExt, future::select_ok};
+use jiff::fmt::rfc2822::DateTimeParser;
+use reqwest::{Response, header::DATE};
 
 use crate::{CONNECT_TIME_MAX, Refusal, authorization, error_code, http_client};
 
@@ -64,6 +66,15 @@ impl Nodes {
             ended: self.ended.clone(),
         };
         (0..self.urls.len()).map(|first| nodes(first).into()).collect()
+    }
+
+    /// The time of day at the first node that answers, rounded down to a second.
+    pub async fn time(&self) -> anyhow::Result<Timestamp> {
+        let ask = |url| self.http.get(format!("{url}/healthz")).send().boxed();
+        let (answer, _) = select_ok(self.urls.iter().map(ask)).await?;
+        let date = answer.headers().get(DATE).context("that is no node's answer; check --node")?;
+        let time = DateTimeParser::new().parse_timestamp(date.as_bytes())?;
+        Ok(Timestamp(time.as_microsecond().try_into()?))
     }
 
     /// SQL that goes to a frozen node is in doubt. So while there is a choice, a node must first

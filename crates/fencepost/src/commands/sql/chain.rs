@@ -1,15 +1,16 @@
 //! `fencepost sql --prefix`: puts one query to many volumes.
 
-use std::{collections::BTreeSet, iter::once, sync::Arc};
+use std::{collections::BTreeSet, iter::once, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use fencepost::{At, Client, Follow, Head, VolumeName};
+use fencepost::{At, Client, Follow, Head, Timestamp, VolumeName};
 use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
-use fencepost_sql_client::{Splitter, Stream, check_token, covers_prefix, partly_covered};
+use fencepost_sql_client::{Nodes, Splitter, Stream, check_token, covers_prefix, partly_covered};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::print::{Printer, as_csv, as_json, as_text, csv_line, csv_text, heading, print};
 use super::totals::Totals;
@@ -20,6 +21,9 @@ use crate::commands::output::{json_text, printable, remark};
 const AT_ONCE_PER_NODE: usize = 128;
 /// Each takes a connection, and many systems allow a process 1,024 files.
 const AT_ONCE_MAX: usize = 512;
+/// Enough for the "now" of a machine whose clock is a little fast.
+const TIME_WAIT_MAX: Duration = Duration::from_secs(10);
+const CLOCK_LOOK_GAP: Duration = Duration::from_millis(100);
 
 pub async fn ask(
     connect: &Connect,
@@ -34,6 +38,9 @@ pub async fn ask(
         check_token(client, prefix).await?;
     } else if !covers_prefix(client, prefix).await? {
         remark(format!("warning: {}, so only those are asked", partly_covered(prefix)));
+    }
+    if let At::Time(time) = at {
+        await_time(&*connect.nodes()?, time).await?;
     }
     let (mut volumes, damage) = client.list_partly(prefix).await?;
     if at != At::Head && damage.is_none() {
@@ -95,6 +102,18 @@ pub async fn ask(
     let Printer { mut out, is_csv } = rows.printer;
     totals.map_or(Ok(()), |totals| anyhow::Ok(print(&mut out, is_csv, &totals.finish()?)?))?;
     Ok(out.flush()?)
+}
+
+/// For a time that is still to come, each volume would give its own head, and so another moment.
+async fn await_time(nodes: &Nodes, time: Timestamp) -> Result<()> {
+    loop {
+        let now = nodes.time().await?;
+        let Some(early) = time.0.checked_sub(now.0).map(Duration::from_micros) else {
+            return Ok(());
+        };
+        ensure!(early <= TIME_WAIT_MAX, "{time} is still to come: by the nodes' clock it is {now}");
+        sleep(CLOCK_LOOK_GAP).await;
+    }
 }
 
 fn only_statement(sql: &str, option: &str) -> Result<String> {
