@@ -37,7 +37,7 @@ def forget_tables(sink):
 
 
 @pytest.mark.parametrize("is_old", [False, True])
-@pytest.mark.parametrize("later", ["stock,SALES", ""])
+@pytest.mark.parametrize("later", [["--table", "stock,SALES"], []])
 def test_a_table_that_is_added_starts_with_its_rows(sink, volume, later, is_old):
     quiet, busy, closed, new = shops = [f"{volume}-{number}" for number in range(4)]
     for shop in shops[:3]:
@@ -50,7 +50,7 @@ def test_a_table_that_is_added_starts_with_its_rows(sink, volume, later, is_old)
     sell(sink, busy, 1)
     sink.cluster.run("sql", new, SHOP)
     for _ in range(2):
-        take(sink, "--table", later)
+        take(sink, *later)
         assert sorted(sink.run(TOTALS)) == [(quiet, 100), (busy, 91), (new, 100)]
     assert sink.query("stock", "count(*)", "WHERE op = 'insert'") == [(4,)]
     assert sink.query("sales", "count(*)", "WHERE origin = 'snapshot'") == [(2,)]
@@ -132,3 +132,33 @@ def test_workers_add_a_table_once_and_one_with_the_old_tables_stops(sink, volume
                 sell(sink, shop, 1)
             until(lambda: has("sales", 12), new)
     assert sorted(sink.run(TOTALS)) == [(shop, 101) for shop in shops]
+
+
+def test_a_table_of_sqlites_own_that_is_added_to_all_starts_with_its_rows(sink, volume):
+    sink.cluster.run("sql", volume, "CREATE TABLE sales(id INTEGER PRIMARY KEY AUTOINCREMENT)")
+    sell(sink, volume, 7)
+    take(sink)
+    take(sink, "--table", "sales,sqlite_sequence")
+    assert sink.query("sqlite_sequence", "after.seq") == [(7,)]
+
+
+@pytest.mark.parametrize("tables", ["", " , "])
+def test_an_empty_list_of_tables_does_not_stand_for_all(sink, volume, tables):
+    sink.cluster.run("sql", volume, SHOP)
+    assert "no table" in sink.once("--table", tables).stderr
+    assert not sink.folder.exists()
+    with pytest.raises(AssertionError, match="no table"):
+        sink.cluster.run("follow", volume, "--after=0", "--limit=1", "--table", tables)
+
+
+@pytest.mark.parametrize(
+    "mistake", [["127.0.0.1:9/rows"], ["erp.example/rows", "--authorization", "Bearer secret"]]
+)
+def test_a_hook_without_its_scheme_is_no_folder(cluster, binary, volume, tmp_path, mistake):
+    cluster.run("sql", volume, SHOP)
+    rest = ["--prefix", volume, "--consumer", volume, "--once", "--node", cluster.urls[0]]
+    command = [binary, "sink", *mistake, *rest]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert "with http://" in done.stderr
+    assert not list(tmp_path.iterdir())
+    assert volume not in cluster.run("consumers")

@@ -36,7 +36,7 @@ pub use error::{Error, Result};
 pub use fork::Fork;
 pub use gap::Gap;
 pub use limits::PAGE_BYTES;
-pub use names::{CommitId, VolumeName, check_prefix};
+pub use names::{CommitId, VolumeName, check_prefix, check_tables};
 pub use numbers::{Checksum, Lane, Lsn, Shard, Tenure, Timestamp};
 pub use pages::{Page, PageNo, PageSet, Write, zero_page};
 pub use patches::changed_bytes;

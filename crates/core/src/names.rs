@@ -121,6 +121,20 @@ pub fn check_prefix(text: &str) -> Result<()> {
     })
 }
 
+/// Refuses a list of tables that has only empty names, as an unset variable leaves it. A feed would
+/// take that for all tables.
+///
+/// # Errors
+/// [`Error::Invalid`].
+pub fn check_tables(names: &[String]) -> Result<()> {
+    match !names.is_empty() && names.iter().all(|name| name.trim().is_empty()) {
+        true => {
+            Err(Error::Invalid("the list of tables names no table; leave it out for all".into()))
+        }
+        false => Ok(()),
+    }
+}
+
 fn check_name(text: &str) -> Result<()> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     let starts_well = text.starts_with(|first: char| first.is_ascii_alphanumeric());

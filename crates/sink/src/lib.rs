@@ -89,6 +89,7 @@ pub async fn run(
     if let Some(target) = stream::Target::parse(&target.to_string_lossy(), &settings.stream)? {
         return stream::run(settings, target, client, interrupted).await;
     }
+    settings.check_is_for_files()?;
     let give_up = interrupted.child_token();
     if settings.once {
         give_up.cancel();
@@ -134,8 +135,34 @@ impl Settings {
     fn check(&self) -> Result<()> {
         ensure!(!self.volumes.is_empty() || self.prefix.is_some(), "give a volume or a prefix");
         ensure!(!(self.snapshot && self.start_at_head), "start with a snapshot or at the head");
+        fencepost_core::check_tables(&self.tables)?;
         ensure!(!self.worker || self.consumer.is_some(), "a worker needs a consumer");
         ensure!(!(self.worker && self.once), "a worker cannot run once");
+        Ok(())
+    }
+
+    /// A hook or a broker whose URL lacks its scheme would be taken for a folder. The consumer's cursors
+    /// would then move past rows that it never got.
+    fn check_is_for_files(&self) -> Result<()> {
+        let StreamSettings { target_ca_file, login, compression, authorization } = &self.stream;
+        let has_options = target_ca_file.is_some()
+            || login.is_some()
+            || compression.is_some()
+            || authorization.is_some();
+        let (target, advice) = (
+            target::shown(&self.target),
+            "start a web hook's URL with http:// or https://, and Kafka's with kafka://",
+        );
+        ensure!(
+            !has_options,
+            "{target} would get files, and some options are only for Kafka or a web hook; {advice}"
+        );
+        let text = self.target.to_string_lossy();
+        let port = text.split('/').next().and_then(|host| host.rsplit_once(':'));
+        ensure!(
+            port.is_none_or(|(_, port)| port.parse::<u16>().is_err()),
+            "{target} looks like an address; {advice}, or a folder's name with ./"
+        );
         Ok(())
     }
 

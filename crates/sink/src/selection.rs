@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Selection {
+    /// But for SQLite's own, which a feed gives only by name.
     All,
     /// In small letters.
     Only(BTreeSet<String>),
@@ -22,7 +23,7 @@ impl Selection {
 
     pub fn has(&self, table: &str) -> bool {
         match self {
-            Self::All => true,
+            Self::All => !table.to_ascii_lowercase().starts_with("sqlite_"),
             Self::Only(names) => names.iter().any(|name| name.eq_ignore_ascii_case(table)),
         }
     }
@@ -32,10 +33,10 @@ impl Selection {
     }
 
     pub fn shared_with(&self, other: &Self) -> Self {
-        match self {
-            Self::All => other.clone(),
-            Self::Only(names) => {
-                Self::Only(names.iter().filter(|it| other.has(it)).cloned().collect())
+        match (self, other) {
+            (Self::All, Self::All) => Self::All,
+            (Self::Only(names), rest) | (rest, Self::Only(names)) => {
+                Self::Only(names.iter().filter(|it| rest.has(it)).cloned().collect())
             }
         }
     }

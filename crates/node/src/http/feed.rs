@@ -119,6 +119,7 @@ pub async fn many(
 
 fn wanted(params: &mut Params) -> Result<Wanted> {
     let (rows, tables) = (params.flag("rows")?, params.list::<String>("table")?);
+    fencepost_core::check_tables(&tables)?;
     let (of_all, restates) = (params.flag("snapshot")?, params.flag("restate")?);
     let rows = (rows || of_all || restates || !tables.is_empty()).then(|| RowOptions {
         tables: Tables::named(&tables).restating(restates),

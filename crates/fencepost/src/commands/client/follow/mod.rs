@@ -117,6 +117,7 @@ impl Args {
         if self.snapshot {
             follow = follow.snapshot();
         }
+        fencepost_core::check_tables(&self.table)?;
         follow = self.table.iter().fold(follow, |follow, table| follow.table(table));
         for volume in &self.volume {
             follow = match self.after {
