@@ -20,6 +20,7 @@ import fencepost
 HERE = Path(__file__).parent
 RELEASE = HERE.parents[3] / ".tools/release-0.6"
 OLD = RELEASE / "fencepost"
+LATER = RELEASE.with_name("release-0.7") / "fencepost"
 TILLS = """
 import sys, time
 from selling import Access, Selling
@@ -193,16 +194,17 @@ def test_its_node_takes_the_baton_of_a_rollback_that_this_release_has_refused(
     assert send(old, refusal["baton"], "ROLLBACK")["results"][0]["type"] == "ok"
 
 
+@pytest.mark.parametrize("old", [OLD, LATER], ids=["0.6", "0.7"])
 def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
-    start_cluster, binary, tmp_path
+    start_cluster, binary, tmp_path, old
 ):
-    cluster = start_cluster(nodes=1, release=OLD)
+    cluster = start_cluster(nodes=1, release=old)
     lake, replica, audit = tmp_path / "lake", tmp_path / "shop.db", tmp_path / "audit"
     cluster.run("sql", "shop", "CREATE TABLE sales(id INTEGER PRIMARY KEY)")
     follow = ["follow", "shop", "--consumer", "audit", "--limit", "1", "--exec", f"cat >> {audit}"]
-    run(cluster, OLD, *follow)
+    run(cluster, old, *follow)
 
-    for sale, release in enumerate([OLD, binary, OLD, binary], start=1):
+    for sale, release in enumerate([old, binary, old, binary], start=1):
         replace(cluster.nodes[0], release)
         run(cluster, release, "sql", "shop", f"INSERT INTO sales VALUES ({sale})")
         run(cluster, release, *follow)
@@ -217,10 +219,10 @@ def test_each_release_goes_on_with_the_others_cursors_copies_and_backup(
         assert sorted(row["id"] for row in rows) == sales
         with closing(sqlite3.connect(replica)) as db:
             assert [id for [id] in db.execute("SELECT id FROM sales")] == sales
-        other = binary if release == OLD else OLD
+        other = binary if release == old else old
         run(cluster, other, "recover", "--from", "s3://test/vault", "--store", f"s3://test/{sale}")
 
-    for sale, release in [(3, binary), (4, OLD)]:
+    for sale, release in [(3, binary), (4, old)]:
         cluster.nodes.pop().stop()
         cluster.store_url, cluster.release = f"s3://test/{sale}", release
         cluster.add_node()
