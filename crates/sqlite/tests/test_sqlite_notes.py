@@ -78,3 +78,47 @@ def test_a_note_outlasts_the_savepoint_that_it_was_set_in(cluster, volume, shop)
     shop.execute("COMMIT")
     with fencepost.Client(cluster.urls[0]) as client:
         assert [event.note for event in client.log(volume, after=1)] == ["refund"]
+
+
+@pytest.mark.parametrize("has_own_authorizer", [False, True])
+@pytest.mark.parametrize(
+    ("script", "note"),
+    [
+        ("BEGIN; SAVEPOINT a; {refund}; ROLLBACK TO a; RELEASE a", ""),
+        ("SAVEPOINT a; {refund}; ROLLBACK TO a", ""),
+        ("BEGIN; {sale}; SAVEPOINT a; SAVEPOINT b; {refund}; RELEASE b; ROLLBACK TO a", "sale"),
+        ("BEGIN; SAVEPOINT a; {sale}; RELEASE a; SAVEPOINT b; {refund}; ROLLBACK TO b", "sale"),
+        ("{sale}; BEGIN; SAVEPOINT a; {refund}; ROLLBACK TO a", "sale"),
+    ],
+)
+def test_a_rollback_to_a_savepoint_brings_back_the_note_before_it(
+    cluster, volume, shop, script, note, has_own_authorizer
+):
+    if has_own_authorizer:
+        shop.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+    shop.executescript(script.format(refund=NOTE, sale="SELECT fencepost_note('sale')"))
+    sell(shop)
+    shop.execute("COMMIT")
+    with fencepost.Client(cluster.urls[0]) as client:
+        assert [event.note for event in client.log(volume, after=1)] == [note]
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "BEGIN; DELETE FROM stock; ROLLBACK",
+        "BEGIN; DELETE FROM stock WHERE 0; COMMIT",
+        "DELETE FROM stock WHERE 0",
+    ],
+)
+def test_a_note_from_before_a_write_ends_with_that_write(cluster, volume, shop, script):
+    shop.executescript(f"{NOTE}; {script}")
+    sell(shop)
+    shop.commit()
+    with fencepost.Client(cluster.urls[0]) as client:
+        assert [event.note for event in client.log(volume, after=1)] == [""]
+
+
+def test_a_note_keeps_the_count_of_changes_where_there_are_no_savepoints(shop):
+    shop.executescript(f"BEGIN; DELETE FROM stock; {NOTE}")
+    assert one(shop, "SELECT changes()") > 0

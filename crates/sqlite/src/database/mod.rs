@@ -103,7 +103,9 @@ pub struct Database {
     committed: Option<Lsn>,
     reruns: Reruns,
     serialized: Serialized,
-    note: Note,
+    pub note: Note,
+    /// Whether the connection has ever prepared a statement about a savepoint.
+    pub uses_savepoints: bool,
     unreported: Unreported,
     /// Whether the program may still believe in a transaction that a failure has ended.
     has_lost_transaction: bool,
@@ -151,6 +153,7 @@ impl Database {
             reruns: Reruns::default(),
             serialized: Serialized::default(),
             note: Note::default(),
+            uses_savepoints: false,
             unreported: Unreported::default(),
             has_lost_transaction: false,
             is_opening: false,
@@ -199,8 +202,7 @@ impl Database {
                  has refused; begin with BEGIN IMMEDIATE",
             ));
         }
-        self.note = Note::new(text, self.connection.is_in_transaction())?;
-        Ok(())
+        self.note.set(text)
     }
 
     /// Without the write lock a transaction ends unheard, and its note would go with the next one.
@@ -481,7 +483,9 @@ impl Database {
     /// Leaves SQLite its read lock, which it keeps while another statement is running.
     pub fn unlock_writing(&mut self) {
         if self.claim.take().is_some() {
-            self.note.end();
+            if !self.reruns.is_due {
+                self.note = Note::default();
+            }
             self.watch_for_leftover();
             self.indexes.has_reindexed = false;
             if matches!(self.phase, Phase::Turn(_))

@@ -15,8 +15,8 @@ pub struct Reruns {
     pub count: u32,
     /// `last_insert_rowid()` as the statement began.
     rowid: i64,
-    /// Whether a lost run may have changed that, which no rollback undoes.
-    is_rowid_spoiled: bool,
+    /// Whether a run has been lost, and the next has not begun. No rollback restores that rowid.
+    pub is_due: bool,
 }
 
 impl Database {
@@ -27,7 +27,7 @@ impl Database {
             && self.connection.can_rerun()
             && !self.may_miscount();
         self.reruns.count = if rerun { self.reruns.count + 1 } else { 0 };
-        self.reruns.is_rowid_spoiled = rerun;
+        self.reruns.is_due = rerun;
         rerun
     }
 
@@ -41,7 +41,7 @@ impl Database {
     }
 
     pub(super) fn keep_rowid(&mut self) {
-        if std::mem::take(&mut self.reruns.is_rowid_spoiled) {
+        if std::mem::take(&mut self.reruns.is_due) {
             self.connection.set_last_rowid(self.reruns.rowid);
         }
         self.reruns.rowid = self.connection.last_rowid();

@@ -1,6 +1,7 @@
 //! Hears of statements for which SQLite calls no volume: the one after a
 //! [lock that is left over](super::leftover), and those after a [failed `RELEASE`](super::released).
-//! It also tells a program's `PRAGMA page_count` from that of `sqlite3_serialize`. It refuses nothing.
+//! It also tells a program's `PRAGMA page_count` from that of `sqlite3_serialize`, and hears whether the
+//! program uses [savepoints](super::savepoints). It refuses nothing.
 //!
 //! A connection has one authorizer, so the extension sets its own only as a connection opens, when
 //! it cannot displace the application's.
@@ -49,11 +50,18 @@ pub(super) unsafe extern "C" fn authorize(
         let verb = unsafe { text(name) }.unwrap_or_default();
         Connection::of(&db).hear_control(&verb, action == sys::SQLITE_SAVEPOINT);
     }
+    let main = || unsafe {
+        methods::database(Connection::of(&db).pointer(c"main", sys::SQLITE_FCNTL_FILE_POINTER))
+    };
+    if action == sys::SQLITE_SAVEPOINT
+        && let Some(volume) = main()
+    {
+        volume.uses_savepoints = true;
+    }
     if action == sys::SQLITE_PRAGMA
         && schema.is_null()
         && unsafe { text(name) }.is_some_and(|it| it.eq_ignore_ascii_case("page_count"))
-        && let main = Connection::of(&db).pointer(c"main", sys::SQLITE_FCNTL_FILE_POINTER)
-        && let Some(volume) = unsafe { methods::database(main) }
+        && let Some(volume) = main()
     {
         volume.expect_bare_page_count();
     }

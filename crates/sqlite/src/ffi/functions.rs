@@ -9,7 +9,7 @@ use std::{
 use fencepost_client::Lsn;
 use libsqlite3_sys as sys;
 
-use super::{Connection, api, authorizer, methods, text};
+use super::{Connection, api, authorizer, methods, savepoints, text};
 use crate::{
     database::Database,
     fault::{Fault, Result},
@@ -95,7 +95,8 @@ unsafe fn register(db: *mut sys::sqlite3) -> c_int {
             None,
         )
     };
-    let mut codes = FUNCTIONS.iter().flat_map(|function| [0, 1].map(|n| create(function, n)));
+    let codes = FUNCTIONS.iter().flat_map(|function| [0, 1].map(|n| create(function, n)));
+    let mut codes = codes.chain([unsafe { savepoints::install(db) }]);
     // Busy means that they are there already, and that a statement is loading the extension again.
     let failed = codes.find(|code| ![sys::SQLITE_OK, sys::SQLITE_BUSY].contains(code));
     failed.unwrap_or(sys::SQLITE_OK)
@@ -114,8 +115,12 @@ unsafe extern "C" fn call(
             |values: &[_]| values.first().map_or(null(), |v| (api().sqlite3_value_text)(*v).cast());
         let volume = || volume((api().sqlite3_context_db_handle)(context), first(schema));
         let result = volume().and_then(|database| {
-            if function.name == c"fencepost_note" && database.lacks_lock_for_note() {
-                database.connection.clone().take_write_lock()?;
+            if function.name == c"fencepost_note" {
+                let connection = database.connection.clone();
+                if database.lacks_lock_for_note() {
+                    connection.take_write_lock()?;
+                }
+                connection.watch_savepoints()?;
             }
             (function.run)(volume()?, text(first(arguments)).map(Into::into))
         });

@@ -14,6 +14,7 @@ mod leftover;
 mod methods;
 mod released;
 mod routines;
+mod savepoints;
 mod schema;
 pub mod signals;
 mod vfs;

@@ -74,6 +74,7 @@ routines! {
     27 sqlite3_column_double(*mut sqlite3_stmt, c_int) -> f64;
     36 sqlite3_column_text(*mut sqlite3_stmt, c_int) -> *const u8;
     48 sqlite3_data_count(*mut sqlite3_stmt) -> c_int;
+    50 sqlite3_declare_vtab(*mut sqlite3, *const c_char) -> c_int;
     53 sqlite3_errmsg(*mut sqlite3) -> *const c_char;
     57 sqlite3_finalize(*mut sqlite3_stmt) -> c_int;
     60 sqlite3_get_autocommit(*mut sqlite3) -> c_int;
@@ -91,6 +92,9 @@ routines! {
     109 sqlite3_value_text(*mut sqlite3_value) -> *const u8;
     116 sqlite3_prepare_v2(
         *mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char
+    ) -> c_int;
+    119 sqlite3_create_module_v2(
+        *mut sqlite3, Name, *const sys::sqlite3_module, *mut c_void, Unused
     ) -> c_int;
     127 sqlite3_file_control(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
     141 sqlite3_vfs_find(*const c_char) -> *mut sqlite3_vfs;
