@@ -3,46 +3,16 @@
 import json
 import random
 import sqlite3
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-ITEMS = """CREATE TABLE item(sku INTEGER PRIMARY KEY, price, count);
-INSERT INTO item VALUES (1, 100, 10), (2, 200, 20), (3, 300, 30), (4, 400, 40);"""
+from .revert_shop import ITEMS, Shop
 
 
 @pytest.fixture
 def shop(commands):
     return Shop(commands)
-
-
-class Shop:
-    def __init__(self, commands):
-        self.commands = commands
-
-    def sql(self, sql):
-        return self.commands.values(sql)
-
-    def push(self, sql, note="push"):
-        self.sql(f"BEGIN; SELECT fencepost_note('{note}'); {sql}; COMMIT")
-
-    def revert(self, *options, note="push"):
-        """The exit code, the volume's line, and what was left."""
-        volume = ["--volume", self.commands.volume]
-        code, printed = self.commands.run("revert", *volume, "--note", note, "--json", *options)
-        lines = [json.loads(line) for line in printed.splitlines()]
-        left = [it for it in lines if "left" in it]
-        left = [(it["table"], *it["key"].values(), it["left"], *it["columns"]) for it in left]
-        return code, lines[0], left
-
-    def refusal(self, *options):
-        volume = self.commands.volume
-        log = self.commands.run("log", volume)
-        code, line, _ = self.revert(*options)
-        assert (code, line["state"]) == (1, "failed")
-        assert self.commands.run("log", volume) == log
-        return line["message"]
 
 
 def test_it_goes_by_column_and_applies_once(shop):
@@ -59,7 +29,7 @@ def test_it_goes_by_column_and_applies_once(shop):
     assert shop.sql("SELECT * FROM item") == sold
     assert shop.revert("--dry-run") == rehearsed == shop.revert()
     code, line, left = rehearsed
-    assert (code, line["rows"]) == (0, {"inserted": 1, "updated": 1, "deleted": 1})
+    assert (code, line["rows"]) == (5, {"inserted": 1, "updated": 1, "deleted": 1})
     assert left == [("item", 2, "changed", "price"), ("item", 3, "deleted"), ("item", 6, "changed")]
     rows = shop.sql("SELECT concat_ws(' ', sku, price, count) FROM item")
     assert rows == ["1 100 9", "2 222 20", "4 400 40", "6 1 59"]
@@ -199,7 +169,8 @@ def test_no_reference_comes_back_to_a_key_that_another_row_has_taken(shop):
     )
     shop.push("DELETE FROM guest")
     shop.sql("INSERT INTO guest(who) VALUES ('Bob')")
-    assert "wrong rows" in shop.refusal()
+    assert shop.revert()[2] == [("bill", 1, "parent", "guest"), ("guest", 1, "changed")]
+    assert shop.sql("SELECT guest FROM bill") == [None]
 
 
 def test_two_changes_of_one_column_are_undone_in_turn(shop):
@@ -262,7 +233,7 @@ def test_a_direct_change_of_an_r_tree_is_not_passed_over(shop):
         "CREATE TRIGGER d AFTER DELETE ON shelf BEGIN DELETE FROM r WHERE id = old.id; END;"
     )
     shop.push("INSERT INTO shelf VALUES (1, 5); INSERT INTO r VALUES (2, 7, 7)")
-    assert "the R-tree r" in shop.refusal()
+    assert "the virtual table r" in shop.refusal()
     assert shop.revert("--table=shelf")[0] == 0
     assert shop.sql("SELECT id FROM r") == [2]
 
@@ -288,7 +259,8 @@ def test_a_line_does_not_go_into_a_later_bill_with_its_bills_id(shop, slip):
     shop.push(slip)
     shop.sql("DELETE FROM bill")
     shop.sql("INSERT INTO bill(name) VALUES ('Cy')")
-    assert "referred to one of bill that has been deleted" in shop.refusal()
+    assert [it[:3] for it in shop.revert()[2]] == [("line", 1, "parent")]
+    assert shop.sql("SELECT count(bill) FROM line") == [0]
 
 
 def test_nor_to_the_customer_who_has_been_given_its_card(shop):
@@ -299,7 +271,8 @@ def test_nor_to_the_customer_who_has_been_given_its_card(shop):
     )
     shop.push("DELETE FROM line")
     shop.sql("UPDATE guest SET card = 'C' WHERE id = 1; UPDATE guest SET card = 'A' WHERE id = 2")
-    assert "changed its key" in shop.refusal()
+    assert shop.revert()[2] == [("line", 1, "parent")]
+    assert shop.sql("SELECT * FROM line") == []
 
 
 def test_a_sale_does_not_move_to_the_item_that_had_the_id_before_a_reload(shop):
@@ -336,15 +309,6 @@ def test_rows_whose_keys_are_null_come_back(shop):
     assert shop.sql("SELECT n FROM t ORDER BY k") == [1, 2]
 
 
-def test_a_commit_that_may_have_expired_is_not_taken_for_none(start_cluster, binary):
-    cluster = start_cluster(1)
-    cluster.run("sql", "shop", "BEGIN; SELECT fencepost_note('push'); CREATE TABLE t(a); COMMIT")
-    cluster.run("sql", "shop", "INSERT INTO t VALUES (1)")
-    cluster.run("erase", "shop", "--without-vacuum")
-    revert = [binary, "revert", "--volume=shop", "--note=push", "--node", cluster.urls[0]]
-    assert "have expired" in subprocess.run(revert, capture_output=True, text=True).stdout
-
-
 def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
     shop.sql(
         "CREATE TABLE item(id INTEGER PRIMARY KEY, name); CREATE VIRTUAL TABLE f USING fts5(name);"
@@ -359,7 +323,7 @@ def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
     assert shop.revert("--table=item")[0] == 0
     assert shop.sql("SELECT name FROM f('tea')") == ["later tea"]
     shop.push("DELETE FROM f", note="direct")
-    assert shop.revert(note="direct")[2] == [("f_content", 2, "trigger")]
+    assert "virtual table f" in shop.refusal(note="direct")
 
 
 def test_a_rowid_that_has_gone_to_another_row_is_not_trusted(shop):

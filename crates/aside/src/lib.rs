@@ -34,6 +34,7 @@ mod vfs;
 use std::time::Duration;
 
 use fencepost_client::{Client, Lsn};
+pub use vfs::{Pages, open_pages};
 
 /// An index to build.
 pub struct Job {

@@ -1,4 +1,4 @@
-//! Opens a [`Layer`] as an SQLite database. The sorter's files are the default VFS's.
+//! Opens local [`Pages`] as an SQLite database. The sorter's files are the default VFS's.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
@@ -22,18 +22,51 @@ thread_local! {
     static OPENING: Cell<Option<Disk>> = const { Cell::new(None) };
 }
 
-/// A connection that runs no triggers or foreign keys. It has no journal, so after an error the
-/// layer is of no more use.
+/// The pages of a database that only one connection writes.
+pub trait Pages {
+    /// Fills `buffer` with a part of one page. A page past the end is zeros.
+    fn read_at(&self, page: PageNo, offset: usize, buffer: &mut [u8]) -> io::Result<()>;
+    /// Replaces a page.
+    fn write(&self, page: PageNo, data: &[u8]) -> io::Result<()>;
+    /// The database's size.
+    fn page_count(&self) -> u32;
+
+    /// Only `auto_vacuum` and `VACUUM` shrink a database.
+    fn truncate(&self, _page_count: u32) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+impl Pages for Layer {
+    fn read_at(&self, page: PageNo, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_at(page, offset, buffer)
+    }
+
+    fn write(&self, page: PageNo, data: &[u8]) -> io::Result<()> {
+        self.write(page, data)
+    }
+
+    fn page_count(&self) -> u32 {
+        self.page_count()
+    }
+}
+
+/// The connection has no journal, so after an error the layer is of no more use.
 pub fn connect(layer: &Arc<Layer>) -> Result<Connection> {
+    layer.write(0, &header::translate(&layer.read(0)?, 0))?;
+    open_pages(layer.clone(), "OFF")
+}
+
+/// A connection that runs no foreign keys, and only temporary triggers. The `journal_mode` is `OFF`
+/// or `MEMORY`, and the first page must not ask for a write-ahead log.
+pub fn open_pages(pages: Arc<dyn Pages>, journal_mode: &str) -> Result<Connection> {
     static REGISTERED: Once = Once::new();
     REGISTERED.call_once(register);
-    layer.write(0, &header::translate(&layer.read(0)?, 0))?;
-    OPENING.set(Some(Disk(layer.clone())));
+    OPENING.set(Some(Disk(pages)));
     let db = Connection::open_with_flags_and_vfs("/fencepost-aside", OpenFlags::default(), NAME)?;
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
-    db.execute_batch(
-        "PRAGMA journal_mode = OFF; PRAGMA foreign_keys = OFF; PRAGMA cache_size = -16384",
-    )?;
+    db.pragma_update(None, "journal_mode", journal_mode)?;
+    db.execute_batch("PRAGMA foreign_keys = OFF; PRAGMA cache_size = -16384")?;
     Ok(db)
 }
 
@@ -84,7 +117,7 @@ unsafe extern "C" fn access(
     sys::SQLITE_OK
 }
 
-struct Disk(Arc<Layer>);
+struct Disk(Arc<dyn Pages>);
 
 impl File for Disk {
     type Error = io::Error;
@@ -98,9 +131,8 @@ impl File for Disk {
         self.0.write((offset / PAGE_BYTES as u64) as PageNo, data)
     }
 
-    /// Only `auto_vacuum` and `VACUUM` shrink a database.
-    fn truncate(&mut self, _: u64) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        self.0.truncate((bytes / PAGE_BYTES as u64) as u32)
     }
 
     fn size(&mut self) -> io::Result<u64> {

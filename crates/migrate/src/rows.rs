@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result};
-use fencepost_client::{Client, Event, Follow, Lsn, Op, Record, Row, Value};
+use fencepost_client::{Client, Event, Follow, Lsn, Op, Row};
 
 /// The table in which a volume records its migrations.
 pub const RECORD: &str = "fencepost_migrations";
@@ -64,21 +64,12 @@ pub async fn read(
 ) -> Result<()> {
     let mut feed = client.follow(follow.rows()).await?;
     loop {
-        let mut part = feed.next().await?.context("the volume was deleted")?;
-        part.rows.rows.iter_mut().for_each(|row| without_nulls(&mut row.key));
+        let part = feed.next().await?.context("the volume was deleted")?;
         let is_last = part.head.lsn >= last && !part.more;
         take(part)?;
         if is_last {
             return Ok(());
         }
-    }
-}
-
-/// A key that holds a NULL ends in the rowid, by which alone SQL can find its row.
-fn without_nulls(key: &mut Record) {
-    if key.values.contains(&Value::Null) {
-        let last = key.values.len() - 1;
-        *key = Record { columns: key.columns[last..].into(), values: key.values[last..].into() };
     }
 }
 

@@ -14,6 +14,9 @@ const EXIT_UNKNOWN: i32 = 3;
 /// The error's name and the exit code if SQL has run to its end, and its results cannot be printed.
 pub const OUTPUT_LOST: &str = "output_lost";
 const EXIT_OUTPUT_LOST: i32 = 4;
+/// The same if `revert` has worked on every volume, and has left something.
+pub const LEFT: &str = "left";
+const EXIT_LEFT: i32 = 5;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -90,6 +93,7 @@ pub fn fail(error: &anyhow::Error, as_json: bool) -> ! {
     std::process::exit(match error_code(error) {
         "outcome_unknown" => EXIT_UNKNOWN,
         OUTPUT_LOST => EXIT_OUTPUT_LOST,
+        LEFT => EXIT_LEFT,
         _ => 1,
     })
 }

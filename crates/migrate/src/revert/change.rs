@@ -1,188 +1,189 @@
-//! Groups a commit's rows, and writes the SQL that compares them and changes them back.
+//! What one commit did.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
-use fencepost_client::{Op, Record, Row, Value};
-use fencepost_dbfile::words::quoted;
-use fencepost_sql::hrana::{self, Stmt};
+use anyhow::{Result, bail, ensure};
+use fencepost_client::{ErrorKind, Event, Lsn, Op, Origin, Record, Row, Value};
 
-use super::schema::Schema;
+use super::history::{Place, Span};
+use super::state::{Link, State};
+use super::table::{RowId, Table};
+use super::{entries::Touched, schema::Schema};
+use crate::rows::RECORD;
 
-/// A statement has about so many values, and a list of rows at least one.
-const STATEMENT_VALUES: usize = 4000;
-const STATEMENT_BYTES: usize = 1 << 20;
+/// On a busy volume, writers wait while the undo is made.
+const VALUES_MAX: usize = 200_000;
+const VALUE_BYTES_MAX: usize = 5 << 20;
+/// The command holds the whole rows.
+const ROW_BYTES_MAX: usize = 256 << 20;
+const CHANGED_SCHEMA: &str = "it changed the schema, so write a migration that undoes it";
 
-/// The places of the columns that the commit gave another value. That is all, unless it updated the row.
-pub fn changed(row: &Row) -> impl Iterator<Item = usize> {
-    let value = |side: &Option<Record>, at: usize| side.as_ref().map(|it| it.values[at].clone());
-    (0..record(row).values.len()).filter(move |&at| {
-        row.op() != Op::Update || value(&row.before, at) != value(&row.after, at)
-    })
+/// One row's values before and after, by the places of its table's columns.
+pub struct Change {
+    pub table: Arc<Table>,
+    pub id: RowId,
+    /// As the feed names it.
+    pub key: Record,
+    pub before: Option<Vec<Value>>,
+    pub after: Option<Vec<Value>>,
 }
 
-pub fn record(row: &Row) -> &Record {
-    row.after.as_ref().or(row.before.as_ref()).expect("a row has a side")
-}
-
-/// Whether `VACUUM`, or a rebuild of the table, may give the row's key to another row.
-pub fn has_loose_key(row: &Row) -> bool {
-    record(row).get(&row.key.columns[0].name).is_none()
-}
-
-/// A row, the state of it that a statement is about, and the places of those columns.
-#[derive(Clone)]
-pub struct Change<'a> {
-    /// Its place among the commit's rows.
-    pub at: usize,
-    pub row: &'a Row,
-    pub state: &'a Record,
-    pub columns: Vec<usize>,
-}
-
-/// Changes of the same columns of one table, which fit in a statement.
-pub struct Group<'a>(Vec<Change<'a>>);
-
-impl<'a> Group<'a> {
-    pub fn all(changes: impl Iterator<Item = Change<'a>>) -> Vec<Self> {
-        let mut kinds = BTreeMap::<_, Vec<(Self, usize, usize)>>::new();
-        for change in changes {
-            let Row { table, key, .. } = change.row;
-            let kind = (table, &key.columns[0].name, change.columns.clone());
-            let groups = kinds.entry(kind).or_default();
-            let has_room =
-                |&(_, values, bytes): &_| values < STATEMENT_VALUES && bytes < STATEMENT_BYTES;
-            if !groups.last().is_some_and(has_room) {
-                groups.push((Self(Vec::new()), 0, 0));
-            }
-            let (group, values, bytes) = groups.last_mut().expect("one has room");
-            *values += key.values.len() + change.columns.len();
-            *bytes += change.row.weight_bytes();
-            group.0.push(change);
+impl Change {
+    pub fn op(&self) -> Op {
+        match (&self.before, &self.after) {
+            (None, _) => Op::Insert,
+            (_, None) => Op::Delete,
+            _ => Op::Update,
         }
-        kinds.into_values().flatten().map(|(group, ..)| group).collect()
     }
 
-    pub fn table(&self) -> &'a str {
-        &self.0[0].row.table
+    /// The places of the columns that got another value. That is all, unless the row was updated.
+    pub fn changed(&self) -> Vec<usize> {
+        let sides = self.before.as_ref().zip(self.after.as_ref());
+        let differs = |at: &usize| sides.is_none_or(|(before, after)| before[*at] != after[*at]);
+        (0..self.table.columns.len()).filter(differs).collect()
+    }
+}
+
+/// A commit's rows, with each key once.
+///
+/// A feed shows a delete and an insert where only a hidden rowid has changed, as by `REPLACE`.
+/// Here those are one update.
+#[derive(Default)]
+pub struct Changes {
+    pub all: Vec<Change>,
+    /// The places in `all`.
+    pub places: HashMap<RowId, usize>,
+    /// Which entries of virtual tables may have changed.
+    pub touched: Touched,
+}
+
+impl Changes {
+    pub fn add(&mut self, schema: &Schema, row: Row) -> Result<()> {
+        if let Some(owner) = schema.owner_of(&row.table) {
+            self.touched.note(owner, &row);
+            return Ok(());
+        }
+        let (table, id) = (schema.table(&row.table)?.clone(), RowId::of(&row));
+        let [before, after] = [&row.before, &row.after]
+            .map(|side| side.as_ref().map(|it| table.arrange(it).cloned().collect()));
+        let at = *self.places.entry(id.clone()).or_insert(self.all.len());
+        match self.all.get_mut(at) {
+            None => self.all.push(Change { table, id, key: row.key, before, after }),
+            Some(half) if before.is_some() => half.before = before,
+            Some(half) => half.after = after,
+        }
+        Ok(())
     }
 
-    /// Gives a row for each change whose state the table lacks: its place among the commit's rows,
-    /// and either NULL if the row is missing, or the places of the columns that differ, with commas.
-    pub fn compare(&self) -> Stmt {
-        let (table, matches) = (quoted(self.table()), self.matches("t"));
-        let first_key = quoted(&self.0[0].row.key.columns[0].name);
-        let mut differing = String::from("concat_ws(',', NULL");
-        for (chunk, columns) in Vec::from_iter(self.columns()).chunks(64).enumerate() {
-            differing += ", nullif(concat_ws(','";
-            for ((name, value), at) in columns.iter().zip(&self.0[0].columns[chunk * 64..]) {
-                _ = write!(
-                    differing,
-                    ", iif({}, NULL, {at})",
-                    is_same(&format!("t.{name}"), value)
-                );
-            }
-            differing += "), '')";
-        }
-        let sql = |rows| {
-            format!(
-                "SELECT v.column1, iif(t.{first_key} IS NULL, NULL, {differing})) AS `fencepost differing` \
-                 FROM {rows} LEFT JOIN {table} AS t ON {matches} WHERE `fencepost differing` IS NOT ''"
-            )
+    /// Drops the rows that were replaced by their equals.
+    pub fn finish(&mut self) {
+        self.all.retain(|it| it.before != it.after);
+        self.places = self.all.iter().map(|it| it.id.clone()).zip(0..).collect();
+    }
+
+    pub fn tables(&self) -> BTreeMap<Arc<str>, Arc<Table>> {
+        self.all.iter().map(|it| (it.table.name.clone(), it.table.clone())).collect()
+    }
+
+    fn is_small(&self) -> bool {
+        let bytes = |value: &Value| match value {
+            Value::Text(text) => text.len(),
+            Value::Blob(bytes) | Value::InvalidText(bytes) => bytes.len(),
+            _ => 0,
         };
-        self.statement(sql)
-    }
-
-    /// Gives the rows their state, unless a foreign key would act on that.
-    pub fn update(&self, schema: &Schema) -> Stmt {
-        let (table, matches) = (quoted(self.table()), self.matches("parent"));
-        let or_abort = schema.or_abort(self.table());
-        let set = join(self.columns().map(|(name, value)| format!("{name} = {value}")), ", ");
-        let is_set =
-            |it: &str| self.columns().any(|(name, _)| name.eq_ignore_ascii_case(&quoted(it)));
-        let conditions =
-            [vec![matches], schema.unreferred(self.table(), is_set)].concat().join(" AND ");
-        self.statement(|rows| {
-            format!("UPDATE {or_abort} {table} AS parent SET {set} FROM {rows} WHERE {conditions}")
-        })
-    }
-
-    pub fn insert(&self, schema: &Schema) -> Stmt {
-        let (table, or_abort) = (quoted(self.table()), schema.or_abort(self.table()));
-        let rowid = self.keys().filter(|_| has_loose_key(self.0[0].row));
-        let (names, values): (Vec<_>, Vec<_>) = rowid.chain(self.columns()).unzip();
-        let (names, values) = (names.join(", "), values.join(", "));
-        self.statement(|rows| {
-            format!("INSERT {or_abort} INTO {table}({names}) SELECT {values} FROM {rows}")
-        })
-    }
-
-    /// Deletes the rows to which no other refers, so that no foreign key acts.
-    pub fn delete(&self, schema: &Schema) -> Stmt {
-        let table = quoted(self.table());
-        let names = |of: &str| join(self.keys().map(|(name, _)| format!("{of}.{name}")), ", ");
-        let (key, found, matches) = (names("parent"), names("t"), self.matches("t"));
-        let unreferred = schema.unreferred(self.table(), |_| true);
-        let unreferred = join(unreferred.iter().map(|it| format!(" AND {it}")), "");
-        self.statement(|rows| {
-            format!(
-                "DELETE FROM {table} AS parent WHERE ({key}) IN \
-                 (SELECT {found} FROM {rows} JOIN {table} AS t ON {matches}){unreferred}"
-            )
-        })
-    }
-
-    /// Each name of the key, with its column in the list of rows.
-    fn keys(&self) -> impl Iterator<Item = (String, String)> {
-        let names = self.0[0].row.key.columns.iter().map(|column| quoted(&column.name));
-        names.zip((2..).map(|number| format!("v.column{number}")))
-    }
-
-    /// The same for the columns.
-    fn columns(&self) -> impl Iterator<Item = (String, String)> {
-        let Change { row, state, columns, .. } = &self.0[0];
-        let names = columns.iter().map(|&at| quoted(&state.columns[at].name));
-        names.zip((2 + row.key.values.len()..).map(|number| format!("v.column{number}")))
-    }
-
-    /// The first comparison can use the key's index, and the second tells `tea` from `TEA`.
-    fn matches(&self, table: &str) -> String {
-        let equal = |(name, value)| format!("{table}.{name} = {value}");
-        join(self.keys().map(equal).map(|it| format!("{it} AND {it} COLLATE BINARY")), " AND ")
-    }
-
-    /// `sql` gets the list of rows, which is named `v`.
-    fn statement(&self, sql: impl FnOnce(String) -> String) -> Stmt {
-        let (mut rows, mut args) = (Vec::new(), Vec::new());
-        for Change { at, row, state, columns } in &self.0 {
-            let values = row.key.values.iter().chain(columns.iter().map(|&at| &state.values[at]));
-            let values = join(values.map(|value| expression(value, &mut args)), ",");
-            rows.push(format!("({at},{values})"));
+        let (mut values, mut value_bytes) = (0, 0);
+        for change in &self.all {
+            let (key, columns) = (&change.key.values, change.changed());
+            let sides = change.before.iter().chain(&change.after);
+            let changed = sides.flat_map(|side| columns.iter().map(|&at| &side[at]));
+            value_bytes += changed.chain(key).map(bytes).sum::<usize>();
+            values += key.len() + columns.len();
         }
-        Stmt { args, ..Stmt::new(sql(format!("(VALUES {}) AS v", rows.join(","))), true) }
+        values <= VALUES_MAX && value_bytes <= VALUE_BYTES_MAX
     }
 }
 
-/// Whatever the column's collation, and though 1 = 1.0.
-fn is_same(column: &str, value: &str) -> String {
-    format!("({column} IS {value} COLLATE BINARY AND typeof({column}) = typeof({value}))")
+/// One that is to be undone.
+pub struct Commit {
+    pub place: Place,
+    pub changes: Changes,
+    /// The tables of `--table` in lower case, if there are any.
+    only: BTreeSet<String>,
+    /// Whether it is a migration's, and so the only one with its note.
+    pub is_migration: bool,
 }
 
-fn expression(value: &Value, args: &mut Vec<hrana::Value>) -> String {
-    let blob = |bytes: &[u8]| hrana::Value::Blob { value: bytes.to_vec().into() };
-    let (sql, arg) = match value {
-        Value::Null => return "NULL".into(),
-        Value::Integer(integer) => return integer.to_string(),
-        // JSON has no number for these.
-        Value::Real(real) if real.is_infinite() => return format!("{}e999", real.signum()),
-        Value::Real(real) => ("?", hrana::Value::Float { value: *real }),
-        Value::Text(text) => ("?", hrana::Value::Text { value: text.as_str().into() }),
-        Value::Blob(bytes) => ("?", blob(bytes)),
-        Value::InvalidText(bytes) => ("+CAST(? AS TEXT)", blob(bytes)),
-    };
-    args.push(arg);
-    sql.into()
+/// The states before and after a commit.
+pub struct Past {
+    pub before: State,
+    pub after: State,
 }
 
-fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {
-    Vec::from_iter(parts).join(separator)
+impl Past {
+    pub fn open(link: &Link, commit: &Place) -> Result<Self> {
+        ensure!(commit.lsn > Lsn(1), CHANGED_SCHEMA);
+        let is_missing =
+            |it: &fencepost_client::Error| matches!(it.kind(), ErrorKind::NoSuchVolume { .. });
+        let before = match State::open(link, &commit.previous()) {
+            Err(error) if error.downcast_ref().is_some_and(is_missing) => bail!(CHANGED_SCHEMA),
+            before => before?,
+        };
+        Ok(Self { after: before.move_to(commit)?, before })
+    }
+}
+
+impl Commit {
+    /// Fails if it is not a commit that can be undone.
+    pub fn read(link: &Link, past: &Past, (note, tables): (&str, &[String])) -> Result<Self> {
+        let (place, schema) = (past.after.place.clone(), &past.after.schema);
+        ensure!(past.before.schema.declared == schema.declared, CHANGED_SCHEMA);
+        let only = BTreeSet::from_iter(tables.iter().map(|it| it.to_ascii_lowercase()));
+        for table in tables {
+            let is_known = schema.declared.iter().any(|(name, _)| name.eq_ignore_ascii_case(table));
+            ensure!(is_known, "there was no table {table}");
+        }
+        // Triggers may put back the virtual tables that are not named.
+        let others = schema.shadows.keys().map(String::as_str).chain([RECORD]);
+        let followed = only.iter().map(String::as_str).chain(others.filter(|_| !only.is_empty()));
+        let (mut changes, mut row_bytes, mut is_migration) = (Changes::default(), 0, false);
+        let too_large = format!(
+            "it is too large to undo in one transaction: the limits are {VALUES_MAX} values and \
+             keys, {} MiB of those, and rows of {} MiB",
+            VALUE_BYTES_MAX >> 20,
+            ROW_BYTES_MAX >> 20
+        );
+        let take = |part: Event| {
+            ensure!(
+                !matches!(part.rows.origin, Some(Origin::Import | Origin::Restore)),
+                "it replaced the whole database, which `fencepost restore` undoes"
+            );
+            for row in part.rows.rows {
+                row_bytes += row.weight_bytes();
+                if *row.table == *RECORD {
+                    let name = row.after.as_ref().and_then(|it| it.get("name"));
+                    is_migration |= matches!(name, Some(Value::Text(name)) if name == note);
+                } else {
+                    changes.add(schema, row)?;
+                }
+            }
+            ensure!(row_bytes <= ROW_BYTES_MAX, "{too_large}");
+            Ok(())
+        };
+        link.follow(&Span { after: place.previous(), last: place.lsn }, followed, take)?;
+        changes.finish();
+        ensure!(changes.is_small(), too_large);
+        Ok(Self { place, changes, only, is_migration })
+    }
+
+    /// Whether no `--table` narrows it.
+    pub fn is_whole(&self) -> bool {
+        self.only.is_empty()
+    }
+
+    /// The virtual tables that it changed, and that must be put back.
+    pub fn virtual_tables(&self) -> impl Iterator<Item = &str> {
+        self.changes.touched.tables().filter(|it| self.is_whole() || self.only.contains(*it))
+    }
 }

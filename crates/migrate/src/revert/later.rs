@@ -1,26 +1,44 @@
-//! What later commits have done to a commit's rows.
+//! What later commits have done to a commit's rows, and to the rows to which those referred.
 //!
 //! Values alone cannot tell. A stock-take may count just what the commit had set, and SQLite gives the
 //! id of a deleted row to the next one.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
 
-use anyhow::{Result, bail};
-use fencepost_client::{Client, Event, Follow, Lsn, Op, Record, Row};
-use fencepost_client::{SchemaChange, Value, VolumeName};
+use anyhow::{Result, ensure};
+use fencepost_client::{Event, Origin, Row, Value};
+use fencepost_dbfile::words::quoted;
 
-use super::change::{changed, record};
-use super::schema::{ForeignKey, Schema};
-use super::search::{Commit, undone_by};
-use crate::rows;
+use super::history::{Place, Span};
+use super::redefinition;
+use super::schema::query;
+use super::state::{Link, State};
+use super::table::{RowId, Table, digest};
 
-/// The commits that have touched one row, and are not undone.
+/// So many of a table's highest ids are remembered.
+const TOP_IDS: usize = 4096;
+/// The place of no known column: the row was written anew, or in a column that was added later.
+const OTHER_COLUMN: usize = usize::MAX;
+
+/// Commits that are not undone. Those without a note never will be, and are all `None`.
+type Commits = BTreeSet<Option<Place>>;
+
+/// What has happened to one row since.
 #[derive(Default)]
 pub struct Touches {
-    /// Those that inserted or deleted a row with its key.
-    whole: BTreeSet<Lsn>,
-    /// Those that updated it, by column.
-    columns: HashMap<String, BTreeSet<Lsn>>,
+    /// The commits that inserted or deleted a row with its key.
+    whole: Commits,
+    /// Those that updated it, by the column's place.
+    columns: BTreeMap<usize, Commits>,
+    /// Those of them that may really have deleted it, and given its id to a new row.
+    doubts: Commits,
+    /// Whether the last commit of `whole` deleted it.
+    pub is_gone: bool,
+    /// Whether that commit may have given it another key instead.
+    pub may_have_moved: bool,
+    /// The places of the columns that an earlier undo of this very commit has put back.
+    pub put_back: BTreeSet<usize>,
 }
 
 impl Touches {
@@ -29,8 +47,12 @@ impl Touches {
         !self.whole.is_empty()
     }
 
-    pub fn has_column(&self, name: &str) -> bool {
-        self.columns.get(name).is_some_and(|commits| !commits.is_empty())
+    pub fn may_be_replaced(&self) -> bool {
+        self.columns.values().any(|commits| !commits.is_disjoint(&self.doubts))
+    }
+
+    pub fn has_column(&self, place: usize) -> bool {
+        self.columns.get(&place).is_some_and(|commits| !commits.is_empty())
     }
 
     pub fn has_any_column(&self) -> bool {
@@ -38,146 +60,225 @@ impl Touches {
     }
 }
 
-/// The table and the columns to which a foreign key refers.
-type Parent<'a> = (&'a str, &'a [String]);
+struct Watched {
+    table: Arc<Table>,
+    /// If it reuses keys, the highest of them. SQLite gives a new row one more than the highest, so
+    /// a commit cannot have reused an id below that of a row which it left alone.
+    top_ids: BTreeSet<i64>,
+    /// The places of the columns in which a rebuild has changed values, as from pounds to pence.
+    converted: BTreeSet<usize>,
+}
+
+/// One table's rows in the later commit that is being read.
+#[derive(Default)]
+struct Seen {
+    /// Digests of the values before and after. A `REPLACE` comes as two rows, which are joined here.
+    rows: HashMap<RowId, [Option<Vec<u64>>; 2]>,
+    /// The highest ids of those that it wrote.
+    written_ids: BTreeSet<i64>,
+    has_inserts: bool,
+}
 
 pub struct Later<'a> {
-    client: &'a Client,
-    volume: &'a VolumeName,
-    /// It has read the commits up to this.
-    lsn: Lsn,
-    schema: &'a Schema,
-    tables: BTreeSet<&'a str>,
-    /// By table and key.
-    rows: HashMap<String, Touches>,
-    /// The rows to which the commit's rows referred before it, by table, columns and [`spelling`].
-    /// Each has the commits that have given those values to a row or taken them away, and are not undone.
-    parents: BTreeMap<Parent<'a>, HashMap<String, BTreeSet<Lsn>>>,
+    link: &'a Link,
+    /// The commit that is to be undone.
+    commit: Place,
+    /// The commits that it has not read yet. The last span stays, and grows with the volume.
+    unread: VecDeque<Span>,
+    tables: BTreeMap<Arc<str>, Watched>,
+    rows: HashMap<RowId, Touches>,
+    /// The last commit that has undone some of it.
+    pub last_undo: Option<Place>,
 }
 
 impl<'a> Later<'a> {
-    pub fn new(client: &'a Client, volume: &'a VolumeName, commit: &'a Commit) -> Self {
-        let tables = commit.rows.iter().map(|row| &*row.table).collect();
-        let rows = commit.rows.iter().map(|row| (name(row), Touches::default())).collect();
-        let (schema, mut parents) = (&commit.schema, BTreeMap::<_, HashMap<_, _>>::new());
-        for row in &commit.rows {
-            for (key, values) in references(schema, row, &Vec::from_iter(changed(row))) {
-                parents.entry(key).or_default().insert(values, BTreeSet::new());
+    /// Watches these rows from the state that the commit `made`, through the `spans` that follow it.
+    pub fn new(
+        link: &'a Link,
+        made: &State,
+        spans: Vec<Span>,
+        rows: impl Iterator<Item = RowId>,
+    ) -> Result<Self> {
+        let rows = HashMap::from_iter(rows.map(|row| (row, Touches::default())));
+        let mut tables = BTreeMap::new();
+        for name in BTreeSet::from_iter(rows.keys().map(|row: &RowId| row.table.clone())) {
+            let (table, mut top_ids) = (made.schema.table(&name)?.clone(), BTreeSet::new());
+            if let Some(id) = table.key_terms("t").first().filter(|_| table.reuses_keys) {
+                let sql =
+                    format!("SELECT {id} FROM {} t ORDER BY 1 DESC LIMIT {TOP_IDS}", quoted(&name));
+                top_ids.extend(query::<(i64,)>(&made.db, &sql, [])?.into_iter().map(|(id,)| id));
             }
+            tables.insert(name, Watched { table, top_ids, converted: BTreeSet::new() });
         }
-        Self { client, volume, lsn: commit.head.lsn, schema, tables, rows, parents }
+        let (commit, unread) = (made.place.clone(), spans.into());
+        Ok(Self { link, commit, unread, tables, rows, last_undo: None })
     }
 
-    /// The table of a row that these columns referred to before the commit, and that has been deleted
-    /// or lost its key since. Another row may have its key by now.
-    pub fn lost_parent(&self, row: &Row, columns: &[usize]) -> Option<&'a str> {
-        let mut all = references(self.schema, row, columns).into_iter();
-        all.find(|(key, values)| !self.parents[key][values].is_empty()).map(|(key, _)| key.0)
+    /// The row must be one that it watches.
+    pub fn of(&self, row: &RowId) -> &Touches {
+        &self.rows[row]
     }
 
-    /// The row must be one of the commit's.
-    pub fn of(&self, row: &Row) -> &Touches {
-        &self.rows[&name(row)]
+    /// Whether a rebuild has changed values of this column, so that an old one may not fit it.
+    pub fn is_converted(&self, table: &str, place: usize) -> bool {
+        self.tables[table].converted.contains(&place)
     }
 
-    /// Goes on in a fork of the volume, whose first commit is `start`.
-    pub fn move_to(&mut self, fork: &'a VolumeName, start: Lsn) {
-        (self.volume, self.lsn) = (fork, start);
+    /// Reads up to a commit of its spans, or to a later one of the volume. Fails if a table's names no
+    /// longer mean what they did.
+    pub fn reach(&mut self, end: &Place) -> Result<()> {
+        loop {
+            let (is_last, span) = (self.unread.len() == 1, self.unread[0].clone());
+            let has_end = span.after.volume == end.volume && (is_last || end.lsn <= span.last);
+            self.read(&Span { last: if has_end { end.lsn } else { span.last }, ..span })?;
+            if has_end {
+                self.unread[0].after = end.clone();
+                return Ok(());
+            }
+            self.unread.pop_front();
+        }
     }
 
-    /// Reads up to the head. Fails if a table's names no longer mean what they did.
-    pub async fn catch_up(&mut self) -> Result<()> {
-        let head = self.client.head(self.volume.as_str()).await?.lsn;
-        if head > self.lsn && !self.tables.is_empty() {
-            let follow = Follow::new().volume(self.volume.as_str(), Some(self.lsn));
-            let tables = self.tables.iter().chain(self.parents.keys().map(|(table, _)| table));
-            let follow = tables.fold(follow, |it, table| it.table(table));
-            rows::read(self.client, follow, head, |part| self.note(&part)).await?;
+    fn read(&mut self, span: &Span) -> Result<()> {
+        ensure!(span.after.lsn <= span.last, "the volume's history has been put back meanwhile");
+        if span.after.lsn == span.last {
+            return Ok(());
+        }
+        let names = Vec::from_iter(self.tables.keys().cloned());
+        let (link, mut after) = (self.link, span.after.clone());
+        let redefinitions = redefinition::find(link, span)?;
+        // The states around a change of schema are read once its feed has ended.
+        for last in redefinitions.iter().copied().chain([span.last]) {
+            let (mut seen, mut open) = (BTreeMap::new(), None);
+            let take = |mut part: Event| {
+                let lsn = part.head.lsn;
+                ensure!(
+                    !matches!(part.rows.origin, Some(Origin::Import | Origin::Restore)),
+                    "LSN {lsn} has since replaced the whole database"
+                );
+                let redefines = redefinitions.contains(&lsn);
+                for row in std::mem::take(&mut part.rows.rows) {
+                    self.gather(&row, redefines, &mut seen);
+                }
+                if !part.more && redefines {
+                    open = Some(part);
+                } else if !part.more {
+                    self.note(&part, false, std::mem::take(&mut seen));
+                }
+                Ok(())
+            };
+            if after.lsn < last {
+                // A feed that names no table would have all.
+                let names = names.iter().map(|it| &**it).chain([crate::rows::RECORD]);
+                link.follow(&Span { after, last }, names, take)?;
+            }
+            after = span.after.at(last);
+            if let Some(commit) = open {
+                self.check_tables(&after, &seen)?;
+                self.note(&commit, true, seen);
+            }
         }
         Ok(())
     }
 
-    fn note(&mut self, part: &Event) -> Result<()> {
-        let (lsn, undone) = (part.head.lsn, undone_by(&part.note));
-        let is_own = |it: &&SchemaChange| {
-            self.tables.contains(&**it.renamed_from.as_ref().unwrap_or(&it.table))
-        };
-        let mut changes = part.rows.schema.iter().filter(is_own);
-        if let Some(SchemaChange { table, .. }) = changes.find(|it| !only_adds(it)) {
-            bail!(
-                "LSN {lsn} has since renamed or dropped the table {table}, or one of its columns"
-            );
+    /// Keeps the watched rows, and all others too if the commit `redefines` tables.
+    fn gather(&mut self, row: &Row, redefines: bool, seen: &mut BTreeMap<Arc<str>, Seen>) {
+        let Some(Watched { table, top_ids, .. }) = self.tables.get_mut(&row.table) else { return };
+        let (seen, id) = (seen.entry(row.table.clone()).or_default(), RowId::of(row));
+        seen.has_inserts |= row.before.is_none();
+        if let (true, [Value::Integer(id)]) = (table.reuses_keys, &row.key.values[..]) {
+            top_ids.remove(id);
+            keep_top(&mut seen.written_ids, row.after.as_ref().map(|_| *id));
         }
-        // A commit and its undo cancel each other.
-        let note = |commits: &mut BTreeSet<Lsn>| {
-            if !undone.is_some_and(|undone| commits.remove(&undone)) {
-                commits.insert(lsn);
-            }
-        };
-        for row in &part.rows.rows {
-            let parents = self.parents.iter_mut();
-            for ((_, columns), rows) in
-                parents.filter(|(it, _)| it.0.eq_ignore_ascii_case(&row.table))
-            {
-                let [old, new] =
-                    [&row.before, &row.after].map(|it| spelling(it.as_ref()?, columns));
-                for values in [&old, &new].into_iter().flatten().filter(|_| old != new) {
-                    rows.get_mut(values).map(note);
+        if redefines || self.rows.contains_key(&id) {
+            let sides = seen.rows.entry(id).or_default();
+            for (side, record) in sides.iter_mut().zip([&row.before, &row.after]) {
+                if let Some(record) = record {
+                    *side = Some(table.arrange(record).map(digest).collect());
                 }
             }
-            let Some(touches) = self.rows.get_mut(&name(row)) else { continue };
-            if row.op() != Op::Update {
-                note(&mut touches.whole);
-                continue;
-            }
-            for column in changed(row).map(|at| &record(row).columns[at].name) {
-                note(touches.columns.entry(column.clone()).or_default());
-            }
         }
-        if !part.more {
-            self.lsn = lsn;
+    }
+
+    fn check_tables(&mut self, commit: &Place, seen: &BTreeMap<Arc<str>, Seen>) -> Result<()> {
+        let before = State::open(self.link, &commit.previous())?;
+        let after = State::open(self.link, commit)?;
+        for (name, Watched { table, converted, .. }) in &mut self.tables {
+            let rows = || seen.get(name).into_iter().flat_map(|it| &it.rows);
+            // A row that only got another rowid is still there.
+            let renumbered = rows().filter(|(id, [old, _])| old.is_none() && table.is_loose(id));
+            let deleted = rows().filter(|(_, [_, new])| new.is_none()).count();
+            let deleted = deleted.saturating_sub(renumbered.count());
+            if redefinition::check(table, [&before, &after], deleted)? {
+                let updates = rows().filter_map(|(_, [old, new])| old.as_ref().zip(new.as_ref()));
+                converted.extend(updates.flat_map(|(old, new)| differing(old, new)));
+            }
         }
         Ok(())
     }
+
+    fn note(&mut self, commit: &Event, redefines: bool, seen: BTreeMap<Arc<str>, Seen>) {
+        let place = Place { volume: commit.volume.clone(), lsn: commit.head.lsn };
+        let undone = Place::undone_by(commit);
+        let is_own_undo = undone.as_ref() == Some(&self.commit);
+        if is_own_undo {
+            self.last_undo = Some(place.clone());
+        }
+        let this = Some(place).filter(|_| !commit.note.is_empty());
+        // A commit and its undo cancel each other.
+        let count = |commits: &mut Commits| {
+            if !(undone.is_some() && commits.remove(&undone)) {
+                commits.insert(this.clone());
+            }
+        };
+        for (name, Seen { rows, written_ids, has_inserts }) in seen {
+            let Watched { table, top_ids, .. } = self.tables.get_mut(&name).expect("it is watched");
+            let highest_left_alone = top_ids.last().copied();
+            keep_top(top_ids, written_ids);
+            for (id, [old, new]) in rows {
+                let Some(touches) = self.rows.get_mut(&id) else { continue };
+                let update = old.as_ref().zip(new.as_ref());
+                let mut columns = update.map_or_else(
+                    || (0..table.columns.len()).collect(),
+                    |(old, new)| differing(old, new),
+                );
+                if is_own_undo {
+                    touches.put_back.extend(columns);
+                    continue;
+                }
+                // An earlier release's undo changed the schema, but no rowid.
+                let is_renumbered = redefines && undone.is_none() && table.is_loose(&id);
+                let Some((old, _)) = update.filter(|_| !is_renumbered || columns.is_empty()) else {
+                    count(&mut touches.whole);
+                    (touches.is_gone, touches.may_have_moved) =
+                        (new.is_none(), has_inserts || redefines);
+                    continue;
+                };
+                let keeps =
+                    |key: &Vec<usize>| key.iter().all(|at| old[*at] != 0 && !columns.contains(at));
+                if table.reuses_keys
+                    && id.key.0[0].as_integer() > highest_left_alone
+                    && !(columns.is_empty() || table.other_keys.iter().any(keeps))
+                    && undone.is_none()
+                {
+                    touches.doubts.insert(this.clone());
+                }
+                if columns.is_empty() && !redefines {
+                    columns.push(OTHER_COLUMN);
+                }
+                columns.into_iter().for_each(|at| count(touches.columns.entry(at).or_default()));
+            }
+        }
+    }
 }
 
-/// Each reference that the row had before the commit, by one of these columns.
-fn references<'a>(schema: &'a Schema, row: &Row, columns: &[usize]) -> Vec<(Parent<'a>, String)> {
-    let Some(before) = &row.before else { return Vec::new() };
-    let is_among = |name: &String| {
-        columns.iter().any(|&at| before.columns[at].name.eq_ignore_ascii_case(name))
-    };
-    let keys = schema.keys_of(&row.table).filter(|(_, key)| key.child_columns.iter().any(is_among));
-    let reference = |(parent, key): (_, &'a ForeignKey)| {
-        Some(((parent, &*key.parent_columns), spelling(before, &key.child_columns)?))
-    };
-    keys.filter_map(reference).collect()
+fn differing(old: &[u64], new: &[u64]) -> Vec<usize> {
+    (0..old.len()).filter(|at| old[*at] != new[*at]).collect()
 }
 
-/// The columns' values, spelt alike wherever a foreign key may take them for equal.
-fn spelling(record: &Record, columns: &[String]) -> Option<String> {
-    let spell = |name: &String| {
-        let at = record.columns.iter().position(|it| it.name.eq_ignore_ascii_case(name))?;
-        Some(match &record.values[at] {
-            Value::Null => return None,
-            Value::Integer(number) => number.to_string(),
-            Value::Real(number) => number.to_string(),
-            Value::Text(text) => text.trim().to_ascii_lowercase(),
-            other => format!("{other:?}"),
-        })
-    };
-    Some(Option::<Vec<_>>::from_iter(columns.iter().map(spell))?.join("\0"))
-}
-
-fn only_adds(change: &SchemaChange) -> bool {
-    let SchemaChange { before, after, renamed_from, dropped_columns, renamed_columns, .. } = change;
-    before.is_some()
-        && after.is_some()
-        && renamed_from.is_none()
-        && dropped_columns.is_empty()
-        && renamed_columns.is_empty()
-}
-
-fn name(row: &Row) -> String {
-    format!("{:?}", (&row.table, &row.key.columns[0].name, &row.key.values))
+fn keep_top(ids: &mut BTreeSet<i64>, more: impl IntoIterator<Item = i64>) {
+    ids.extend(more);
+    while ids.len() > TOP_IDS {
+        ids.pop_first();
+    }
 }

@@ -1,30 +1,50 @@
 //! Undoes the commits that have a note, and keeps all that came later.
 //!
-//! Each commit is undone by one transaction, the newest first. That transaction's id is made from
-//! the commit, so the nodes save it once at most, whoever sends it and however often.
+//! Each commit is undone by one commit, the newest first. SQLite makes that in this process, on the
+//! volume's pages and with the schema's triggers and foreign keys off. Before it is saved, the rows
+//! that it has changed are read from those pages and compared with the plan. It is saved only if
+//! nothing else has been committed since that state.
+//!
+//! An undo's note names the commit. So a later run finds it, reads what it has put back, and works
+//! out again what is left.
 //!
 //! | module | job |
 //! |---|---|
-//! | `search` | Finds the commits in a volume's log, and reads their rows. |
-//! | `later` | What later commits have done to those rows. |
-//! | `schema` | What the volume's triggers, keys and columns mean for an undo. |
-//! | `change` | Groups the rows, and writes the SQL that compares them and changes them back. |
-//! | `undo` | One commit's transaction. |
+//! | `history` | Finds the commits, through restores and forks. |
+//! | `state`, `schema`, `table` | SQLite on one state of a volume, and what is defined there. |
+//! | `change`, `ties`, `numbers` | What one commit did, and which of its rows belong together. |
+//! | `later`, `redefinition` | What later commits have done to those rows, and to their tables. |
+//! | `plan`, `references` | Which changes go back, and which are left. |
+//! | `apply` | The statements. |
+//! | `proof`, `entries` | The checks of what they did, in ordinary and in virtual tables. |
+//! | `undo` | The order of those steps, and the commit. |
 
+mod apply;
 mod change;
+mod entries;
+mod history;
 mod later;
+mod numbers;
+mod plan;
+mod proof;
+mod redefinition;
+mod references;
 mod schema;
-mod search;
+mod state;
+mod table;
+mod ties;
 mod undo;
 
 use std::{cell::RefCell, num::NonZeroUsize, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
-use fencepost_client::{Client, Lsn, Record, Timestamp, VolumeName};
-use fencepost_sql_client::{Nodes, Stream, check_token};
+use anyhow::{Context, Result, bail, ensure};
+use fencepost_client::{Client, Record, Timestamp, VolumeName};
+use fencepost_sql_client::{Nodes, Stream};
 use futures::{FutureExt, StreamExt, stream};
 
-use self::{later::Later, search::Found};
+use self::change::{Commit, Past};
+use self::history::{History, Search};
+use self::{state::Link, undo::Undo};
 use crate::{Counts, Listing, Volumes, rehearsal};
 
 /// Which commits to undo, and where.
@@ -46,8 +66,8 @@ pub struct RevertSettings {
 /// What became of one volume.
 #[derive(Debug, Default)]
 pub struct Reverted {
-    /// The commits that this run has undone, the newest first.
-    pub commits: Vec<Lsn>,
+    /// How many commits this run has undone, as far as they can be.
+    pub commits: usize,
     /// How many more had been undone before.
     pub earlier: usize,
     /// What this run has changed.
@@ -56,17 +76,23 @@ pub struct Reverted {
     pub left: Vec<Left>,
 }
 
-/// A row, or some of its columns, that an undo has not put back.
-#[derive(Debug)]
+/// Something that an undo has not put back.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Left {
-    /// The row's table.
+    /// A table's name, or `PRAGMA` and that of a number in the database's header.
     pub table: Arc<str>,
-    /// The row's key.
-    pub key: Record,
+    /// The row's key, if it is about one row.
+    pub key: Option<Record>,
     /// None if it is about the whole row.
     pub columns: Vec<String>,
     /// Why.
     pub cause: Cause,
+}
+
+impl Left {
+    fn all_of(table: &str, cause: Cause) -> Self {
+        Self { table: table.into(), key: None, columns: Vec::new(), cause }
+    }
 }
 
 /// Why something is left.
@@ -74,12 +100,20 @@ pub struct Left {
 pub enum Cause {
     /// A later commit has changed it.
     Changed,
-    /// A later commit has deleted the row.
+    /// A later commit has deleted the row, or changed its key.
     Deleted,
+    /// A later commit may have deleted the row, and given its id to a new one.
+    Replaced,
     /// Another row's foreign key now refers to it.
     Referred,
-    /// A trigger has ignored its change, or it is in a full-text table and none has put it back.
+    /// The row to which it referred is gone, or may be another by now.
+    Parent,
+    /// The commit may have changed its key, and it is left under the other key.
+    Rekeyed,
+    /// A trigger has ignored its change.
     Trigger,
+    /// A trigger that is younger than the commit writes this table, and has not run for the undo.
+    NewTrigger,
 }
 
 /// The volumes in which commits are to be undone.
@@ -101,9 +135,6 @@ impl<'a> Revert<'a> {
     ) -> Result<Self> {
         ensure!(!settings.note.is_empty(), "the note is empty, as that of every ordinary sale is");
         let listing = settings.volumes.list(client).await?;
-        if let Some(prefix) = settings.volumes.prefix() {
-            check_token(client, prefix).await?;
-        }
         Ok(Self { client, nodes, settings, listing, similar: RefCell::default() })
     }
 
@@ -147,51 +178,93 @@ impl<'a> Revert<'a> {
         stop: impl Future<Output = ()>,
         done: &RefCell<Reverted>,
     ) -> Result<()> {
-        let Found { due, earlier } = self.search(volume).await?;
-        done.borrow_mut().earlier = earlier;
-        // A commit that cannot be undone is refused before any other is.
-        let mut commits = Vec::new();
-        for head in due.into_iter().rev() {
-            let commit = self.read(volume, head).await;
-            commits.push(commit.with_context(|| format!("LSN {}", head.lsn))?);
-        }
-        // An empty undo would use the commit up.
-        if !self.settings.tables.is_empty() && !commits.is_empty() {
-            commits.retain(|commit| !commit.rows.is_empty());
-            ensure!(commits.len() + earlier > 0, "it changed no row of the tables of --table");
-        }
-        let undo_all = async |target: VolumeName, fork_lsn: Option<Lsn>| {
-            done.replace(Reverted { earlier, ..Reverted::default() });
-            let mut stream = Stream::new(self.nodes.clone(), target.clone());
-            for commit in &commits {
-                // Every dry run uses the same name for its fork, and so needs ids of its own.
-                let id = search::id_of_undo(fork_lsn.unwrap_or(commit.head.lsn), &commit.head);
-                let note = search::note_of_undo(commit.head.lsn, &self.settings.note);
-                let undone = async {
-                    let mut later = Later::new(self.client, volume, commit);
-                    later.catch_up().await?;
-                    fork_lsn.inspect(|start| later.move_to(&target, *start));
-                    undo::run(&mut stream, (commit, &mut later), (&id, &note)).await
-                };
-                let undone = undone.await;
-                let undone = undone.with_context(|| format!("LSN {}", commit.head.lsn))?;
-                let mut done = done.borrow_mut();
-                match undone {
-                    Some((counts, left)) => {
-                        done.commits.push(commit.head.lsn);
-                        done.counts += counts;
-                        done.left.extend(left);
-                    }
-                    None => done.earlier += 1,
-                }
-            }
-            stream.note_done();
-            Ok(())
-        };
-        if self.settings.dry_run && !commits.is_empty() {
-            let on_fork = async |fork, lsn| undo_all(fork, Some(lsn)).await;
+        let history = self.search(volume).await?;
+        if self.settings.dry_run && !history.noted.is_empty() {
+            // A fork's history includes its parent's.
+            let on_fork = async |fork, _| {
+                self.undo_all([volume, &fork], self.search(&fork).await?, done).await
+            };
             return rehearsal::on_fork(self.client, volume, stop, on_fork).await;
         }
-        undo_all(volume.clone(), None).await
+        self.undo_all([volume, volume], history, done).await
+    }
+
+    async fn search(&self, volume: &VolumeName) -> Result<History> {
+        let RevertSettings { note, since, .. } = &self.settings;
+        let history = Search { client: self.client, note, since: *since }.run(volume).await?;
+        if history.similar.is_some() {
+            self.similar.replace(history.similar.clone());
+        }
+        Ok(history)
+    }
+
+    async fn undo_all(
+        &self,
+        [volume, target]: [&VolumeName; 2],
+        history: History,
+        done: &RefCell<Reverted>,
+    ) -> Result<()> {
+        let mut job = Job {
+            volume: volume.clone(),
+            target: target.clone(),
+            stream: Stream::new(self.nodes.clone(), target.clone()),
+            note: self.settings.note.clone(),
+            tables: self.settings.tables.clone(),
+            history,
+        };
+        let reverted = Arc::<parking_lot::Mutex<Reverted>>::default();
+        let theirs = reverted.clone();
+        let outcome = Link::run(self.client, move |link| job.run(link, &mut theirs.lock())).await;
+        done.replace(std::mem::take(&mut reverted.lock()));
+        outcome
+    }
+}
+
+/// The work on one volume, which has a thread of its own.
+struct Job {
+    volume: VolumeName,
+    /// The volume, or its fork in a dry run.
+    target: VolumeName,
+    stream: Stream,
+    note: String,
+    tables: Vec<String>,
+    history: History,
+}
+
+impl Job {
+    fn run(&mut self, link: &Link, done: &mut Reverted) -> Result<()> {
+        let Self { volume, target, stream, note, tables, history } = self;
+        // A commit that cannot be undone is refused before any other is.
+        let (mut commits, mut newest) = (Vec::new(), None);
+        for place in &history.noted {
+            let read = Past::open(link, place)
+                .and_then(|past| Ok((Commit::read(link, &past, (note, tables))?, past)));
+            let (commit, past) = read.with_context(|| format!("LSN {}", place.name_in(volume)))?;
+            commits.push(commit);
+            newest.get_or_insert(past);
+        }
+        if let Some(time) = history.expired.filter(|_| !commits.iter().any(|it| it.is_migration)) {
+            bail!(
+                "the commits up to {time} have expired, and some may have had that note; to undo only \
+                 later ones, give --since {time}"
+            );
+        }
+        if !tables.is_empty() && !commits.is_empty() {
+            commits.retain(|it| !it.changes.all.is_empty() || it.virtual_tables().next().is_some());
+            ensure!(!commits.is_empty(), "it changed no row of the tables of --table");
+        }
+        for commit @ Commit { place, .. } in &commits {
+            let past = newest.take().filter(|past| past.after.place == *place);
+            let undone = past
+                .map_or_else(|| Past::open(link, place), Ok)
+                .and_then(|past| Undo::new(link, commit, past, history))
+                .and_then(|undo| undo.run(target, stream, &place.note_of_undo(target, note)));
+            let undone = undone.with_context(|| format!("LSN {}", place.name_in(volume)))?;
+            done.counts += undone.counts.unwrap_or_default();
+            *if undone.counts.is_some() { &mut done.commits } else { &mut done.earlier } += 1;
+            done.left.extend(undone.left);
+        }
+        stream.note_done();
+        Ok(())
     }
 }

@@ -1,247 +1,186 @@
-//! What a volume's triggers, foreign keys and columns mean for an undo.
+//! The tables, foreign keys and triggers of one state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use fencepost_dbfile::words::{quoted, starts_with, tokens, unquoted};
-use fencepost_sql::hrana::{Stmt, StmtResult, Value};
+use anyhow::{Context, Result};
+use fencepost_dbfile::words::{from_token, starts_with, tokens, unquoted};
+use fencepost_dbfile::{Owner, catalog};
+use rusqlite::{Connection, Params, Row};
 
+use super::table::Table;
 use crate::rows::RECORD;
 
-/// Their results make a [`Schema`].
-const QUERIES: [&str; 8] = [
-    "SELECT type, name, lower(tbl_name), sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid",
-    "SELECT lower(name) FROM pragma_table_list WHERE type = 'shadow'",
-    "SELECT lower(t.name), lower(c.name) FROM sqlite_schema t, pragma_table_xinfo(t.name) c
-     WHERE t.type = 'table' AND t.rootpage > 0 AND c.hidden > 0",
-    "SELECT lower(k.`table`), lower(t.name), CAST(k.id AS TEXT), k.`from`,
-       coalesce(k.`to`, (SELECT name FROM pragma_table_info(k.`table`) WHERE pk = k.seq + 1))
-     FROM sqlite_schema t, pragma_foreign_key_list(t.name) k WHERE t.type = 'table' AND t.rootpage > 0",
-    "PRAGMA schema_version",
-    "SELECT lower(name), CAST(rootpage AS TEXT) FROM sqlite_schema WHERE type = 'table'",
-    "SELECT lower(t.name), group_concat(lower(c.name) ORDER BY c.pk)
-     FROM sqlite_schema t, pragma_table_info(t.name) c
-     WHERE t.type = 'table' AND t.rootpage > 0 AND c.pk > 0 GROUP BY 1",
-    "SELECT lower(t.name), lower(c.name)
-     FROM sqlite_schema t, pragma_index_list(t.name) i, pragma_index_info(i.name) c
-     WHERE t.type = 'table' AND t.rootpage > 0 AND i.`unique`",
-];
-
-struct Trigger {
-    name: String,
-    table: String,
-    sql: String,
-    /// The tables that it writes.
-    writes: Vec<String>,
+pub struct Trigger {
+    pub name: String,
+    pub table: String,
+    pub sql: String,
+    /// The tables that it writes, in lower case.
+    pub writes: Vec<String>,
 }
 
-#[derive(Default)]
+impl Trigger {
+    fn new(name: String, table: String, sql: String) -> Self {
+        let words = Vec::from_iter(tokens(&sql).map(str::to_ascii_lowercase));
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        let target = |at: usize| match words[at..] {
+            ["begin" | ";", "update", "or", _, table, ..]
+            | ["begin" | ";", "update", table, ..]
+            | ["delete", "from", table, ..]
+            | ["into", table, ..] => Some(unquoted(table)),
+            _ => None,
+        };
+        let writes = (0..words.len()).filter_map(target).collect();
+        Self { name, table, sql, writes }
+    }
+
+    pub fn is_on_update(&self) -> bool {
+        let is = |word: &str, verb: &str| word.eq_ignore_ascii_case(verb);
+        let mut words = tokens(&self.sql);
+        let event = words.find(|it| ["DELETE", "INSERT", "UPDATE"].iter().any(|verb| is(it, verb)));
+        event.is_some_and(|it| is(it, "UPDATE"))
+    }
+
+    /// The statement that makes a temporary copy of it.
+    pub fn temporary(&self) -> String {
+        let second = tokens(&self.sql).nth(1).expect("it starts with CREATE TRIGGER");
+        format!("CREATE TEMP {}", from_token(&self.sql, second))
+    }
+
+    /// Whether both are spelt alike, but for spacing, quotes and letter case.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let plain = |word| unquoted(word).to_ascii_lowercase();
+        tokens(&self.sql).map(plain).eq(tokens(&other.sql).map(plain))
+    }
+}
+
 pub struct ForeignKey {
+    pub parent: Arc<Table>,
+    pub child: Arc<Table>,
     pub parent_columns: Vec<String>,
     pub child_columns: Vec<String>,
 }
 
-impl ForeignKey {
-    /// Whether the row `child` refers to the row `parent`.
-    ///
-    /// A number in an untyped column also refers to its text, which `=` does not find. The middle
-    /// term is there so that an index can.
-    fn condition(&self) -> String {
-        let equal = |(parent, child): (&String, &String)| {
-            let (p, c) = (format!("parent.{}", quoted(parent)), format!("child.{}", quoted(child)));
-            format!("({p} = {c} OR {c} = {p} + 0 AND {p} = +{c})")
-        };
-        Vec::from_iter(self.parent_columns.iter().zip(&self.child_columns).map(equal)).join(" AND ")
-    }
-}
-
-/// Names are kept in lower case.
-#[derive(Default)]
 pub struct Schema {
-    pub version: Option<i64>,
     /// The names and statements of all that the user has declared.
     pub declared: BTreeSet<(String, String)>,
-    /// Each table's first page, which it keeps when it is renamed.
-    roots: BTreeMap<String, String>,
-    primary_keys: BTreeMap<String, String>,
-    /// By table and column, those that are part of a unique index.
-    unique: BTreeSet<(String, String)>,
+    /// All but the virtual ones, in the order in which they were made.
+    pub tables: Vec<Arc<Table>>,
+    /// Their statements, by their names in lower case.
+    pub virtual_tables: BTreeMap<String, String>,
+    /// By the lower-case name of each table that holds a virtual table's data, that table's.
+    pub shadows: BTreeMap<String, String>,
     /// In the order in which they were made, on which the order of their firing depends.
-    triggers: Vec<Trigger>,
-    /// By parent, child and number.
-    keys: BTreeMap<(String, String, String), ForeignKey>,
-    virtual_tables: BTreeSet<String>,
-    shadow_tables: BTreeSet<String>,
-    generated: BTreeSet<(String, String)>,
-    /// The tables whose constraints have a rule of their own, which may delete another row.
-    resolving: BTreeSet<String>,
+    pub triggers: Vec<Trigger>,
+    pub keys: Vec<ForeignKey>,
+    /// The tables with an index that not every SQLite may fill, and who may.
+    pub owners: Vec<(String, Owner)>,
+    /// The places in `tables`, by their names in lower case.
+    places: BTreeMap<String, usize>,
 }
 
 impl Schema {
-    pub fn queries() -> impl Iterator<Item = Stmt> {
-        QUERIES.into_iter().map(|sql| Stmt::new(sql, true))
-    }
-
-    pub fn new(results: &[StmtResult]) -> Self {
-        let mut this = Self { version: crate::shop::integer(results.get(4)), ..Self::default() };
-        for [kind, name, table, sql] in texts(&results[0]) {
-            if name != RECORD && !name.starts_with("sqlite_") {
+    pub fn read(db: &Connection) -> Result<Self> {
+        let (declared, tables, virtual_tables, shadows, triggers, keys, owners, places) =
+            Default::default();
+        let mut this =
+            Self { declared, tables, virtual_tables, shadows, triggers, keys, owners, places };
+        let all = "SELECT type, name, tbl_name, coalesce(sql, ''), rootpage FROM sqlite_schema
+            WHERE name NOT LIKE 'sqlite\\_%' ESCAPE '\\' ORDER BY rowid";
+        for (kind, name, table, sql, root) in
+            query::<(String, String, String, String, u32)>(db, all, [])?
+        {
+            if name != RECORD {
                 this.declared.insert((name.clone(), sql.clone()));
             }
-            if kind == "trigger" {
-                this.triggers.push(Trigger { name, table, writes: written_by(&sql), sql });
-            } else if starts_with(&sql, &["CREATE", "VIRTUAL"]) {
-                this.virtual_tables.insert(table);
-            } else if tokens(&sql).any(|word| word.eq_ignore_ascii_case("CONFLICT")) {
-                this.resolving.insert(table);
+            match &*kind {
+                "trigger" => this.triggers.push(Trigger::new(name, table, sql)),
+                "table" if starts_with(&sql, &["CREATE", "VIRTUAL"]) => {
+                    this.virtual_tables.insert(name.to_ascii_lowercase(), sql);
+                }
+                "table" => {
+                    this.places.insert(name.to_ascii_lowercase(), this.tables.len());
+                    this.tables.push(Table::read(db, name, sql, root)?.into());
+                }
+                _ => {}
             }
         }
-        this.shadow_tables.extend(texts(&results[1]).map(|[name]| name));
-        let pairs = |at: usize| texts(&results[at]).map(|[table, value]| (table, value));
-        this.generated.extend(pairs(2));
-        this.roots.extend(pairs(5));
-        this.primary_keys.extend(pairs(6));
-        this.unique.extend(pairs(7));
-        for [parent, child, number, from, to] in texts(&results[3]) {
-            let key = this.keys.entry((parent, child, number)).or_default();
-            key.child_columns.push(from);
-            key.parent_columns.push(to);
+        let shadows = "SELECT lower(name) FROM pragma_table_list WHERE type = 'shadow'";
+        for (name,) in query::<(String,)>(db, shadows, [])? {
+            let owner = name.rsplit_once('_').map_or(&*name, |(owner, _)| owner).into();
+            this.shadows.insert(name, owner);
         }
-        this
+        let indexes =
+            "SELECT t.name, t.sql, coalesce(i.sql, '') FROM sqlite_schema i, sqlite_schema t
+            WHERE i.type = 'index' AND t.type = 'table' AND t.name = i.tbl_name COLLATE NOCASE";
+        for (name, table, index) in query::<(String, String, String)>(db, indexes, [])? {
+            this.owners.extend(catalog::owner_of(&table, &index).map(|owner| (name, owner)));
+        }
+        for child in this.tables.clone() {
+            this.read_keys(db, &child)?;
+        }
+        Ok(this)
     }
 
-    /// Fails if the table's name or keys no longer mean what they did in the schema `then`.
-    ///
-    /// The feed goes by names, so it does not tell of a rename if the same commit used the old name
-    /// again. A root under a name that was there before is no sign, since `VACUUM` shuffles them.
-    pub fn check_is_same(&self, table: &str, then: &Self) -> Result<()> {
-        let table = table.to_ascii_lowercase();
-        let heir = self.roots.iter().find(|(_, root)| then.roots.get(&table) == Some(root));
-        if let Some((name, _)) = heir.filter(|(name, _)| !then.roots.contains_key(*name)) {
-            bail!("the table {table} seems to have been renamed since, to {name}");
+    /// A key whose parent table is missing binds nothing that an undo could put right.
+    fn read_keys(&mut self, db: &Connection, child: &Arc<Table>) -> Result<()> {
+        let sql =
+            "SELECT id, `table`, `from`, `to` FROM pragma_foreign_key_list(?) ORDER BY id, seq";
+        let all = query::<(i64, String, String, Option<String>)>(db, sql, [&*child.name])?;
+        for pairs in all.chunk_by(|one, next| one.0 == next.0) {
+            let Some(parent) = self.find(&pairs[0].1).cloned() else { continue };
+            let named = Option::from_iter(pairs.iter().map(|pair| pair.3.clone()));
+            let parent_columns = named.unwrap_or_else(|| parent.key.clone());
+            let child_columns = Vec::from_iter(pairs.iter().map(|pair| pair.2.clone()));
+            if parent_columns.len() == child_columns.len() {
+                let child = child.clone();
+                self.keys.push(ForeignKey { parent, child, parent_columns, child_columns });
+            }
         }
-        ensure!(
-            self.primary_keys.get(&table) == then.primary_keys.get(&table),
-            "the table {table} has another primary key by now"
-        );
         Ok(())
     }
 
-    /// Whether the undo leaves the table to a trigger, as it holds a virtual table's data. Its rows
-    /// mean nothing one by one, so this fails if no trigger fills that table. It also fails for an
-    /// R-tree, whose rows do not show whether the commit changed it directly too.
-    pub fn is_left_to_triggers(&self, table: &str) -> Result<bool> {
-        let table = table.to_ascii_lowercase();
-        if !self.shadow_tables.contains(&table) {
-            return Ok(false);
-        }
-        let owner = table.rsplit_once('_').map_or(&*table, |(owner, _)| owner);
-        if !self.triggers.iter().any(|it| it.writes.iter().any(|it| it == owner)) {
-            bail!(
-                "it changed the virtual table {owner}, which no trigger fills; name the other \
-                 tables with --table"
-            );
-        }
-        if self.shadow_tables.contains(&format!("{owner}_node")) {
-            bail!(
-                "it changed the R-tree {owner}; if only triggers did that, name the other tables \
-                 with --table, and the triggers will put it back"
-            );
-        }
-        Ok(true)
+    pub fn find(&self, table: &str) -> Option<&Arc<Table>> {
+        self.places.get(&table.to_ascii_lowercase()).map(|at| &self.tables[*at])
     }
 
-    /// Statements to run before and after writing these tables, so that the undo changes no other row.
-    /// Only triggers that fill virtual tables, or write nothing, stay in force.
-    pub fn pause_triggers(&self, tables: &BTreeSet<String>) -> Result<[Vec<Stmt>; 2]> {
-        let is_virtual = |table: &String| self.virtual_tables.contains(table);
-        let stays = |it: &&Trigger| it.writes.iter().all(is_virtual);
-        let all = Vec::from_iter(self.triggers.iter().filter(|it| tables.contains(&it.table)));
-        if all.iter().all(stays) {
-            return Ok(Default::default());
-        }
-        let (kept, paused): (Vec<_>, Vec<_>) = all.iter().copied().partition(stays);
-        if let Some(both) = paused.iter().find(|it| it.writes.iter().any(is_virtual)) {
-            bail!(
-                "the trigger {} writes both a virtual table and another; split it in two",
-                both.name
-            );
-        }
-        let drop = |it: &&Trigger| Stmt::new(format!("DROP TRIGGER {}", quoted(&it.name)), false);
-        let create = all.iter().map(|it| Stmt::new(&it.sql, false));
-        Ok([paused.iter().map(drop).collect(), kept.iter().map(drop).chain(create).collect()])
+    pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
+        self.find(name).with_context(|| format!("there is no table {name}"))
     }
 
-    pub fn refers_to_itself(&self, table: &str) -> bool {
-        let table = table.to_ascii_lowercase();
-        self.keys.keys().any(|(parent, child, _)| *parent == table && *child == table)
+    /// The virtual table whose data this table holds.
+    pub fn owner_of(&self, table: &str) -> Option<&str> {
+        self.shadows.get(&table.to_ascii_lowercase()).map(String::as_str)
     }
 
-    pub fn is_generated(&self, table: &str, column: &str) -> bool {
-        self.generated.contains(&(table.to_ascii_lowercase(), column.to_ascii_lowercase()))
+    pub fn triggers_on<'a>(&'a self, table: &'a str) -> impl Iterator<Item = &'a Trigger> {
+        self.triggers.iter().filter(|it| it.table.eq_ignore_ascii_case(table))
     }
 
-    pub fn is_unique(&self, table: &str, column: &str) -> bool {
-        self.unique.contains(&(table.to_ascii_lowercase(), column.to_ascii_lowercase()))
-    }
-
-    /// The table's foreign keys, each with its parent.
-    pub fn keys_of(&self, table: &str) -> impl Iterator<Item = (&str, &ForeignKey)> {
-        let keys = self.keys.iter().filter(|((_, child, _), _)| child.eq_ignore_ascii_case(table));
-        keys.map(|((parent, ..), key)| (&**parent, key))
-    }
-
-    /// What makes a write to the table fail where it would replace a row, or skip one.
-    pub fn or_abort(&self, table: &str) -> &'static str {
-        if self.resolving.contains(&table.to_ascii_lowercase()) { "OR ABORT" } else { "" }
-    }
-
-    /// Conditions which say that no row refers to the row `parent` of this table, by a column that
-    /// `is_changed`.
-    pub fn unreferred(&self, table: &str, is_changed: impl Fn(&str) -> bool) -> Vec<String> {
-        let table = table.to_ascii_lowercase();
-        let keys = self.keys.iter().filter(|((parent, ..), key)| {
-            *parent == table && key.parent_columns.iter().any(|it| is_changed(it))
-        });
-        let condition = |((_, child, _), key): (&(_, String, _), &ForeignKey)| {
-            let (child, conditions) = (quoted(child), key.condition());
-            format!("NOT EXISTS (SELECT 1 FROM {child} AS child WHERE {conditions})")
-        };
-        keys.map(condition).collect()
+    /// Whether an undo runs it. What the others wrote is undone with the commit's other rows.
+    pub fn runs(&self, trigger: &Trigger) -> bool {
+        trigger.writes.iter().all(|table| self.virtual_tables.contains_key(table))
     }
 
     /// How many tables refer to this one, also through others. Outside a cycle, a child has fewer
     /// than its parent.
     pub fn descendants(&self, table: &str) -> usize {
-        let (mut reached, mut next) = (BTreeSet::new(), vec![table.to_ascii_lowercase()]);
+        let (mut reached, mut next) = (BTreeSet::new(), vec![table]);
         while let Some(table) = next.pop() {
-            if reached.insert(table.clone()) {
-                next.extend(self.keys.keys().filter(|it| it.0 == table).map(|it| it.1.clone()));
+            if reached.insert(table) {
+                let keys = self.keys.iter().filter(|key| *key.parent.name == *table);
+                next.extend(keys.map(|key| &*key.child.name));
             }
         }
         reached.len()
     }
 }
 
-/// The tables that a trigger's statements write.
-fn written_by(trigger: &str) -> Vec<String> {
-    let words = Vec::from_iter(tokens(trigger).map(str::to_ascii_lowercase));
-    let words = Vec::from_iter(words.iter().map(String::as_str));
-    let target = |at: usize| match words[at..] {
-        ["begin" | ";", "update", "or", _, table, ..]
-        | ["begin" | ";", "update", table, ..]
-        | ["delete", "from", table, ..]
-        | ["into", table, ..] => Some(unquoted(table)),
-        _ => None,
-    };
-    (0..words.len()).filter_map(target).collect()
-}
-
-fn texts<const N: usize>(result: &StmtResult) -> impl Iterator<Item = [String; N]> {
-    let text = |value: &Value| match value {
-        Value::Text { value } => Some(value.to_string()),
-        _ => None,
-    };
-    let row = move |values: &[Value]| Option::<Vec<_>>::from_iter(values.iter().map(text));
-    result.rows.iter().filter_map(move |it| row(&it.values)?.try_into().ok())
+/// All rows of a query, as tuples.
+pub fn query<T>(db: &Connection, sql: &str, params: impl Params) -> Result<Vec<T>>
+where
+    T: for<'a> TryFrom<&'a Row<'a>, Error = rusqlite::Error>,
+{
+    let mut statement = db.prepare_cached(sql)?;
+    Ok(statement.query_map(params, |row| T::try_from(row))?.collect::<Result<_, _>>()?)
 }

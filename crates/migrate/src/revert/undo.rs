@@ -1,322 +1,242 @@
-//! The transaction that undoes one commit.
+//! Undoes one commit.
 //!
-//! It changes the commit's own rows and no others. So triggers that write other rows are paused, and a
-//! row is left if a foreign key would act. It reads the rows first, which keeps other writers from
-//! them, and only then looks at the last of the later commits.
+//! The undo is made and checked on one state, and committed only on that very state. It is first made
+//! without the volume's write lock, which fetches the pages that it needs. If anything has been
+//! committed by the time that it has the lock, it reads that and makes the undo again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use fencepost_client::{Op, Record, Row};
-use fencepost_sql::hrana::{Stmt, StmtResult, Value};
-use fencepost_sql_client::{Refusal, Stream, error_code, may_pass};
+use anyhow::{Context, Result, bail, ensure};
+use fencepost_client::{Attempt, VolumeName, Write};
+use fencepost_dbfile::Owner;
+use fencepost_sql::hrana::Stmt;
+use fencepost_sql_client::{Stream, error_code};
 
-use super::change::{Change, Group, changed, has_loose_key, record};
-use super::{Cause, Left, later::Later, schema::Schema, search::Commit};
-use crate::{Counts, step::literal};
+use super::change::{Changes, Commit, Past};
+use super::history::{History, Place};
+use super::schema::Schema;
+use super::state::{Link, Sketch, State};
+use super::{Cause, Left, apply::apply, entries, later::Later, numbers::Numbers, plan::Plan};
+use super::{proof, ties::Ties};
+use crate::{Counts, shop::integer, step::literal};
 
-/// Rows of one table that refer to each other are deleted down to this depth.
-const DELETION_ROUNDS_MAX: usize = 8;
+/// The longest that writers wait for an undo.
+const TURN: Duration = Duration::from_secs(5);
 
-type Undone = (Counts, Vec<Left>);
+/// What became of one commit.
+#[derive(Default)]
+pub struct Undone {
+    /// What this run has changed, unless an earlier one had done all that can be done.
+    pub counts: Option<Counts>,
+    pub left: Vec<Left>,
+}
 
-/// Gives `None` if another run has undone the commit.
-pub async fn run(
-    stream: &mut Stream,
-    (commit, later): (&Commit, &mut Later<'_>),
-    names: (&str, &str),
-) -> Result<Option<Undone>> {
-    let (mut tries, mut in_doubt) = (stream.tries(), None);
-    loop {
-        let mut sent = None;
-        let outcome = attempt(stream, (commit, later), names, &mut sent).await;
-        let error = match outcome {
-            Ok(undone) => return Ok(Some(undone)),
-            Err(error) => error,
+/// An undo that has been checked, and is not saved yet.
+struct Checked {
+    writes: Vec<Write>,
+    page_count: u32,
+    counts: Counts,
+    left: Vec<Left>,
+}
+
+pub struct Undo<'a> {
+    link: &'a Link,
+    commit: &'a Commit,
+    past: Past,
+    ties: Ties,
+    numbers: Numbers,
+    later: Later<'a>,
+    /// What earlier undos have left besides rows.
+    left_earlier: Vec<Left>,
+}
+
+impl<'a> Undo<'a> {
+    pub fn new(link: &'a Link, commit: &'a Commit, past: Past, history: &History) -> Result<Self> {
+        let (ties, numbers) = (Ties::new(&commit.changes, &past)?, Numbers::new(commit, &past)?);
+        let parents = ties.references.iter().map(|it| &it.parent);
+        let rows = commit.changes.places.keys().chain(parents).cloned();
+        let later = Later::new(link, &past.after, history.spans_after(&commit.place), rows)?;
+        let mut this = Self { link, commit, past, ties, numbers, later, left_earlier: Vec::new() };
+        if let Some(undo) = history.last_undo_of(&commit.place) {
+            this.reach(&undo)?;
+        }
+        Ok(this)
+    }
+
+    /// Its commit to the stream's volume gets the `note`.
+    pub fn run(mut self, volume: &VolumeName, stream: &mut Stream, note: &str) -> Result<Undone> {
+        if self.later.last_undo.is_some() && self.is_all_back() {
+            return Ok(Undone { counts: None, left: self.left_earlier });
+        }
+        self.check_virtual_tables()?;
+        let mut tries = stream.tries();
+        loop {
+            let error = match self.attempt(volume, stream, note) {
+                Ok(undone) => return Ok(undone),
+                Err(error) => error,
+            };
+            let code = error_code(&error);
+            let saved_nothing = ["conflict", "unavailable", "overloaded"].contains(&code);
+            if !(saved_nothing && self.link.wait(tries.pause(code))) {
+                return Err(error);
+            }
+        }
+    }
+
+    fn attempt(&mut self, volume: &VolumeName, stream: &mut Stream, note: &str) -> Result<Undone> {
+        let (link, name) = (self.link, volume.as_str());
+        let latest = || {
+            anyhow::Ok(Place {
+                volume: volume.clone(),
+                lsn: link.wait(link.client.head(name))?.lsn,
+            })
         };
-        // A node that misses this gives the transaction up by itself.
-        _ = stream.abandon().await;
-        let code = error_code(&error);
-        if code == "already_saved" {
-            return Ok(in_doubt.or(sent));
-        }
-        if code == "outcome_unknown" {
-            in_doubt = sent.or(in_doubt);
-        }
-        let is_transient = may_pass(code) || ["conflict", "stream_expired"].contains(&code);
-        if !(is_transient && tries.pause(code).await) {
-            let unknown =
-                || Refusal { code: "outcome_unknown".into(), message: format!("{error:#}") };
-            return Err(if in_doubt.is_some() { unknown().into() } else { error });
-        }
-    }
-}
-
-/// Notes in `sent` what the commit will have done, in case its answer is lost.
-async fn attempt(
-    stream: &mut Stream,
-    (commit, later): (&Commit, &mut Later<'_>),
-    (id, note): (&str, &str),
-    sent: &mut Option<Undone>,
-) -> Result<Undone> {
-    let opening = [
-        "BEGIN IMMEDIATE".into(),
-        format!("SELECT fencepost_id({})", literal(id)),
-        format!("SELECT fencepost_note({})", literal(note)),
-        "PRAGMA defer_foreign_keys = ON".into(),
-    ];
-    let opened = opening.len();
-    let opening = opening.into_iter().map(|sql: String| Stmt::new(sql, false));
-    let schema = Schema::new(&send(stream, opening.chain(Schema::queries())).await?[opened..]);
-    let mut plan = Plan::new(commit, &schema)?;
-    let (with_after, with_before) = (plan.comparison(Side::After), plan.comparison(Side::Before));
-    let count = with_after.len();
-    let found = send(stream, with_after.into_iter().chain(with_before.iter().cloned())).await?;
-    let (after, before) = (differences(&found[..count]), differences(&found[count..]));
-    later.catch_up().await?;
-    plan.decide(later, &after)?;
-    *sent = Some(plan.report(&before, None));
-
-    let writes = plan.writes()?;
-    let count = writes.len();
-    let all = writes.into_iter().chain(with_before).chain([Stmt::new("COMMIT", false)]);
-    let found = send(stream, all).await?;
-    Ok(plan.report(&before, Some(&differences(&found[count..]))))
-}
-
-async fn send(stream: &mut Stream, all: impl Iterator<Item = Stmt>) -> Result<Vec<StmtResult>> {
-    match stream.send_batch(all).await? {
-        (results, None) => Ok(results),
-        (_, Some(error)) => Err(anyhow!("the undo fails: {}", error.message)),
-    }
-}
-
-/// By a row's place: `None` if it is missing, or the columns that differ. A row that is as it was
-/// expected has no entry.
-type Differences = BTreeMap<usize, Option<BTreeSet<usize>>>;
-
-fn differences(results: &[StmtResult]) -> Differences {
-    let rows = results.iter().flat_map(|result| &result.rows);
-    let difference = |values: &[Value]| match values {
-        [Value::Integer { value: at }, Value::Text { value }] => {
-            Some((*at as usize, Some(value.split(',').filter_map(|it| it.parse().ok()).collect())))
-        }
-        [Value::Integer { value: at }, _] => Some((*at as usize, None)),
-        _ => None,
-    };
-    rows.filter_map(|row| difference(&row.values)).collect()
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Side {
-    Before,
-    After,
-}
-
-struct Plan<'a> {
-    schema: &'a Schema,
-    /// Whether rowids may have changed since the commit.
-    is_renumbered: bool,
-    /// The rows, each with the columns that the commit changed.
-    changes: Vec<Change<'a>>,
-    /// The places of those that are a full-text table's own rows, which only its triggers can put back.
-    full_text: BTreeSet<usize>,
-    /// By a row's place, the columns to put back.
-    due: BTreeMap<usize, Vec<usize>>,
-    /// The places of deleted rows whose keys others have taken.
-    taken: BTreeSet<usize>,
-    /// By an updated row's place, the columns that later commits have changed, even to the old value.
-    overwritten: BTreeMap<usize, BTreeSet<usize>>,
-}
-
-impl<'a> Plan<'a> {
-    fn new(commit: &'a Commit, schema: &'a Schema) -> Result<Self> {
-        for table in BTreeSet::from_iter(commit.rows.iter().map(|row| &row.table)) {
-            schema.check_is_same(table, &commit.schema)?;
-        }
-        let (mut changes, mut full_text) = (Vec::new(), BTreeSet::new());
-        for (at, row) in commit.rows.iter().enumerate() {
-            let is_shadow = schema.is_left_to_triggers(&row.table)?;
-            if !is_shadow || row.table.ends_with("_content") {
-                let columns = writable(schema, row, changed(row));
-                changes.push(Change { at, row, state: record(row), columns });
-                full_text.extend(is_shadow.then_some(at));
-            }
-        }
-        let (is_renumbered, (due, taken, overwritten)) =
-            (schema.version != commit.schema.version, Default::default());
-        Ok(Self { schema, is_renumbered, changes, full_text, due, taken, overwritten })
-    }
-
-    /// A row is looked for by its key alone on the side where it did not exist.
-    fn comparison(&self, side: Side) -> Vec<Stmt> {
-        let of = |change: &Change<'a>| {
-            let row = change.row;
-            let state = if side == Side::After { &row.after } else { &row.before };
-            let columns = match state {
-                None => Vec::new(),
-                Some(state) if side == Side::After && self.must_be_whole(row) => {
-                    writable(self.schema, row, 0..state.values.len())
-                }
-                Some(_) => change.columns.clone(),
-            };
-            Change { state: state.as_ref().unwrap_or(change.state), columns, ..*change }
-        };
-        Group::all(self.changes.iter().map(of)).iter().map(Group::compare).collect()
-    }
-
-    /// Whether only all its values show that a row is still the one that was there before the commit.
-    /// With another unique value it may be another thing under the same id, as in a reloaded table.
-    fn must_be_whole(&self, row: &Row) -> bool {
-        let is_unique =
-            |at: usize| self.schema.is_unique(&row.table, &record(row).columns[at].name);
-        (self.is_renumbered && has_loose_key(row)) || changed(row).any(is_unique)
-    }
-
-    /// `after` has how the rows differ from those that the commit left.
-    fn decide(&mut self, later: &Later, after: &Differences) -> Result<()> {
-        let (mut emptied, mut is_parent_taken) = (BTreeSet::new(), false);
-        for Change { at, row, state, columns } in &self.changes {
-            if self.full_text.contains(at) {
-                continue;
-            }
-            let (touches, differing) = (later.of(row), after.get(at));
-            let is_same = |column: &usize| {
-                !touches.has_column(&state.columns[*column].name)
-                    && differing.is_none_or(|it| it.as_ref().is_some_and(|it| !it.contains(column)))
-            };
-            let is_whole = differing.is_none() && !touches.has_any_column();
-            let due = match row.op() {
-                _ if touches.is_replaced() => Vec::new(),
-                Op::Delete => columns.clone(),
-                Op::Insert if !is_whole => Vec::new(),
-                Op::Update if !is_whole && self.must_be_whole(row) => Vec::new(),
-                _ => columns.iter().copied().filter(is_same).collect(),
-            };
-            if row.op() == Op::Delete {
-                emptied.insert(&row.table);
-                self.taken.extend(due.is_empty().then_some(*at));
-                is_parent_taken |=
-                    due.is_empty() && !self.schema.unreferred(&row.table, |_| true).is_empty();
-            }
-            if row.op() == Op::Update {
-                let is_overwritten = |it: &usize| touches.has_column(&state.columns[*it].name);
-                self.overwritten
-                    .insert(*at, columns.iter().copied().filter(is_overwritten).collect());
-            }
-            if row.op() != Op::Insert
-                && let Some(parent) = later.lost_parent(row, &due)
-            {
-                bail!(
-                    "a row of {} referred to one of {parent} that has been deleted or changed its \
-                     key since, so it could come back to the wrong rows; name the other tables \
-                     with --table",
-                    row.table
+        let place = latest()?;
+        self.reach(&place)?;
+        let mut head = State::open(link, &place)?;
+        self.check_sqlite(&head.schema, stream)?;
+        let mut checked = self.make(&head)?;
+        if !checked.writes.is_empty() {
+            // Few commits should remain to be read while writers wait.
+            self.reach(&latest()?)?;
+            let turn = link.wait(link.client.begin(name, &[], Some(TURN)))?;
+            if !turn.head().is_same(head.head()) {
+                let place = place.at(turn.head().lsn);
+                self.reach(&place)?;
+                head = head.move_to(&place)?;
+                ensure!(
+                    turn.head().is_same(head.head()),
+                    "the volume's history has been put back meanwhile"
                 );
+                checked = self.make(&head)?;
             }
-            self.due.extend((!due.is_empty()).then_some((*at, due)));
+            self.save(turn, name, &checked, note)?;
         }
-        // An order's lines would go into the order that has its id now.
-        ensure!(
-            !is_parent_taken
-                && (self.taken.is_empty() || emptied.len() == 1 || self.due.is_empty()),
-            "later rows have taken the keys of rows that it deleted, so what is put back could refer \
-             to the wrong rows; name the safe tables with --table"
-        );
+        let is_new = !checked.writes.is_empty() || self.later.last_undo.is_none();
+        Ok(Undone { counts: is_new.then_some(checked.counts), left: checked.left })
+    }
+
+    fn save(&self, turn: Attempt, volume: &str, checked: &Checked, note: &str) -> Result<()> {
+        if checked.writes.is_empty() {
+            return Ok(());
+        }
+        let commit = fencepost_client::Commit::new(volume, turn.head().lsn)?;
+        let mut commit = commit.writes(checked.writes.iter().cloned()).note(note);
+        if checked.page_count != turn.page_count() {
+            commit = commit.page_count(checked.page_count);
+        }
+        Ok(self.link.wait(turn.commit(commit, None)).map(drop)?)
+    }
+
+    /// Reads the later commits up to `place`, which may include undos by other runs.
+    fn reach(&mut self, place: &Place) -> Result<()> {
+        let known = self.later.last_undo.clone();
+        self.later.reach(place)?;
+        if let Some(undo) = self.later.last_undo.as_ref().filter(|it| Some(*it) != known.as_ref()) {
+            let undone = State::open(self.link, undo)?;
+            self.numbers.forget_those_in(&undone.db)?;
+            let back = self
+                .commit
+                .changes
+                .all
+                .iter()
+                .filter(|it| !self.later.of(&it.id).put_back.is_empty());
+            self.left_earlier = self.unfired(&undone.schema, back.map(|it| &*it.table.name));
+        }
         Ok(())
     }
 
-    fn groups(&self, op: Op) -> Vec<Group<'a>> {
-        let of = |change: &Change<'a>| {
-            let due = self.due.get(&change.at).filter(|_| change.row.op() == op)?;
-            let columns = if op == Op::Insert { Vec::new() } else { due.clone() };
-            let state: &Record = change.row.before.as_ref().unwrap_or(change.state);
-            Some(Change { state, columns, ..*change })
+    fn is_all_back(&self) -> bool {
+        self.numbers.is_empty()
+            && self.commit.changes.all.iter().all(|change| {
+                change.changed().iter().all(|at| self.later.of(&change.id).put_back.contains(at))
+            })
+    }
+
+    /// The other tables that triggers on these would have written, if those triggers are younger than
+    /// the commit. The undo does not run them, and the commit has no rows of theirs.
+    fn unfired<'b>(&self, now: &Schema, tables: impl Iterator<Item = &'b str>) -> Vec<Left> {
+        let mut written = BTreeSet::new();
+        for table in BTreeSet::from_iter(tables) {
+            for trigger in now.triggers_on(table).filter(|it| !now.runs(it)) {
+                if !self.past.after.schema.triggers_on(table).any(|old| old.is_like(trigger)) {
+                    written.extend(trigger.writes.iter().cloned());
+                }
+            }
+        }
+        written.iter().map(|table| Left::all_of(table, Cause::NewTrigger)).collect()
+    }
+
+    fn make(&self, head: &State) -> Result<Checked> {
+        let Self { commit, past, ties, .. } = self;
+        entries::check_triggers(commit, &past.after.schema, &head.schema)?;
+        let mut plan = Plan::new((&commit.changes, past, ties), &self.later, head)?;
+        let (sketch, mut left) = loop {
+            let sketch = head.sketch()?;
+            sketch.db.execute_batch("BEGIN")?;
+            let mut left = self.numbers.put_back(&sketch.db)?;
+            let ignored = apply(&sketch.db, &head.schema, &plan, ties).context("the undo fails")?;
+            if ignored.is_empty() {
+                sketch.db.execute_batch("COMMIT")?;
+                left.extend(plan.left());
+                break (sketch, left);
+            }
+            ignored.into_iter().for_each(|at| plan.leave(at, Cause::Trigger));
         };
-        Group::all(self.changes.iter().filter_map(of))
+        let writes = sketch.writes()?;
+        let done = changes_of(&sketch, &head.schema, &writes)?;
+        let check = || {
+            let counts = proof::check_rows(&plan, &done)?;
+            proof::check_references((&commit.changes, &past.before, ties), (head, &sketch), &done)?;
+            entries::check_only_takes_back((commit, past), head, &sketch.db, &done.touched)?;
+            anyhow::Ok(counts)
+        };
+        let counts = check().context("the undo fails its check")?;
+        left.extend(self.unfired(&head.schema, plan.due().map(|it| &*it.1.table.name)));
+        left.extend(
+            self.left_earlier.iter().filter(|it| !left.contains(it)).cloned().collect::<Vec<_>>(),
+        );
+        Ok(Checked { writes, page_count: sketch.page_count(), counts, left })
     }
 
-    /// Deletions come first, to free unique values, and children before their parents. A row to which
-    /// another referred until its own undo goes last.
-    fn writes(&self) -> Result<Vec<Stmt>> {
-        let schema = self.schema;
-        let [inserted, updated, deleted] = [Op::Insert, Op::Update, Op::Delete].map(|op| {
-            let mut groups = self.groups(op);
-            groups.sort_by_key(|it| schema.descendants(it.table()));
-            groups
-        });
-        let tables = inserted.iter().chain(&updated).chain(&deleted);
-        let tables = tables.map(|it| it.table().to_ascii_lowercase()).collect();
-        let [mut all, resume] = schema.pause_triggers(&tables)?;
-        all.extend(inserted.iter().map(|it| it.delete(schema)));
-        all.extend(updated.iter().map(|it| it.update(schema)));
-        all.extend(deleted.iter().map(|it| it.insert(schema)));
-        for round in 0..DELETION_ROUNDS_MAX {
-            let is_due = |it: &&Group| match round {
-                0 => !schema.unreferred(it.table(), |_| true).is_empty(),
-                _ => schema.refers_to_itself(it.table()),
-            };
-            all.extend(inserted.iter().filter(is_due).map(|it| it.delete(schema)));
+    /// Tries the whole undo on the state that the commit made, if that changed a virtual table.
+    fn check_virtual_tables(&self) -> Result<()> {
+        let Self { commit, past, ties, .. } = self;
+        if commit.virtual_tables().next().is_none() {
+            return Ok(());
         }
-        all.extend(resume);
-        Ok(all)
+        let (sketch, schema) = (past.after.sketch()?, &past.after.schema);
+        sketch.db.execute_batch("BEGIN")?;
+        apply(&sketch.db, schema, &Plan::whole(&commit.changes), ties).context("the undo fails")?;
+        sketch.db.execute_batch("COMMIT")?;
+        let done = changes_of(&sketch, schema, &sketch.writes()?)?;
+        entries::check_is_back(commit, past, &sketch.db, &done.touched)
     }
 
-    /// What was changed, and what is left, by how the rows differ from those before the commit.
-    /// Without the differences at the `end`, all that was due counts as done.
-    fn report(&self, start: &Differences, end: Option<&Differences>) -> Undone {
-        let (mut counts, mut left) = (Counts::default(), Vec::new());
-        for Change { at, row, state, .. } in &self.changes {
-            let (due, difference) = (self.due.get(at), end.unwrap_or(start).get(at));
-            let mut leave = |cause, columns: Vec<usize>| {
-                let columns = columns.iter().map(|&at| state.columns[at].name.clone()).collect();
-                left.push(Left { table: row.table.clone(), key: row.key.clone(), columns, cause });
+    /// Fails if this program's SQLite might put other values into an index than its owner's does.
+    fn check_sqlite(&self, schema: &Schema, stream: &mut Stream) -> Result<()> {
+        let tables = self.commit.changes.tables();
+        for (table, owner) in schema.owners.iter().filter(|it| tables.contains_key(&*it.0)) {
+            let Owner::Nodes(_) = owner else {
+                bail!("the table {table} has an index that only its own program can keep");
             };
-            let (mut is_done, has_ended) = (due.is_some(), end.is_some());
-            match (row.op(), difference) {
-                (Op::Insert, Some(None)) => {}
-                (Op::Delete, None) if !self.taken.contains(at) => {}
-                (Op::Update, None) if self.full_text.contains(at) => {}
-                _ if self.full_text.contains(at) => leave(Cause::Trigger, Vec::new()),
-                (Op::Update, Some(None)) => leave(Cause::Deleted, Vec::new()),
-                (Op::Update, differing) => {
-                    let differing = differing.and_then(Option::as_ref).into_iter().flatten();
-                    let all = BTreeSet::from_iter(differing.chain(&self.overwritten[at]).copied());
-                    let is_due = |column: &usize| due.is_some_and(|due| due.contains(column));
-                    let (held, later): (Vec<_>, Vec<_>) = all.into_iter().partition(is_due);
-                    if !later.is_empty() {
-                        leave(Cause::Changed, later);
-                    }
-                    if !held.is_empty() && has_ended {
-                        leave(self.obstacle(row), held);
-                        is_done = false;
-                    }
-                }
-                _ if !is_done => leave(Cause::Changed, Vec::new()),
-                _ if has_ended => {
-                    leave(self.obstacle(row), Vec::new());
-                    is_done = false;
-                }
-                _ => {}
-            }
-            if is_done {
-                counts.count(match row.op() {
-                    Op::Insert => Op::Delete,
-                    Op::Update => Op::Update,
-                    Op::Delete => Op::Insert,
-                });
-            }
+            let same = format!("SELECT sqlite_version() = {}", literal(rusqlite::version()));
+            ensure!(
+                integer(self.link.wait(stream.query(&[Stmt::new(same, true)]))?.first()) == Some(1),
+                "the table {table} has an index that only the nodes' SQLite may keep; use the \
+                 command of their release"
+            );
         }
-        (counts, left)
-    }
-
-    /// What has kept a statement from putting the row back.
-    fn obstacle(&self, row: &Row) -> Cause {
-        let is_parent = !self.schema.unreferred(&row.table, |_| true).is_empty();
-        if is_parent && row.op() != Op::Delete { Cause::Referred } else { Cause::Trigger }
+        Ok(())
     }
 }
 
-fn writable(schema: &Schema, row: &Row, places: impl Iterator<Item = usize>) -> Vec<usize> {
-    places.filter(|&at| !schema.is_generated(&row.table, &record(row).columns[at].name)).collect()
+fn changes_of(sketch: &Sketch, schema: &Schema, writes: &[Write]) -> Result<Changes> {
+    let mut changes = Changes::default();
+    if !writes.is_empty() {
+        sketch.rows(writes)?.into_iter().try_for_each(|row| changes.add(schema, row))?;
+    }
+    changes.finish();
+    Ok(changes)
 }

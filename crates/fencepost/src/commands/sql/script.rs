@@ -56,17 +56,16 @@ impl Script {
     /// Runs statements up to the first error.
     pub async fn run(&mut self, statements: &[Statement]) -> Result<(), Stop> {
         let (cuts, ends_open) = cuts(statements, self.nesting.clone());
-        let has_id = |sql| tokens(sql).any(|word| word.eq_ignore_ascii_case("fencepost_id"));
-        let with_id =
-            Vec::from_iter((0..statements.len()).filter(|at| has_id(&statements[*at].sql)));
+        let naming = Vec::from_iter((0..statements.len()).filter(|at| names(&statements[*at].sql)));
         let (mut start, mut cuts, mut tries) = (0, &cuts[..], self.stream.tries());
         while !cuts.is_empty() {
             // A transaction that spans requests cannot be sent again, and so shares none.
             let was_open = self.stream.is_in_transaction;
             let most = if was_open { 1 } else { self.together_max };
-            // Nor does one with an id, as `ALREADY_SAVED` would not say what became of the others.
-            let next_id = with_id.get(with_id.partition_point(|at| *at < start));
-            let plain = cuts.partition_point(|cut| next_id.is_none_or(|at| cut <= at));
+            // Nor does one with an id, as `ALREADY_SAVED` would not say what became of the others,
+            // or one with a note, as `revert` would undo the others with it.
+            let next_named = naming.get(naming.partition_point(|at| *at < start));
+            let plain = cuts.partition_point(|cut| next_named.is_none_or(|at| cut <= at));
             let count = most.min(plain).min(cuts.len() - usize::from(ends_open)).max(1);
             let (batch, began) = (&statements[start..cuts[count - 1]], Instant::now());
             match self.stream.batch(batch.iter().map(|it| it.sql.as_str())).await {
@@ -163,6 +162,13 @@ impl Script {
         ensure!(starts_with(sql, &["ROLLBACK"]), "the transaction had failed; nothing was saved");
         self.stream.recover().await?.map_or(Ok(()), |error| bail!(error.message))
     }
+}
+
+/// Whether it gives its transaction an id or a note.
+fn names(sql: &str) -> bool {
+    tokens(sql).any(|word| {
+        ["fencepost_id", "fencepost_note"].iter().any(|it| it.eq_ignore_ascii_case(word))
+    })
 }
 
 /// A note goes with the commit of its request.
