@@ -7,7 +7,9 @@
   The check is a query of a table that does not exist. That keeps no snapshot, so a sale in between fails no transaction.
 - **Tests:** `python/tests/test_connect_schemas.py`.
 - **Cost:** One more request to a node for a refused statement, and three for a missing table. In an outage such an error takes the whole timeout.
-- **Open:** A script and an `executemany` cannot be run again, and beside an attached file there is no check. Expected to fail: `test_nor_for_a_script`, `test_nor_for_many_rows`.
+- **Second fix:** A script and an `executemany` cannot be run again, so they are looked at first. If SQLite would refuse the statement, the schema is renewed before any row is written.
+  A script runs statement by statement if SQLite would refuse its first on a volume. Others ask no node for this. The tests are `test_nor_for_a_script` and `test_nor_for_many_rows`.
+- **Open:** Beside an attached file there is no check, nor for `executemany` of a cursor class that overrides it.
 - **Attempt, undone:** An `executemany` of a list was tried again too. A review, by another model, showed that it wrote its first rows twice if the table was away for a moment. The test is `test_many_rows_are_never_written_twice`.
 - **Attempt, undone:** Scripts had the check first. A review, by another model, showed that those on local tables then failed in an outage, and that with `autocommit=False` it tied the transaction to a schema that it had not read.
 

@@ -10,5 +10,6 @@
 - **Second fix:** A connection with its own authorizer, or with none, was first heard at its next page. That statement failed once, and a query of a schema that fits the first page gave the old one.
   At such a failure the extension now puts its authorizer in front of the program's, as it already did in [one kind of build](exclusive-mode-inside-a-read.md). The test is `test_nor_with_another_authorizer`.
 - **Cost:** That reads two fields of SQLite's private struct, whose place is found on a connection of our own. The program's authorizer is not asked about the one pragma that ends the lock.
-- **Open:** A program that sets an authorizer between the failure and its next statement displaces ours, and no call tells of that. It is then as before the second fix. Expected to fail: `test_nor_with_one_that_is_set_after_the_failure`.
+- **Not in `fencepost.connect`:** It runs a pragma after every error, which ends the lock. We added another to `set_authorizer`, found that `test_an_authorizer_that_is_set_after_a_failed_write_makes_no_read_stale` passed without it, and took it out.
+- **Open:** In another driver, a program that sets an authorizer between the failure and its next statement displaces ours, and no call tells of that. It is then as before the second fix. Expected to fail: `test_nor_with_one_that_is_set_after_the_failure`.
   By reading, a write to a table that was made meanwhile is refused before any authorizer is called, as with [other errors from an old schema](error-from-an-old-schema.md).

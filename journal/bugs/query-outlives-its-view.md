@@ -8,6 +8,14 @@
 - **Tests:** `test_a_view_of_no_table_follows_the_schema` and `test_a_sale_that_has_read_such_a_view_meets_its_change`.
 - **Cost:** One more edit to SQLite's source.
 
+## In `fencepost.connect`
+
+- **Fix:** A query that names a table, but whose program reads no database, must name only such views. The connection then loads the current schema, and puts its version in a comment before the query, so that Python prepares it anew. It also counts as a read.
+  To tell a name from a subquery or a function without asking a node, it prepares the text once on an empty database.
+- **Test:** `test_a_kept_query_follows_a_view_of_no_table` in `python/tests/test_connect_schemas.py`.
+- **Cost:** SQLite parses each query once more. A query of only such views asks a node.
+- **Open:** A query that joins such a view with a temporary table or a local file, and with no table of the volume.
+
 ## In the extension
 
 - **Open:** A program's own SQLite does the same on a local file, in 3.38 to 3.54. Its statement calls no VFS. Expected to fail: `test_a_kept_query_follows_a_view_of_no_table`.

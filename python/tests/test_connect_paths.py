@@ -165,12 +165,14 @@ def test_a_write_gives_no_row_before_it_is_saved(connect, sell_elsewhere):
         db.execute("UPDATE stock SET label = overtake() RETURNING item").fetchone()
 
 
-@pytest.mark.xfail(
+_TWO = pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
     reason="these are two transactions, as on a local file",
 )
-@pytest.mark.parametrize("is_plain", [False, True])
+
+
+@pytest.mark.parametrize("is_plain", [False, pytest.param(True, marks=_TWO)])
 def test_a_read_outside_any_check_loses_no_update(
     connect, sell_elsewhere, cluster, volume, is_plain
 ):

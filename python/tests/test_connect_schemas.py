@@ -40,7 +40,6 @@ def test_no_error_comes_from_an_old_schema(shop, change, case, way):
     assert shop.execute("SELECT count(*) FROM stock").fetchall() == [(case == "values",)]
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="its first rows may have been written")
 def test_nor_for_many_rows(shop, change):
     change("ALTER TABLE stock ADD price")
     shop.executemany("INSERT INTO stock VALUES (?, 0, 0)", [[1], [2]])
@@ -68,11 +67,37 @@ def test_many_rows_are_never_written_twice(shop, change):
         shop.executemany("INSERT INTO stock VALUES (?, 0)", Rows())
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.Error, reason="a script cannot be run again")
-def test_nor_for_a_script(shop, change):
+@pytest.mark.parametrize("script", ["{}", "PRAGMA foreign_keys = OFF; BEGIN; SELECT 1; {}; COMMIT"])
+def test_nor_for_a_script(shop, change, script):
     earlier, sql = CHANGES["column"]
     change(earlier)
-    shop.executescript(sql)
+    shop.executescript(script.format(sql))
+    assert shop.execute("SELECT count FROM stock").fetchall() == []
+
+
+@pytest.mark.parametrize("way", ["execute", "block"])
+def test_a_kept_query_follows_a_view_of_no_table(shop, change, way):
+    view = "CREATE VIEW vat AS WITH rates(percent) AS (VALUES ({})) SELECT * FROM rates"
+    for percent in 20, 25, 20:
+        change(f"DROP VIEW IF EXISTS vat; {view.format(percent)}")
+        with shop if way == "block" else nullcontext():
+            assert shop.execute("SELECT * FROM vat WHERE ?", [1]).fetchall() == [(percent,)]
+    shop.execute("SELECT * FROM vat WHERE ?", [1]).fetchall()
+    change(f"DROP VIEW vat; {view.format(25)}")
+    with pytest.raises(sqlite3.OperationalError, match="changed since"):
+        shop.execute("INSERT INTO stock VALUES ('taxed', 20)")
+
+
+def test_an_authorizer_that_is_set_after_a_failed_write_makes_no_read_stale(shop, change):
+    change("""CREATE TABLE shops(id UNIQUE); CREATE VIRTUAL TABLE map USING rtree(id, west, east);
+        CREATE TRIGGER added AFTER INSERT ON shops BEGIN INSERT INTO map VALUES (new.id, 1, 2); END;
+        INSERT INTO shops VALUES (1)""")
+    shop.isolation_level = None
+    with pytest.raises(sqlite3.IntegrityError):
+        shop.execute("INSERT INTO shops VALUES (2), (3), (1)")
+    shop.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+    change("CREATE TABLE later(count)")
+    assert shop.execute("SELECT 1 FROM sqlite_schema WHERE name = 'later'").fetchall() == [(1,)]
 
 
 def test_local_tables_need_no_node(extension, start_cluster):

@@ -227,3 +227,5 @@ def test_a_string_may_name_several_tables(shop, client, volume):
         assert {row.table for row in next(feed).rows} == {"items", "log"}
     with pytest.raises(fencepost.Invalid, match="names no table"):
         client.follow(volume, tables=" ")
+    with pytest.raises(fencepost.Invalid, match="empty name"):
+        client.follow(volume, tables=[""])

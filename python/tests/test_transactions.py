@@ -134,3 +134,23 @@ def test_an_async_function_is_refused(client, volume):
 
     with pytest.raises(fencepost.Invalid, match="cannot be async"):
         client.transact(volume, sell)
+
+
+def test_so_is_a_generator(client, volume):
+    def sell(tx):
+        yield count_up(tx)
+
+    async def sell_later(tx):
+        yield count_up(tx)
+
+    for function in sell, sell_later:
+        with pytest.raises(fencepost.Invalid, match="or a generator"):
+            client.transact(volume, function)
+
+
+def test_a_write_after_the_function_has_returned_is_refused(client, volume):
+    kept = []
+    client.transact(volume, kept.append)
+    for late in lambda: kept[0].write(0, b"tea"), lambda: kept[0].resize(1):
+        with pytest.raises(fencepost.Invalid, match="has returned"):
+            late()

@@ -10,6 +10,7 @@ import re
 import sqlite3
 import threading
 from collections.abc import Callable
+from contextlib import closing
 from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeVar
 
@@ -34,6 +35,7 @@ class Effects(NamedTuple):
     writes_temp: bool = False
     # Whether it writes to any database that is no volume.
     writes_other: bool = False
+    reads_other: bool = False
     # Which of the application's own numbers in the header, such as `user_version`.
     gets: str | None = None
     sets: str | None = None
@@ -43,6 +45,17 @@ class Effects(NamedTuple):
     @property
     def volumes(self) -> frozenset[str]:
         return self.reads | self.writes
+
+
+@functools.lru_cache(maxsize=512)
+def names_a_table(query: str) -> bool:
+    """Or a view, as opposed to a subquery or a function. An empty database has none."""
+    with closing(sqlite3.connect(":memory:")) as blank:
+        try:
+            blank.execute(f"EXPLAIN {query}")
+        except (sqlite3.Error, sqlite3.Warning) as error:
+            return str(error).startswith("no such table")
+    return False
 
 
 class Statement:
@@ -107,13 +120,14 @@ class Asking(sqlite3.Connection):
         words = [word.split(":") for word in answer[0][0].decode().split()]
         reads, writes = ({int(n) for how, n in words if how == it} for it in ("read", "write"))
         # A temporary table may hold what was read from the volume.
-        if reads - volumes.keys() and not self.in_transaction:
+        if (reads_other := bool(reads - volumes.keys())) and not self.in_transaction:
             reads.add(0)
         return Effects(
             reads=frozenset(volumes[number] for number in reads & volumes.keys()),
             writes=frozenset(volumes[number] for number in writes & volumes.keys()),
             writes_temp=_TEMP in writes,
             writes_other=bool(writes - volumes.keys()),
+            reads_other=reads_other,
             gets=dict(words).get("get"),
             sets=dict(words).get("set"),
         )
@@ -134,6 +148,10 @@ class Asking(sqlite3.Connection):
         is_refusal = getattr(error, "sqlite_errorcode", _ERROR) == _ERROR
         if not is_refusal or _NEEDS_NO_SCHEMA.search(str(error)) or statement.verb == "PRAGMA":
             return False
+        return self._mends(statement)
+
+    def _mends(self, statement: Statement) -> bool:
+        """Renews the schema if SQLite refuses the statement. Returns whether to try it again."""
         try:
             # The error may be a local file's, which must not wait for a node.
             has_file = any(b"/" in path for *_, path in self._ask("PRAGMA database_list"))

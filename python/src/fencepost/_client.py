@@ -276,6 +276,8 @@ class Client:
         if isinstance(tables, str) and not listed(tables):
             raise Invalid(f"tables names no table; got {tables!r}")
         tables, row_filter = listed(tables), None
+        if not all(name.strip() for name in tables):
+            raise Invalid(f"tables has an empty name; got {tables!r}")
         if rows or tables or snapshot or interleave or restate:
             row_filter = pb.RowFilter(
                 tables=tables,

@@ -16,7 +16,7 @@ from ._cursors import Cursor, guarded
 from ._errors import INTERRUPTS
 from ._foreign_keys import ForeignKeys
 from ._guard import Guard, StaleError
-from ._statements import ASKS, CHANGES_ROWS, ends_transaction, quoted, split
+from ._statements import ASKS, CHANGES_ROWS, CONTROLS, ends_transaction, quoted, split
 from ._unfinished import refuse_unfinished
 
 _ABORT_ROLLBACK = 516
@@ -402,7 +402,17 @@ class Connection(Guard):
             self._end_reads(goes_on=True)
         self._has_written = True
         self._catch_up()
-        return bool(self._pending() or _NEEDS_CARE.search(script) or self._counts_rows())
+        needs_care = self._pending() or _NEEDS_CARE.search(script) or self._counts_rows()
+        return bool(needs_care) or self._may_meet_an_old_schema(script)
+
+    def _may_meet_an_old_schema(self, script: str) -> bool:
+        """Its first statement that runs on a volume brings the schema up to date."""
+        for sql in split(script):
+            statement = Statement(self, sql)
+            # Many a pragma acts as it is parsed.
+            if statement.verb not in ("", "PRAGMA", *CONTROLS) and statement.effects.volumes:
+                return statement.effects.is_invalid
+        return False
 
     def _run_checked(self, script: str) -> None:
         """Like `executescript`, this commits each statement that is outside a transaction."""
@@ -415,7 +425,8 @@ class Connection(Guard):
 
         # Nobody sees the rows of a script's query, so that is no read.
         for sql in split(script):
-            self._apply(Statement(self, sql), functools.partial(run, sql), in_script=True)
+            apply = functools.partial(self._apply, run=functools.partial(run, sql), in_script=True)
+            self._by_current_schema(Statement(self, sql), apply)
 
     def _apply(self, statement: Statement, run: Callable[[], T], *, in_script: bool = False) -> T:
         if ends_transaction(statement.sql):
@@ -433,7 +444,7 @@ class Connection(Guard):
         if self._is_in_block and (statement.verb in _NEED_TRANSACTION or statement.defines):
             self._join_block(statement)
         had_transaction = self.in_transaction
-        if not had_transaction and self._commits_by_itself():
+        if not had_transaction and not self._counts_reads():
             self._end_reads(goes_on=False)
         try:
             if not had_transaction:
@@ -478,9 +489,9 @@ class Connection(Guard):
             if had_transaction and not self.in_transaction:
                 self._end_reads(goes_on=self._is_in_block)
 
-    def _gives_rows(self, statement: Statement) -> bool:
+    def _can_wrap(self) -> bool:
         # Beside such a blob no write is lone: the blob's `close` commits it, and raises a failure.
-        return not self._written_blobs and super()._gives_rows(statement)
+        return not self._written_blobs
 
     def _join_block(self, statement: Statement) -> None:
         """After `commit` or `rollback` in a block, its next statement begins a transaction."""

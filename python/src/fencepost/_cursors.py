@@ -9,6 +9,7 @@ from typing import Any, cast
 
 from ._asking import Statement
 from ._fetching import Replayed, Rows, own_fetches
+from ._statements import ASKS
 
 
 class Statements(sqlite3.Cursor):
@@ -16,11 +17,15 @@ class Statements(sqlite3.Cursor):
 
     def execute(self, sql: str, /, *more: Any, **named: Any) -> Any:
         db = self._start()._db
-        run = functools.partial(super().execute, sql, *more, **named)
-        may_change = not isbuiltin(run.func)
+        plain = super().execute
+        may_change = not isbuiltin(plain)
+
+        def work(statement: Statement) -> Any:
+            text = db._with_current_views(statement) if statement.verb in ASKS else sql
+            return self._execute_guarded(statement, functools.partial(plain, text, *more, **named))
 
         def attempt(statement: Statement) -> Any:
-            return db._call(lambda: self._execute_guarded(statement, run), statement)
+            return db._call(lambda: work(statement), statement)
 
         with db._lock:
             return db._by_current_schema(Statement(db, sql, may_change=may_change), attempt)
@@ -32,6 +37,8 @@ class Statements(sqlite3.Cursor):
 
         # It is never tried again, as its first rows may have been written.
         with db._lock:
+            if isbuiltin(run.func) and statement.changes_rows:
+                db._mends(statement)
             return db._call(lambda: db._apply(statement, self._whole(statement, run)), statement)
 
     def executescript(self, script: str, /) -> Any:

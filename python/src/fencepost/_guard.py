@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from weakref import WeakSet
 
-from ._asking import Asking, Statement
+from ._asking import Asking, Effects, Statement, names_a_table
 from ._statements import drops_table, has_returning, quoted
 
 if TYPE_CHECKING:
@@ -38,6 +38,10 @@ class StaleError(Exception):
 
 
 class Guard(Asking):
+    # Whether the rule holds in autocommit mode too. A framework that gets this class as a factory
+    # uses that mode for reads and writes that have nothing to do with each other.
+    _checks_lone_reads = False
+
     def __init__(self, *arguments: Any, **named: Any) -> None:
         super().__init__(*arguments, **named)
         self._unchecked: set[Fact] = set()
@@ -55,7 +59,7 @@ class Guard(Asking):
         """A query is about to run, or has given a row."""
         if self.in_transaction:
             self._inside |= facts
-        if self.in_transaction or not self._commits_by_itself():
+        if self.in_transaction or self._counts_reads():
             self._unchecked |= facts
             self._defined_on -= facts
 
@@ -108,6 +112,8 @@ class Guard(Asking):
             if statement.defines or in_script:
                 return self._write_alone(statement, run) if self._pending() else run()
             if self._commits_by_itself():
+                if self._unchecked and self._can_wrap():
+                    return self._write_alone(statement, run)
                 self._check_write(statement)
                 return run()
             return self._write_first(statement, run)
@@ -191,7 +197,11 @@ class Guard(Asking):
     def _gives_rows(self, statement: Statement) -> bool:
         """The extension refuses such a write outside a transaction."""
         has_rows = statement.changes_rows and (has_returning(statement.sql) or self._counts_rows())
-        return has_rows and bool(statement.effects.writes)
+        return has_rows and bool(statement.effects.writes) and self._can_wrap()
+
+    def _can_wrap(self) -> bool:
+        """Whether a write that commits by itself may be put in a transaction."""
+        return True
 
     def _counts_rows(self) -> bool:
         return self._ask("PRAGMA count_changes") == [(1,)]
@@ -203,7 +213,7 @@ class Guard(Asking):
     def _with_current_schema(self, statement: Statement) -> Statement:
         """The open transaction then keeps to that schema."""
         for volume in statement.effects.volumes:
-            self._ask(f"SELECT 1 FROM {quoted(volume)}.sqlite_master LIMIT 1")
+            self._load_schema(volume)
         return Statement(self, statement.sql, may_change=statement.may_change)
 
     def _begin(self) -> None:
@@ -222,16 +232,33 @@ class Guard(Asking):
             self._catch_up()
         return self._read(query)
 
+    def _with_current_views(self, query: Statement) -> str:
+        """Gives the text to run.
+
+        A query that reads only views of no table takes no lock, so SQLite would keep its program
+        for ever. So its text gets the schemas' versions, and it counts as a read.
+        """
+        if not names_a_table(query.sql) or query.effects.volumes or query.effects.reads_other:
+            return query.sql
+        self._catch_up()
+        query._effects, versions = Effects(reads=frozenset(self._volumes().values())), []
+        for volume in sorted(query.effects.reads):
+            versions.append(self._look(volume, "schema_version").value)
+            self._load_schema(volume)
+        return f"/* {versions} */ {query.sql}"
+
+    def _load_schema(self, volume: str) -> None:
+        self._ask(f"SELECT 1 FROM {quoted(volume)}.sqlite_master LIMIT 1")
+
     def _before_copy(self, name: str) -> None:
         """A database is about to be read with no statement."""
         with self._lock:
             self._catch_up()
-            if not self._commits_by_itself():
+            if self._counts_reads():
                 self._remember(frozenset(map(self._look, self._volumes_named(name))))
 
     def _read(self, statement: Statement) -> Facts:
-        # In SQLite's own autocommit mode a read and a write are two transactions, as on a file.
-        if self._commits_by_itself():
+        if not self._counts_reads():
             return frozenset()
         known = self._inside if self.in_transaction else self._unchecked
         facts = self._facts(statement, known)
@@ -280,6 +307,10 @@ class Guard(Asking):
     def _look(self, volume: str, pragma: str = _VERSION) -> Fact:
         [(value,)] = self._ask(f"PRAGMA {quoted(volume)}.{pragma}")
         return Fact(volume, pragma, value)
+
+    def _counts_reads(self) -> bool:
+        """Whether a read outside a transaction counts against a later write."""
+        return self._checks_lone_reads or not self._commits_by_itself()
 
     def _commits_by_itself(self) -> bool:
         mode = getattr(self, "autocommit", None)

@@ -15,6 +15,7 @@ from ._errors import INTERRUPTS, Conflict, Error, Invalid, OutcomeUnknown, Unrea
 from ._nodes import Node, Nodes
 from ._patience import Patience
 from ._transaction import Transaction
+from ._unfinished import is_unfinished
 from ._values import MESSAGE_PAGES_MAX, Committed, in_messages
 from .v1 import fencepost_pb2 as pb
 
@@ -143,7 +144,10 @@ def _call(
 ) -> tuple[Callable[[], T], pb.CommitRequest | None]:
     """Holds an exception back: it may stem from a state that is stale, or never becomes durable."""
     try:
-        value = function(transaction)
+        try:
+            value = function(transaction)
+        finally:
+            transaction._is_over = True
     except INTERRUPTS:
         raise
     except BaseException as error:
@@ -159,5 +163,8 @@ def _call(
         return fail, None
     if inspect.iscoroutine(value):
         value.close()
-        raise Invalid("a transaction's function cannot be async; use asyncio.to_thread")
+    if is_unfinished(value):
+        raise Invalid(
+            "a transaction's function cannot be async or a generator; use asyncio.to_thread"
+        )
     return lambda: value, transaction._commit(volume)

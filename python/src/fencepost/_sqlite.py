@@ -83,5 +83,6 @@ def connect(
         db.close()
         raise Invalid(f"the SQLite extension {extension_path()} is older than this package")
     db._is_in_the_past = any(parameters.get(name) is not None for name in ("lsn", "time"))
+    db._checks_lone_reads = True
     db._blocks_read_unsaved = unsaved is None
     return db

@@ -60,6 +60,8 @@ class Transaction:
         self._page_count = attempt.page_count
         # Pages from here on were cut off by this transaction.
         self._cut_at: int | None = None
+        # Whether its function has returned.
+        self._is_over = False
 
     @property
     def page_count(self) -> int:
@@ -83,6 +85,7 @@ class Transaction:
 
     def write(self, page: int, data: bytes | bytearray | memoryview, offset: int = 0) -> None:
         """Changes bytes of a page. Writing past the end grows the volume."""
+        self._check_running()
         data = bytes(memoryview(data))
         if not 0 <= offset < offset + len(data) <= PAGE_BYTES:
             raise Invalid(
@@ -94,11 +97,16 @@ class Transaction:
 
     def resize(self, page_count: int) -> None:
         """Sets the volume's size. Any commit by another writer is then a conflict."""
+        self._check_running()
         if page_count:
             checked_page(page_count - 1)
         self._drafts = {page: draft for page, draft in self._drafts.items() if page < page_count}
         self._page_count = page_count
         self._cut_at = page_count if self._cut_at is None else min(self._cut_at, page_count)
+
+    def _check_running(self) -> None:
+        if self._is_over:
+            raise Invalid("the transaction's function has returned, so this would not be saved")
 
     def _before(self, page: int) -> bytes | None:
         """The page under this transaction's writes, if that is known."""
