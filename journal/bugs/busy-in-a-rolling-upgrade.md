@@ -1,7 +1,12 @@
-# An open transaction got `SQLITE_BUSY` in a rolling upgrade (open)
+# An open transaction got `SQLITE_BUSY` in a rolling upgrade
 
-- **Found by:** a run of CI.
-- **How it showed:** In `test_no_sale_fails_in_an_upgrade_or_on_its_way_back`, one `COMMIT` over HTTP got `SQLITE_BUSY` while the third node was replaced. The tills' process had not [stood still](paused-tills-fail-the-upgrade-test.md). The nodes' logs were not kept.
-- **Tried:** With five copies at once on eight cores, the test then passed 20 times and failed 0 times. On a starved machine [it fails more often](../earlier-bugs-in-0.7.md#the-upgrade-tests-side-by-side).
-- **Cause:** Not known. By reading, there are two ways. A lane that is handed over waits only 750 ms for open transactions. And a `COMMIT` that takes 0.5 s to pass through another node makes its client look silent. In both, the shop's other till takes the row's id, and the replay fails.
-- **Fix:** None. The test is unchanged.
+- **Found by:** runs of CI, and then an independent test of the operator's tools, by a model.
+- **How it showed:** `test_no_sale_fails_in_an_upgrade_or_on_its_way_back` failed 4 of 48 runs on a busy machine. With 48 shops and tills that pause for up to 0.3 s, each restart failed about three sales, and so did adding a lane. A second till could also get inside `BEGIN IMMEDIATE` while the first was still being answered.
+- **Cause:** There were four.
+  1. A sequencer that gave up shards waited for turns on whole volumes, but not for reservations. It dropped those, and at the next sequencer another node gave out the row id that an open sale had been told.
+  2. It waited for only 750 ms, while a transaction has 5 s.
+  3. A node that stopped waited only 2 s for its own transactions.
+  4. A `COMMIT` that took 0.5 s to pass through another node made its till look silent.
+- **Fix:** A closing shard counts reservations, tells their nodes that they are wanted, and still grants the turns inside them. It [waits for 5 s, in two tries](../locks-across-failover.md). A stopping node waits for 5.5 s. The last cause went when a holder's time became a fixed 5 s.
+- **Test:** `a_clean_stop_waits_for_a_holder_while_other_volumes_go_on` and `shards_that_move_take_no_reservation_away` in the simulator, and `test_a_clean_stop_lets_no_rival_past_an_open_sale`. The upgrade's test is unchanged.
+- **Cost:** A stop or a move takes up to 11 s longer if transactions stay open. The lane's other SQL writers wait for 0.75 s of that, and for up to 5.5 s more if new slow transactions have begun meanwhile.

@@ -120,16 +120,24 @@ impl Engine {
     pub async fn stop(&self) {
         self.env.stopping.store(true, Relaxed);
         self.replicas.alert_all();
-        let passed_on = async {
+        let saved = timeout(CHECKPOINT_PATIENCE, self.pages.checkpoint_all());
+        _ = futures::join!(self.await_lanes_passed_on(), saved);
+        self.lanes.running().iter().for_each(|running| running.end(Departure::Stopping));
+    }
+
+    /// Its patience does not count the wait for open transactions.
+    async fn await_lanes_passed_on(&self) {
+        let passed_on = || async {
             for lane in Lane::all() {
                 if let Some(running) = self.lanes.settled(lane).await {
                     running.ended().await;
                 }
             }
         };
-        let saved = timeout(CHECKPOINT_PATIENCE, self.pages.checkpoint_all());
-        if futures::join!(timeout(STOP_PATIENCE, passed_on), saved).0.is_err() {
-            self.lanes.running().iter().for_each(|running| running.end(Departure::Stopping));
+        if timeout(STOP_PATIENCE, passed_on()).await.is_err()
+            && self.lanes.running().iter().any(|it| it.has_slow_holders.load(Relaxed))
+        {
+            _ = timeout(crate::lanes::UNLOCK_TIME_MAX, passed_on()).await;
         }
     }
 

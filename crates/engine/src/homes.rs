@@ -12,12 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use fencepost_bucket::{Race, Store};
+use fencepost_bucket::Store;
 use fencepost_core::{Commit, CommitId, Error, Lsn, Result, VolumeName};
 use fencepost_outcome::inquiry::{Event, Step};
 use fencepost_outcome::{Inquiry, Permit, Verdict};
 use fencepost_sequencer::{Answer, HOME_LAPSE, Question, Request};
 use fencepost_service::{Activity, Home, Homes, Reserved};
+use fencepost_wire::lease::CLOCK_RATIO_MAX;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -42,13 +43,12 @@ const BUSY_SPAN: Duration = Duration::from_secs(5);
 const GUEST_REQUESTS_MAX: u32 = 32;
 /// It also does after this many in a row from other zones, as the shop's tills are then not in its own.
 const FAR_REQUESTS_MAX: u32 = 32;
-/// A ban must outlast the baton of its transaction, which is good for 30 s.
-const BAN_TIME: Duration = Duration::from_secs(3600);
 
 /// A node that has lost only the bucket still holds open transactions, for which their shops wait. So
 /// when its own read of a ban has taken this long, it asks a peer too.
 const BAN_READ_LEAD: Duration = Duration::from_millis(250);
 const BAN_CALL_VERSION: u32 = 7;
+const LEASE_VERSION: u32 = 8;
 
 pub struct Directory {
     env: Arc<Env>,
@@ -267,17 +267,27 @@ impl Directory {
         decode(&self.env.detector.ask(&report.sequencer, &Call::IsBanned(id.clone())).await?)?
     }
 
+    /// A ban stays for good, as the transaction's holder may be paused for any time.
     async fn ban(&self, id: &CommitId) -> Result<()> {
-        let (store, key) = (self.env.store.clone(), ban_key(id));
+        let store = &self.env.store;
         let text = format!("Banned by {:016x}.\n", store.host().random());
-        if let Race::Won(_) = store.create(&key, text.into()).await? {
-            self.env.host.detach(async move {
-                sleep(BAN_TIME).await;
-                // One that stays does no harm.
-                drop(store.delete(&[key]).await);
-            });
+        store.create(&ban_key(id), text.into()).await.map(drop)
+    }
+
+    async fn ask_for_lease(&self, volume: &VolumeName, id: u64) -> Result<Option<Instant>> {
+        loop {
+            let (link, asked_at) = (self.routes.link(volume.shard()).await?, Instant::now());
+            if !link.report().versions.allow(LEASE_VERSION) {
+                return Ok(Some(asked_at));
+            }
+            match link.ask(Question::Lease(volume.clone(), id)).answer().await.transpose()? {
+                Some(Answer::Lease(time)) => {
+                    return Ok(Some(asked_at + time.div_f64(CLOCK_RATIO_MAX)));
+                }
+                Some(Answer::Stale) => return Ok(None),
+                _ => sleep(LOOK_GAP).await,
+            }
         }
-        Ok(())
     }
 }
 
@@ -376,6 +386,10 @@ impl Homes for Directory {
             Ok(Answer::Reserved(reserved)) => Some(reserved),
             _ => None,
         }
+    }
+
+    async fn lease(&self, volume: &VolumeName, id: u64) -> Result<Option<std::time::Instant>> {
+        Ok(in_time(self.ask_for_lease(volume, id)).await?.map(Instant::into_std))
     }
 
     fn release(&self, volume: &VolumeName, id: u64) {

@@ -20,8 +20,8 @@ use crate::api::{Caller, Node};
 use crate::bounds::{Budgets, Client, Starts};
 use crate::{frames, grpc, http, observe::Observer, peer};
 
-/// How long a node that is about to stop waits for open transactions.
-const IDLE_WAIT_MAX: Duration = Duration::from_secs(2);
+/// How long a node that is about to stop waits for open transactions. Each may keep its locks for 5 s.
+const IDLE_WAIT_MAX: Duration = Duration::from_millis(5500);
 
 /// What a [`Server`](crate::Server) needs in order to serve.
 pub struct Parts {

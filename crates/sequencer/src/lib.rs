@@ -100,3 +100,4 @@ pub use plan::{Aims, Hub, LaneLoad, Plan, Planner};
 pub use relays::FanOut;
 pub use scan::Wanted;
 pub use sequencer::{BacklogLimit, Cut, ScanStep, Sequencer};
+pub use turns::Lock;

@@ -4,6 +4,9 @@
 //!
 //! A node that has SQL transactions open side by side holds a *reservation* for them. That keeps other
 //! writers waiting as a turn on all pages does, while the node's own commits take turns inside it.
+//!
+//! SQL's clients count on these two as [locks](Lock). So a node can take a *lease* on one, which outlasts
+//! its link, and a shard that is about to close waits until they are released.
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
@@ -36,10 +39,20 @@ const RESERVATION_LAPSE: Duration = Duration::from_millis(500);
 /// A starved node has one part in so many of its turn's lapse in which to use the turn, if others wait.
 const STARVED_LAPSE_PARTS: u32 = 6;
 
+/// What keeps all other writers out of a volume, with its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lock {
+    /// A turn on all pages.
+    Turn(u64),
+    /// A node's reservation.
+    Reservation(u64),
+}
+
 struct Reservation {
     id: u64,
     link: LinkId,
     lapses_at: Duration,
+    leased_until: Duration,
 }
 
 struct Held {
@@ -48,6 +61,7 @@ struct Held {
     pages: PageSet,
     lapse: Duration,
     lapses_at: Duration,
+    leased_until: Duration,
     /// It lapses then too, unless its node has used it.
     hurried_until: Option<Duration>,
     /// The tip at its grant, which is the base of all its commits.
@@ -58,7 +72,9 @@ struct Held {
 
 impl Held {
     fn ends_at(&self) -> Duration {
-        self.hurried_until.map_or(self.lapses_at, |until| until.min(self.lapses_at))
+        self.hurried_until
+            .map_or(self.lapses_at, |until| until.min(self.lapses_at))
+            .max(self.leased_until)
     }
 }
 
@@ -102,21 +118,26 @@ impl Turns {
     }
 
     /// Takes the first waiter whose pages are neither held nor wanted by one ahead of it, so that
-    /// small requests cannot keep passing a large one. A node then holds its turn.
-    pub fn pop_ready(&mut self, now: Duration, tip: Lsn) -> Option<Waiter> {
+    /// small requests cannot keep passing a large one. A node then holds its turn. While the shard
+    /// `is_closing`, those who want a [`Lock`] are passed over, unless they are inside a reservation.
+    pub fn pop_ready(&mut self, now: Duration, tip: Lsn, is_closing: bool) -> Option<Waiter> {
         self.queue.make_contiguous().sort_by_key(|(_, waiter)| Reverse(waiter.rank(now)));
-        let is_ready = |(index, (pages, waiter)): (usize, &(PageSet, Waiter))| {
+        let is_passed_over = |(pages, waiter): &(PageSet, Waiter)| {
+            is_closing && !matches!(waiter, Waiter::Commit(_)) && *pages == PageSet::all()
+        };
+        let is_ready = |(index, queued @ (pages, waiter)): (usize, &(PageSet, Waiter))| {
             if let Some(reservation) = &self.reservation {
                 return waiter.is_inside(reservation) && self.held.is_empty();
             }
-            let ahead = self.queue.range(..index).map(|(pages, _)| pages);
-            let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead);
-            !rivals.any(|rival| rival.overlaps(pages))
+            let ahead = self.queue.range(..index).filter(|it| !is_passed_over(it));
+            let mut rivals = self.held.iter().map(|held| &held.pages).chain(ahead.map(|it| &it.0));
+            !is_passed_over(queued) && !rivals.any(|rival| rival.overlaps(pages))
         };
         let (pages, waiter) =
             self.queue.remove(self.queue.iter().enumerate().position(is_ready)?)?;
         if let Waiter::Reserver(Asker { link, .. }, id) = waiter {
-            self.reservation = Some(Reservation { id, link, lapses_at: now + RESERVATION_LAPSE });
+            let lapses_at = now + RESERVATION_LAPSE;
+            self.reservation = Some(Reservation { id, link, lapses_at, leased_until: now });
         }
         if let Waiter::Node { asker, terms: TurnTerms { id, lapse, .. }, .. } = waiter {
             let lapses_at = now + lapse;
@@ -126,6 +147,7 @@ impl Turns {
                 pages,
                 lapse,
                 lapses_at,
+                leased_until: now,
                 hurried_until: None,
                 base: tip,
                 chain: Vec::new(),
@@ -164,9 +186,7 @@ impl Turns {
     /// transactions joined it, it would never drain.
     pub fn are_contended(&self, pages: &PageSet) -> bool {
         let rivals = self.queue.iter().filter(|(wanted, _)| wanted.overlaps(pages));
-        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4)
-            || self.lock_the_volume()
-            || self.reservation.is_some()
+        rivals.count() >= WAITERS_CONTENDED.max(self.queue.len() * 3 / 4) || self.lock().is_some()
     }
 
     /// The links that hold turns, and how many wait.
@@ -184,9 +204,11 @@ impl Turns {
         self.queue.iter().filter_map(link).collect()
     }
 
-    /// Whether a turn on all pages is held.
-    pub fn lock_the_volume(&self) -> bool {
-        self.held.iter().any(|held| held.pages == PageSet::all())
+    /// The reservation, or else the turn on all pages.
+    pub fn lock(&self) -> Option<Lock> {
+        let turn = || self.held.iter().find(|held| held.pages == PageSet::all());
+        let reservation = self.reservation.as_ref().map(|it| Lock::Reservation(it.id));
+        reservation.or_else(|| turn().map(|held| Lock::Turn(held.id)))
     }
 
     /// The commits accepted in a turn, while it lives.
@@ -240,6 +262,19 @@ impl Turns {
         Some(self.queue.iter().any(|(_, waiter)| !waiter.is_inside(held)))
     }
 
+    /// Has a turn or a reservation last `until` then, unless it is released. Says whether it is held.
+    pub fn lease(&mut self, id: u64, until: Duration) -> bool {
+        let (lapses_at, leased_until) = match &mut self.reservation {
+            Some(it) if it.id == id => (&mut it.lapses_at, &mut it.leased_until),
+            _ => match self.held_mut(id) {
+                Some(it) => (&mut it.lapses_at, &mut it.leased_until),
+                None => return false,
+            },
+        };
+        (*lapses_at, *leased_until) = (until.max(*lapses_at), until.max(*leased_until));
+        true
+    }
+
     /// Ends a turn or a reservation, or the wait for one.
     pub fn release(&mut self, turn: u64) {
         self.reservation.take_if(|it| it.id == turn);
@@ -263,9 +298,14 @@ impl Turns {
         self.held.retain(|held| now < held.ends_at());
     }
 
+    /// What the link holds lapses with its lease, as its node may not know that the link has closed.
     pub fn forget_link(&mut self, link: LinkId) {
-        self.reservation.take_if(|it| it.link == link);
-        self.held.retain(|held| held.link != link);
+        if let Some(reservation) = self.reservation.as_mut().filter(|it| it.link == link) {
+            reservation.lapses_at = reservation.leased_until;
+        }
+        for held in self.held.iter_mut().filter(|held| held.link == link) {
+            held.lapses_at = held.leased_until;
+        }
         self.queue.retain(|(_, waiter)| waiter.asker().link != link);
     }
 

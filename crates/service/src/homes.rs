@@ -1,6 +1,6 @@
 //! Where a volume's SQL runs. That affects only its speed.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use async_trait::async_trait;
 use fencepost_core::{Commit, CommitId, Lsn, Result, VolumeName};
@@ -61,6 +61,11 @@ pub trait Homes: Send + Sync {
     /// Renews a reservation, which lapses within a second otherwise. With `None` it is lost.
     async fn keep(&self, volume: &VolumeName, id: u64) -> Option<Reserved>;
 
+    /// Until when a turn or a reservation of this node is sure to keep other writers out, unless it is
+    /// released. That is after the start of this call, but may be past. With `None` it is lost.
+    /// A sequencer that speaks no protocol with leases is taken to hold it still.
+    async fn lease(&self, volume: &VolumeName, id: u64) -> Result<Option<Instant>>;
+
     /// Ends a reservation, or the wait for one.
     fn release(&self, volume: &VolumeName, id: u64);
 
@@ -78,6 +83,6 @@ pub trait Homes: Send + Sync {
     /// The last permit that this node has had. It may be of any age.
     fn last_permit(&self, volume: &VolumeName) -> Permit;
 
-    /// Whether an inquiry has banned the id before this call, and within the last hour.
+    /// Whether an inquiry has banned the id before this call.
     async fn is_banned(&self, id: &CommitId) -> Result<bool>;
 }

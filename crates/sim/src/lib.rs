@@ -25,5 +25,5 @@ pub use meters::{Meters, Span, seconds};
 pub use node::Node;
 pub use plan::compact_briskly;
 pub use run::{FIRST_SEED_WITH_FORKS, FIRST_SEED_WITH_LOG_BUCKETS, FIRST_SEED_WITH_RESERVATIONS};
-pub use run::{STARTED_AFRESH, outcomes, run_seed, script, trial};
+pub use run::{STARTED_AFRESH, long_trial, outcomes, run_seed, script, trial};
 pub use sweep::{Sweep, sweep};

@@ -66,7 +66,7 @@ pub fn outcomes<T: 'static>(
     setup: impl Fn() -> Setup,
     story: impl AsyncFn(Rc<Clients>) -> T + Copy + 'static,
 ) -> Vec<T> {
-    (0..8).map(|seed| audited(seed, true, setup(), story)).collect()
+    (0..8).map(|seed| audited(seed, true, RUN_TIME_MAX, setup(), story)).collect()
 }
 
 /// A [`script`] under load: it runs for one seed, and keeps no trace of single events.
@@ -75,18 +75,24 @@ pub fn trial<T: 'static>(
     setup: Setup,
     story: impl AsyncFnOnce(Rc<Clients>) -> T + 'static,
 ) -> T {
-    audited(seed, false, setup, story)
+    audited(seed, false, RUN_TIME_MAX, setup, story)
+}
+
+/// A [`trial`] that may take a day.
+pub fn long_trial(setup: Setup, story: impl AsyncFnOnce(Rc<Clients>) + 'static) {
+    audited(0, false, 24 * RUN_TIME_MAX, setup, story);
 }
 
 fn audited<T: 'static>(
     seed: u64,
     tells_story: bool,
+    time_max: Duration,
     setup: Setup,
     story: impl AsyncFnOnce(Rc<Clients>) -> T + 'static,
 ) -> T {
     let outcome = Rc::new(Cell::new(None));
     let made = outcome.clone();
-    let trace = simulate(seed, tells_story, async move {
+    let trace = simulate_within(time_max, seed, tells_story, async move {
         let clients = Clients::new(Cluster::new(setup));
         made.set(Some(story(clients.clone()).await));
         clients.audit().await;
@@ -100,10 +106,19 @@ pub(crate) fn simulate(
     tells_story: bool,
     run: impl Future<Output = ()> + 'static,
 ) -> Trace {
+    simulate_within(RUN_TIME_MAX, seed, tells_story, run)
+}
+
+fn simulate_within(
+    time_max: Duration,
+    seed: u64,
+    tells_story: bool,
+    run: impl Future<Output = ()> + 'static,
+) -> Trace {
     // It is set for the process. Otherwise a seed's first saves would depend on the seeds before it.
     envelope::raise_written_format(envelope::FORMAT_VERSION);
     trace::record(tells_story, || {
-        let bounded = async { timeout(RUN_TIME_MAX, run).await.expect("the run ends") };
+        let bounded = async move { timeout(time_max, run).await.expect("the run ends") };
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| block_on(seed, bounded))) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();

@@ -198,11 +198,11 @@ impl Concurrent {
         open: &mut Option<Box<Session>>,
     ) -> Result<Option<Arc<Self>>, Failure> {
         let Some(session) = open else { return Ok(None) };
-        let Some(this) = session.concurrent.clone() else { return Ok(None) };
+        let Some(this) = session.transaction.concurrent.clone() else { return Ok(None) };
         let state = &mut *this.state.lock();
         // A replay in the turn of its later writes would take its reads from their snapshot.
         if request.will_write && !state.has_written && end_before_writing(&request.requests) {
-            session.concurrent = None;
+            session.transaction.concurrent = None;
             return Ok(None);
         }
         state.is_committing = last_statement(&request.requests).map(verb) == Some(Verb::Commit);
@@ -218,7 +218,7 @@ impl Concurrent {
             return Err(rival("evicted", "it kept others waiting for over 5 s"));
         }
         match state.stage {
-            Stage::OnSnapshot => state.earlier = session.transcript.clone(),
+            Stage::OnSnapshot => state.earlier = session.transaction.transcript.clone(),
             _ => (state.stage, state.earlier) = (Stage::Serial, None),
         }
         Ok(Some(this.clone()))
@@ -343,7 +343,9 @@ impl Concurrent {
                 self.take_margins(state, None)?;
             }
             Stage::OnSnapshot
-                if has_ended || session.transcript.is_none() || state.pins.is_full() =>
+                if has_ended
+                    || session.transaction.transcript.is_none()
+                    || state.pins.is_full() =>
             {
                 if is_writing {
                     self.volume.concurrency.with(|it| it.scheduler.outgrow(state.number));
@@ -354,7 +356,7 @@ impl Concurrent {
                 if let Some(snapshot) = state.read_on.filter(|_| state.has_written) {
                     self.lock_reads(state, true, snapshot)?;
                 }
-                session.concurrent = None;
+                session.transaction.concurrent = None;
             }
             Stage::OnSnapshot => {
                 let snapshot = session.connection.disk().shown();

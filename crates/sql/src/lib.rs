@@ -16,9 +16,10 @@
 //! | `runner::seats` | One turn for a busy shop's next sales. |
 //! | `likely` | The pages that are fetched for a transaction whose statements are not known yet. |
 //! | `volumes`, `streams` | What is kept between requests. |
-//! | `transcript`, `deletions`, `patience` | How an open transaction moves to a later state, and when a silent one gives way. |
+//! | `transcript`, `deletions` | How an open transaction moves to a later state. |
 //! | `concurrent` | Open transactions that run side by side on snapshots, and commit by a replay. |
 //! | `reservation`, `modes` | Keeping other writers out meanwhile, and the setting that allows it all. |
+//! | `lease` | Making sure of a transaction's locks before it is answered. |
 //! | `unsaved` | Which results of an open transaction must wait for the commits under it. |
 //! | `mixing` | Keeping sales out of a commit that migrates. |
 //! | `ids`, `recovery` | Whether a transaction that is sent again was saved before. |
@@ -36,6 +37,7 @@ mod disk;
 mod exclusion;
 mod failure;
 mod ids;
+mod lease;
 mod likely;
 pub mod limits;
 pub mod meters;

@@ -160,6 +160,7 @@ impl Pipeline<'_> {
     fn close(&mut self) -> Result<(), Stop> {
         if !self.session.connection.is_autocommit() {
             self.session.connection.roll_back()?;
+            self.session.forget_ended_transaction();
         }
         match self.session.left_open.take() {
             Some(LeftOpen::ByItsBegin) => Err(Failure::begin_lost().into()),
@@ -422,7 +423,7 @@ impl Pipeline<'_> {
             let Failure { code, message, .. } = Failure::unknown(number.commit_id());
             return Err(Stop::statement(&code, message));
         }
-        self.session.is_read_only |= statement.begins_read_only;
+        self.session.transaction.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();
         // The total also counts what foreign keys have changed.
         if let Some(table) = &statement.cascades_from

@@ -10,11 +10,13 @@ use fencepost_concurrency::{Admission, Errand, Kind, TransactionNo};
 use fencepost_core::{Error, Lsn};
 use fencepost_service::Homes;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::lease::Lease;
 use crate::meters::METERS;
 use crate::runner::Seats;
 use crate::source::Remote;
@@ -43,12 +45,23 @@ struct State {
     admission: Admission,
     /// The id of the reservation that is held or awaited, and its task.
     keeper: Option<(u64, AbortOnDropHandle<Option<()>>)>,
+    /// That of the reservation that is held.
+    lease: Lease,
+    /// The transactions that have run since their last answer, each with the id of the reservation under
+    /// which its last statement did.
+    ran_under: FxHashMap<TransactionNo, u64>,
     /// Every other writer's commit is at or before this, which is saved.
     floor: Lsn,
     /// When the sequencer last said that it is held.
     heard_at: Option<Instant>,
     /// Why the last request for it failed.
     refusal: Option<Error>,
+}
+
+impl State {
+    fn id(&self) -> Option<u64> {
+        self.keeper.as_ref().map(|keeper| keeper.0)
+    }
 }
 
 impl Reservation {
@@ -65,8 +78,32 @@ impl Reservation {
             if it.heard_at.is_some_and(|at| at.elapsed() > UNHEARD_MAX) {
                 it.admission.note_lost();
             }
-            it.admission.enter(transaction, kind).then_some(it.floor)
+            let is_admitted = it.admission.enter(transaction, kind);
+            it.ran_under.extend(it.id().filter(|_| is_admitted).map(|id| (transaction, id)));
+            is_admitted.then_some(it.floor)
         })
+    }
+
+    /// Whether no other writer can have got in since a transaction last [entered](Self::enter), or
+    /// it has not entered since the last call. If one can, the transaction must enter again.
+    pub async fn is_held_for(self: &Arc<Self>, transaction: TransactionNo) -> Result<bool, Error> {
+        let (id, lease) = {
+            let state = &mut *self.state.lock();
+            match state.ran_under.remove(&transaction) {
+                None => return Ok(true),
+                id if id != state.id() => return Ok(false),
+                Some(id) => (id, state.lease),
+            }
+        };
+        let lease = lease.renewed(&self.remote, id).await?;
+        Ok(self.with(|it| {
+            match lease {
+                _ if it.id() != Some(id) => return false,
+                Some(lease) => it.lease = lease,
+                None => it.admission.note_lost(),
+            }
+            lease.is_some()
+        }))
     }
 
     /// It fails as a request for a turn would.
@@ -94,7 +131,10 @@ impl Reservation {
     }
 
     pub fn leave(self: &Arc<Self>, transaction: TransactionNo) {
-        self.with(|it| it.admission.leave(transaction));
+        self.with(|it| {
+            it.ran_under.remove(&transaction);
+            it.admission.leave(transaction);
+        });
     }
 
     pub fn is_waiting(&self, transaction: TransactionNo) -> bool {
@@ -110,7 +150,7 @@ impl Reservation {
         let state = &mut *self.state.lock();
         let result = work(state);
         while let Some(errand) = state.admission.poll() {
-            (state.heard_at, state.refusal) = (None, None);
+            (state.heard_at, state.refusal, state.lease) = Default::default();
             state.keeper = (errand == Errand::Reserve).then(|| {
                 let id = rand::random();
                 let keep = keep(Arc::downgrade(self), self.remote.clone(), id);
@@ -122,7 +162,7 @@ impl Reservation {
 
     /// Takes news of one reservation, unless that is given up. `note` says whether waiters must hear it.
     fn note(self: &Arc<Self>, id: u64, note: impl FnOnce(&mut State) -> bool) {
-        if self.with(|it| it.keeper.as_ref().is_some_and(|keeper| keeper.0 == id) && note(it)) {
+        if self.with(|it| it.id() == Some(id) && note(it)) {
             self.granted.notify_waiters();
         }
     }

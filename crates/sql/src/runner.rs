@@ -32,6 +32,7 @@ use crate::Failure;
 use crate::concurrent::Concurrent;
 use crate::hrana::{StreamRequest, StreamResult};
 use crate::ids::Ids;
+use crate::lease::confirm_locks;
 use crate::limits::{ANSWER_TIME_MAX, RUN_TIME_MAX};
 use crate::meters::METERS;
 use crate::open::{Ended, OpenTransaction, TurnState};
@@ -206,7 +207,7 @@ impl Runner {
         let remote = Remote { past: request.past, ..self.remote(&request.volume) };
         let (mut stream, open) = self.streams.resume(request, &remote, deadline).await?;
         let outcome = self.run_on(request, remote, &mut stream, open, deadline).await;
-        outcome.inspect_err(|failure| self.streams.note_failure(&stream, failure))
+        outcome.map_err(|failure| self.streams.note_failure(&stream, failure))
     }
 
     async fn run_on(
@@ -319,6 +320,10 @@ impl Runner {
             Err(_) if commits => return Err(Failure::unknown(request.id.clone())),
             Err(_) => return Err(Failure::late()),
         };
+        if open.is_some() || concurrent.is_some() {
+            let confirmed = confirm_locks(open.as_deref_mut(), concurrent.as_deref());
+            Box::pin(timeout_at(deadline, confirmed)).await.map_err(|_| Failure::late())??;
+        }
         lsn.inspect(|lsn| volume.note_saved(*lsn));
         let is_between_turns =
             !commits && open.as_mut().is_some_and(|it| it.turn_ends_at().is_none());

@@ -31,6 +31,16 @@ use crate::transcript::Transcript;
 use crate::unsaved::Reads;
 use crate::words::{changes_rows, verb};
 
+/// A connection between two transactions. Nothing that belonged to the last can reach the next.
+pub struct Idle {
+    pub connection: Connection,
+    remote: Remote,
+    /// What SQLite has allocated for it.
+    bytes: usize,
+    deletions: Deletions,
+}
+
+/// A connection that runs a request, or has an open transaction.
 pub struct Session {
     pub connection: Connection,
     remote: Remote,
@@ -42,8 +52,7 @@ pub struct Session {
     deadline: Instant,
     /// Whether its snapshot is from an earlier request, and so too old for another transaction.
     is_inherited: bool,
-    /// Whether the open transaction began with `BEGIN READONLY`.
-    pub is_read_only: bool,
+    pub transaction: Transaction,
     /// Whether the running request's turn is only pretended, and so keeps nobody waiting.
     pub is_prefetch: bool,
     /// Whether the request that is running has come to a statement yet.
@@ -67,21 +76,28 @@ pub struct Session {
     pub left_open: Option<LeftOpen>,
     /// Whether no statement of that request has begun outside the transaction that it came with.
     pub goes_on: bool,
-    /// That of the open transaction, unless it cannot run again.
-    pub transcript: Option<Transcript>,
-    /// That of a transaction which is rolled back, and must run again before anything else does.
+    /// The transcript of a transaction which is rolled back, and must run again before anything else does.
     pub owed: Option<Transcript>,
-    /// Set if the open transaction has given its turn away: when that would have ended.
-    gave_way: Option<Instant>,
     /// A turn that the running request has for its first write. Until then it reads its snapshot.
     offered: Option<Source>,
-    /// Set if the open transaction is a concurrent one.
-    pub concurrent: Option<Arc<Concurrent>>,
     /// Whether the running request writes on its snapshot, and must start again if it needs a turn.
     pub is_on_snapshot: bool,
     /// Whether the running statement is one of a transcript.
     pub is_replaying: bool,
     deletions: Deletions,
+}
+
+/// All that belongs to the open transaction, and ends with it.
+#[derive(Default)]
+pub struct Transaction {
+    /// Whether it began with `BEGIN READONLY`.
+    pub is_read_only: bool,
+    /// `None` if it cannot run again.
+    pub transcript: Option<Transcript>,
+    /// Set if it runs beside others. That has its locks.
+    pub concurrent: Option<Arc<Concurrent>>,
+    /// Set if it has given its turn away: when that would have ended.
+    gave_way: Option<Instant>,
 }
 
 /// The last statement of the running request, if a program counts on its transaction to go on.
@@ -113,12 +129,19 @@ pub enum Ending {
 
 impl Session {
     pub fn open(remote: Remote) -> Result<Box<Self>, Failure> {
-        Ok(Self::on(Connection::open(Disk::new(remote.clone()))?, remote))
+        let connection = Connection::open(Disk::new(remote.clone()))?;
+        Ok(Self::on(Idle { connection, remote, bytes: 0, deletions: Deletions::default() }))
+    }
+
+    /// It must have no open transaction.
+    pub fn into_idle(self) -> Box<Idle> {
+        let Self { connection, remote, bytes, deletions, .. } = self;
+        Box::new(Idle { connection, remote, bytes, deletions })
     }
 
     /// Its connection, as if a request that has ended between two statements had never run.
-    pub fn undone(self) -> Option<Box<Self>> {
-        let Self { mut connection, remote, .. } = self;
+    pub fn undone(mut self: Box<Self>) -> Option<Box<Self>> {
+        let connection = &mut self.connection;
         if connection.disk().drop_draft() {
             return None;
         }
@@ -126,19 +149,19 @@ impl Session {
         connection.disk().source = None;
         connection.naming().asked.take();
         connection.naming().asked_note.take();
-        Some(Self::on(connection, remote))
+        Some(self)
     }
 
-    fn on(connection: Connection, remote: Remote) -> Box<Self> {
+    pub fn on(Idle { connection, remote, bytes, deletions }: Idle) -> Box<Self> {
         let deadline = Instant::now();
         Box::new(Self {
             connection,
             remote,
-            bytes: 0,
+            bytes,
             durable: Lsn::EMPTY,
             deadline,
             is_inherited: false,
-            is_read_only: false,
+            transaction: Transaction::default(),
             is_prefetch: false,
             has_begun: false,
             has_final_results: false,
@@ -152,14 +175,11 @@ impl Session {
             has_run: false,
             left_open: None,
             goes_on: false,
-            transcript: None,
             owed: None,
-            gave_way: None,
             offered: None,
-            concurrent: None,
             is_on_snapshot: false,
             is_replaying: false,
-            deletions: Deletions::default(),
+            deletions,
         })
     }
 
@@ -170,7 +190,7 @@ impl Session {
 
     /// When its open transaction expires, if that writes.
     pub fn expires_at(&mut self) -> Option<Instant> {
-        self.turn_ends_at().or(self.gave_way)
+        self.turn_ends_at().or(self.transaction.gave_way)
     }
 
     /// Whether its open transaction writes, in a turn or on a snapshot.
@@ -179,7 +199,7 @@ impl Session {
     }
 
     pub fn has_given_way(&self) -> bool {
-        self.gave_way.is_some()
+        self.transaction.gave_way.is_some()
     }
 
     /// Whether the next request should come with a turn, if its open transaction holds none.
@@ -228,7 +248,7 @@ impl Session {
         let Some(mut source) = source else { return Ok(()) };
         let is_locked = self.connection.is_locked();
         if let Some(turn) = &mut source.turn
-            && let Some(ends_at) = self.gave_way.take()
+            && let Some(ends_at) = self.transaction.gave_way.take()
         {
             // Its time goes on, but for the wait for this turn.
             let waited = ANSWER_TIME_MAX.saturating_sub(deadline - Instant::now());
@@ -275,7 +295,6 @@ impl Session {
         }
         self.connection.end_leftover_lock()?;
         let is_autocommit = self.connection.is_autocommit();
-        self.is_read_only &= !is_autocommit;
         self.goes_on &= !is_autocommit;
         self.has_final_results |= self.has_begun && is_autocommit && self.turn_ends_at().is_some();
         self.has_begun = true;
@@ -290,10 +309,17 @@ impl Session {
         Ok(())
     }
 
+    /// Must come whenever the connection may have left its transaction.
+    pub fn forget_ended_transaction(&mut self) {
+        if self.connection.is_autocommit() {
+            self.transaction = Transaction::default();
+        }
+    }
+
     /// Must be asked before each statement runs.
     pub fn needs_turn_for(&self, statement: &Statement) -> Result<bool, Stop> {
         let writes = statement.writes();
-        if writes && self.is_read_only {
+        if writes && self.transaction.is_read_only {
             return Err(Stop::read_only());
         }
         // SQLite counts COMMIT as a statement that only reads.
@@ -306,7 +332,7 @@ impl Session {
             return self.is_on_snapshot;
         }
         let sql = statement.sql();
-        match self.transcript {
+        match self.transaction.transcript {
             Some(_) if statement.writes() => changes_rows(&sql),
             Some(_) => verb(&sql) != Verb::Commit,
             None => !self.has_run && starts_with(&sql, &["BEGIN"]),
@@ -333,7 +359,7 @@ impl Session {
 
     fn move_to(&mut self, turn: Source, must_restart: bool) -> Result<(), Failure> {
         if must_restart {
-            self.owed = self.transcript.take();
+            self.owed = self.transaction.transcript.take();
             if self.owed.is_none() {
                 METERS.count_replay("impossible");
                 return Err(Failure::lost(turn.head.lsn));
@@ -361,16 +387,23 @@ impl Session {
         self.connection.disk().source.as_mut()?.turn.take()
     }
 
+    /// Gives the open transaction a turn on its state, after [`Self::take_turn`].
+    pub fn put_turn(&mut self, turn: Turn) {
+        self.connection.disk().source.as_mut().expect("it had a turn").turn = Some(turn);
+    }
+
     /// A transaction that has only begun has shown nothing, so it need keep neither turn nor state.
     fn give_way_if_only_begun(&mut self) -> Result<(), Failure> {
-        let has_only_begun = self.transcript.as_ref().is_some_and(|it| it.steps.len() == 1);
+        let has_only_begun =
+            self.transaction.transcript.as_ref().is_some_and(|it| it.steps.len() == 1);
         if has_only_begun && self.connection.is_writing() && !self.is_on_snapshot {
             self.connection.roll_back()?;
             self.connection.begin()?;
-            if self.transcript.as_ref().is_some_and(|it| it.defers_keys) {
+            if self.transaction.transcript.as_ref().is_some_and(|it| it.defers_keys) {
                 self.connection.defer_keys()?;
             }
-            self.gave_way = self.take_turn().map(|turn| turn.ends_at).or(self.gave_way);
+            self.transaction.gave_way =
+                self.take_turn().map(|turn| turn.ends_at).or(self.transaction.gave_way);
             self.connection.disk().source = None;
         }
         Ok(())
@@ -416,7 +449,7 @@ impl Session {
         let Some(sent) = self.connection.naming().asked.take().transpose()? else {
             return Ok(None);
         };
-        if is_autocommit || self.is_read_only {
+        if is_autocommit || self.transaction.is_read_only {
             return Err(Failure::misnamed(
                 "needs a transaction that may write, so BEGIN one first",
             ));
@@ -506,7 +539,7 @@ impl Session {
         let source = self.connection.disk().source.as_ref();
         self.mixing.finish(source.is_some_and(|source| source.head.exists()))?;
         if self.connection.is_autocommit() {
-            (self.transcript, self.gave_way, self.mixing) = Default::default();
+            (self.transaction, self.mixing) = Default::default();
         }
         self.give_way_if_only_begun()?;
         let commits_draft = self.leave_missing_if_unwritten()?;
@@ -524,8 +557,11 @@ impl Session {
         if changed.is_some() && Instant::now() >= self.deadline {
             return Err(Failure::too_slow());
         }
+        // A transaction that locks what it reads may be replayed on a later snapshot, so it has no LSN yet.
+        let may_move =
+            is_locked && self.transaction.concurrent.as_ref().is_some_and(|it| it.is_member());
         let (ending, turn) = match (turn, changed) {
-            (None, _) if is_writing && self.is_on_snapshot => (Ending::Nothing, None),
+            (None, _) if self.is_on_snapshot && (is_writing || may_move) => (Ending::Nothing, None),
             (None, _) => (Ending::Read(head), None),
             (Some(mut turn), None) if is_writing && self.must_wait(&turn) => {
                 turn.unsaved.clear();
@@ -554,7 +590,11 @@ impl Session {
                 (Ending::Commit(turn, proposal.into()), None)
             }
         };
-        self.transcript.iter_mut().filter(|_| is_locked).for_each(|it| it.state = Some(head.lsn));
+        self.transaction
+            .transcript
+            .iter_mut()
+            .filter(|_| is_locked)
+            .for_each(|it| it.state = Some(head.lsn));
         self.connection.disk().source = is_locked.then_some(Source { head, turn });
         Ok(ending)
     }

@@ -8,7 +8,9 @@ use fencepost_core::{
 use fencepost_service::{At, Service, Transaction};
 use tokio::time::{Instant, sleep};
 
-use crate::ids::Ids;
+use crate::Failure;
+use crate::ids::{Found, Id, Ids};
+use crate::lease::Lease;
 use crate::limits::{RUN_TIME_MAX, node_bytes_max};
 use crate::sqlite::memory::Charge;
 
@@ -45,6 +47,7 @@ pub struct Turn {
     pub unsaved: Vec<Arc<Commit>>,
     /// Whether its state is known to have every commit acknowledged before its request began.
     pub is_current: bool,
+    pub lease: Lease,
     /// Counts the commits that its transaction keeps, even once they are saved.
     _kept: Charge,
 }
@@ -70,8 +73,9 @@ impl Source {
         // They are others' commits, so they leave it room to run. Without room, its SQL is refused.
         let (bytes, mut _kept) = (unsaved.iter().map(|it| it.weight_bytes()), Charge::default());
         _kept.add(bytes.sum::<usize>().min(node_bytes_max() / 2));
+        let (is_current, lease) = Default::default();
         let turn =
-            Turn { transaction, state: head, ends_at, durable, unsaved, is_current: false, _kept };
+            Turn { transaction, state: head, ends_at, durable, unsaved, is_current, lease, _kept };
         Ok(Self { head, turn: Some(turn) })
     }
 
@@ -109,6 +113,23 @@ impl Remote {
             true => self.service.begin_reserved(&self.volume, RUN_TIME_MAX).await,
             false => self.service.begin_unchecked(&self.volume, RUN_TIME_MAX).await,
         }
+    }
+
+    /// Another turn on `state`, for a transaction that has lost its own. It fails if the volume has moved on.
+    ///
+    /// The commits under the last turn may be lost, and others with the same bytes be saved in their
+    /// place. One of those may be another sending of the transaction's `id`.
+    pub async fn turn_again(&self, state: Head, id: Option<&Id>) -> Result<Turn, Failure> {
+        if let Some(id) = id {
+            self.await_head(state).await?;
+            match self.ids.find_saved(self, state, id, u64::MAX).await? {
+                Found::Nothing => {}
+                Found::Durable(lsn) => return Err(Failure::already_saved(lsn)),
+                _ => return Err(Failure::id_out_of_reach(&id.text)),
+            }
+        }
+        let Source { head, turn } = Source::in_turn(self.begin_unchecked().await?).await?;
+        turn.filter(|_| head.is_same(&state)).ok_or(Failure::lost(head.lsn))
     }
 
     /// The latest state that this node knows, which may be behind. It holds no turn.

@@ -249,10 +249,12 @@ impl Streams {
     }
 
     /// Spares the client's next statements an inquiry, if a request that resumed `stream` has failed.
-    pub fn note_failure(&self, stream: &Stream, failure: &Failure) {
+    /// Gives what to tell that client, who must not run again what an operator has ended.
+    pub fn note_failure(&self, stream: &Stream, failure: Failure) -> Failure {
         if let Some(run) = stream.run.as_ref().filter(|_| !failure.may_be_saved()) {
             self.note_unsaved(run.number(), stream);
         }
+        if stream.is_ended() && !failure.may_be_saved() { Failure::ended() } else { failure }
     }
 
     fn note_unsaved(&self, number: Number, stream: &Stream) {

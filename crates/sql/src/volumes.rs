@@ -16,7 +16,7 @@ use crate::limits::{READING_TIME_MAX, node_bytes_max};
 use crate::open::Entries;
 use crate::reservation::Reservation;
 use crate::runner::{Seats, WriteQueue, threads};
-use crate::session::Session;
+use crate::session::{Idle, Session};
 use crate::source::{Source, Turn};
 use crate::sqlite::memory;
 
@@ -59,9 +59,9 @@ pub struct Volume {
 #[derive(Default)]
 struct State {
     /// The connection of the last writer, whose cache is likely to be good for the next.
-    writer: Option<Box<Session>>,
+    writer: Option<Box<Idle>>,
     #[expect(clippy::vec_box, reason = "they are boxed in order to be moved cheaply")]
-    readers: Vec<Box<Session>>,
+    readers: Vec<Box<Idle>>,
     /// The latest LSN that an answer has shown.
     saved: Lsn,
     is_used: bool,
@@ -174,7 +174,8 @@ impl Volume {
 
     pub fn take_session(&self, writes: bool) -> Option<Box<Session>> {
         let state = &mut *self.state.lock();
-        writes.then(|| state.writer.take()).flatten().or_else(|| state.readers.pop())
+        let idle = writes.then(|| state.writer.take()).flatten().or_else(|| state.readers.pop())?;
+        Some(Session::on(*idle))
     }
 
     /// It must have no open transaction.
@@ -185,9 +186,10 @@ impl Volume {
         if memory::node_bytes() + headroom > node_bytes_max() {
             return;
         }
+        let idle = session.into_idle();
         let readers_max = READERS_MAX + self.concurrency.transactions();
         let mut state = self.state.lock();
-        let spare = if has_written { state.writer.replace(session) } else { Some(session) };
+        let spare = if has_written { state.writer.replace(idle) } else { Some(idle) };
         state.readers.extend(spare);
         let excess = state.readers.len().saturating_sub(readers_max);
         let _dropped_outside_the_lock = Vec::from_iter(state.readers.drain(..excess));

@@ -144,6 +144,9 @@ pub enum Question {
         /// Since when, as the last answer gave it.
         after: Option<Bookmark>,
     },
+    /// For how long this turn or reservation is sure to keep other writers out, even if the link breaks
+    /// or the sequencer is replaced. The answer is `Stale` if it is lost. From protocol 8 on.
+    Lease(VolumeName, u64),
 }
 
 impl Question {
@@ -171,6 +174,7 @@ impl Question {
             | Self::Activity(volume)
             | Self::Reserve(volume, _)
             | Self::Keep(volume, _)
+            | Self::Lease(volume, _)
             | Self::ReservedTurn(volume, _)
             | Self::Homes { volume, .. }
             | Self::Recall { volume, .. }
@@ -318,6 +322,8 @@ pub enum Answer {
     Reserved(Reserved),
     /// For [`Question::News`]. If the volumes are not known, a listing after this answer has them.
     News(Bookmark, Option<Vec<(VolumeName, Head)>>),
+    /// For [`Question::Lease`]: it is held now, and for this long by the sequencer's clock.
+    Lease(Duration),
 }
 
 /// How a volume stands while the asker has reserved it.

@@ -19,7 +19,7 @@ pub struct Versions {
 impl Versions {
     /// This release's. A release that raises `newest` goes on speaking the version before, so that
     /// nodes can be upgraded one at a time.
-    pub const SPOKEN: Self = Self { oldest: 6, newest: 7 + cfg!(feature = "next-release") as u32 };
+    pub const SPOKEN: Self = Self { oldest: 6, newest: 8 + cfg!(feature = "next-release") as u32 };
 
     /// Reads the text.
     pub fn parse(text: &str) -> Option<Self> {

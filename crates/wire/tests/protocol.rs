@@ -233,6 +233,7 @@ fn questions() -> Vec<Question> {
         Question::Keep(shop(), 5),
         Question::ReservedTurn(shop(), TurnTerms { id: 5, lapse: TIME, run: TIME, excerpt: None }),
         Question::News { shard: shard(), prefix: "a".into(), after: Some(BOOKMARK) },
+        Question::Lease(shop(), 5),
     ]
 }
 
@@ -272,6 +273,7 @@ fn answers() -> Vec<Answer> {
             is_wanted: true,
         }),
         Answer::News(BOOKMARK, Some(vec![(shop(), head(4))])),
+        Answer::Lease(TIME),
     ]
 }
 

@@ -126,7 +126,7 @@ impl Compactor {
         loop {
             tokio::select! {
                 biased;
-                Some(ready) = self.offers.first_ready() => return Err(self.leave_for(ready).await),
+                Some(ready) = self.offers.first_ready() => self.leave_for(ready).await?,
                 Some(order) = orders.recv() => self.obey(order).await?,
                 arrivals = self.transfers.arrivals() => self.adopt(arrivals).await?,
                 written = Flush::written(&mut self.flush) => self.save_flush(written).await?,
@@ -152,7 +152,7 @@ impl Compactor {
     }
 
     /// Compacts or saves, if it is time.
-    async fn tend(&mut self) -> Result<(), Departure> {
+    pub(super) async fn tend(&mut self) -> Result<(), Departure> {
         let tuning = &self.lane.env.config.tuning;
         let is_awaited = self.lane.with(|core| core.sequencer.is_compaction_awaited());
         self.flush.iter().filter(|_| is_awaited).for_each(Flush::hurry);

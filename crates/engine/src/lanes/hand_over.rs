@@ -6,7 +6,7 @@ use fencepost_core::Shard;
 use fencepost_log::{Content, Fence, FenceKind, Slot, Unleased};
 use futures::future::{join, select_all};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, compactor::Compactor};
 use crate::transport::{Call, call};
@@ -19,6 +19,8 @@ const READY_FOR: Duration = Duration::from_secs(1);
 const QUICK_READ: Duration = Duration::from_secs(2);
 /// A successor has this long to read, as a full lane's log is slow to cross a thin link.
 const READ_TIME_MAX: Duration = Duration::from_secs(30);
+/// The pause before an offer is repeated to a node that may still wait for the last one's fence.
+const OFFER_AGAIN: Duration = Duration::from_millis(50);
 
 /// The nodes that have been offered the lane, and are reading its log.
 #[derive(Default)]
@@ -58,7 +60,7 @@ impl Compactor {
             self.offers.0.push((successor.clone(), self.offer_to(successor)));
         }
         match timeout(QUICK_READ, self.offers.first_ready()).await {
-            Ok(Some(ready)) => Err(self.leave_for(ready).await),
+            Ok(Some(ready)) => self.leave_for(ready).await,
             Ok(None) | Err(_) => Ok(()),
         }
     }
@@ -75,10 +77,33 @@ impl Compactor {
         answer
     }
 
-    /// Ends the lane here.
-    pub(super) async fn leave_for(&mut self, Ready { successor, nonce, .. }: Ready) -> Departure {
-        self.await_unlocked(Shard::all().collect()).await;
-        let slots = self.close(Shard::all(), Some(successor));
+    /// Ends the lane here once its open transactions have. It returns `Ok` as [`Self::hand_over`] does.
+    pub(super) async fn leave_for(&mut self, ready: Ready) -> Result<(), Departure> {
+        let shards = Vec::from_iter(Shard::all());
+        if self.unlock_promptly(&shards).await {
+            return Err(self.fence_for(ready).await);
+        }
+        // The successor stops waiting meanwhile, and takes no new offer until it has.
+        self.outwait_holders(&shards, ready.since + FENCE_PATIENCE).await?;
+        if let Ok(ready) = timeout(QUICK_READ, self.offer_again(ready.successor)).await {
+            return Err(self.fence_for(ready).await);
+        }
+        self.set_closing(&shards, false);
+        Ok(())
+    }
+
+    async fn offer_again(&mut self, successor: String) -> Ready {
+        loop {
+            self.offers.0.push((successor.clone(), self.offer_to(successor.clone())));
+            match self.offers.first_ready().await {
+                Some(ready) => return ready,
+                None => sleep(OFFER_AGAIN).await,
+            }
+        }
+    }
+
+    async fn fence_for(&mut self, Ready { successor, nonce, .. }: Ready) -> Departure {
+        let slots = self.close(&Vec::from_iter(Shard::all()), Some(successor)).await;
         let content = Content::Fence(Fence { successor: nonce, kind: FenceKind::HandOver });
         let fence = Slot { position: self.lane.epoch.slot(slots), content };
         let stored = self.lane.slots.create(&fence, self.lane.lane, Unleased);

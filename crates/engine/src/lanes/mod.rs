@@ -27,6 +27,7 @@ mod segment_errors;
 mod start;
 mod sweeps;
 mod transfers;
+mod unlocking;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -49,6 +50,7 @@ pub use roots::identity_damage;
 pub use running::Running;
 use start::Arrival;
 pub use sweeps::UPLOAD_NOTICE_GAP;
+pub use unlocking::UNLOCK_TIME_MAX;
 
 enum Hold {
     Taking,

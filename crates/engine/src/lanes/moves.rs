@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use fencepost_core::{Lane, Shard};
 use fencepost_log::{Claim, Manifest, give_notice};
+use fencepost_sequencer::LEASE;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -21,9 +22,6 @@ use crate::transport::{Call, Order, call};
 const FORETELL_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a node that is stopping waits for the segments of a lane that no other node takes.
 const LAST_FLUSH_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a move waits for open SQL transactions, while others wait for their turns.
-const UNLOCK_PATIENCE: Duration = Duration::from_millis(750);
-const UNLOCK_LOOK_GAP: Duration = Duration::from_millis(5);
 /// With this much to compact, a giver does so once before it closes shards, to leave a short tail.
 const TAIL_BYTES_MAX: usize = 4 << 20;
 
@@ -51,13 +49,19 @@ impl Compactor {
 
     /// Passes the lane on if it carries anything, and else marks it as free for any node.
     pub(super) async fn retire(&mut self) -> Departure {
+        let shards = Vec::from_iter(Shard::all());
         if let Some(standby) = self.lane.with(|core| core.roster.standby().cloned())
             && self.manifest.held().next().is_some()
-            && let Err(reason) = self.hand_over(standby).await
         {
-            return reason;
+            if let Err(reason) = self.hand_over(standby).await {
+                return reason;
+            }
+            if let Err(reason) = self.unlock(&shards).await {
+                return reason;
+            }
         }
-        self.lane.drained(self.close(Shard::all(), None)).await;
+        let slots = self.close(&shards, None).await;
+        self.lane.drained(slots).await;
         let flushed = match self.flush_last().await {
             Ok(reached) => reached,
             Err(reason) => return reason,
@@ -108,8 +112,11 @@ impl Compactor {
             tracing::warn!(lane = %here, "its shards stay for now: {error}");
             return Ok(());
         }
-        self.await_unlocked(moves.keys().copied().collect()).await;
-        self.lane.drained(self.close(moves.keys().copied(), None)).await;
+        let shards = Vec::from_iter(moves.keys().copied());
+        self.unlock(&shards).await?;
+        self.end_flush().await?;
+        let slots = self.close(&shards, None).await;
+        self.lane.drained(slots).await;
         self.start_flush().hurry();
         let written = Flush::written(&mut self.flush).await;
         let Flushed { reached, failure } = self.list_flush(written).await;
@@ -138,11 +145,15 @@ impl Compactor {
     /// link each put waits in the same queue, so they all go at once.
     async fn shorten_tail(&mut self) -> Result<(), Departure> {
         let tail_bytes = self.lane.with(|core| core.sequencer.uncompacted_bytes());
-        match &self.flush {
-            Some(flush) => flush.hurry(),
-            None if tail_bytes > TAIL_BYTES_MAX => self.start_flush().hurry(),
-            None => return Ok(()),
+        if self.flush.is_none() && tail_bytes > TAIL_BYTES_MAX {
+            self.start_flush();
         }
+        self.end_flush().await
+    }
+
+    async fn end_flush(&mut self) -> Result<(), Departure> {
+        let Some(flush) = &self.flush else { return Ok(()) };
+        flush.hurry();
         let written = Flush::written(&mut self.flush).await;
         self.save_flush(written).await
     }
@@ -207,29 +218,19 @@ impl Compactor {
         }
     }
 
-    /// Lets the transactions end that hold a whole volume. Their clients cannot run them again.
-    pub(super) async fn await_unlocked(&mut self, mut shards: Vec<Shard>) {
-        let deadline = Instant::now() + UNLOCK_PATIENCE;
-        loop {
-            self.lane.with(|core| shards.retain(|shard| core.sequencer.prepare_to_close(*shard)));
-            if shards.is_empty() || Instant::now() >= deadline {
-                return;
-            }
-            sleep(UNLOCK_LOOK_GAP).await;
-        }
-    }
-
-    /// Stops answering for shards, and returns how many slots hold their last commits.
-    pub(super) fn close(
-        &self,
-        shards: impl Iterator<Item = Shard>,
-        leaving_for: Option<String>,
-    ) -> u64 {
-        self.lane.with(|core| {
-            shards.for_each(|shard| core.sequencer.close(shard));
+    /// Stops answering for shards, and returns how many slots hold their last commits. If that ends a
+    /// lock, it waits out its lease, as the shards' next sequencer will not.
+    pub(super) async fn close(&mut self, shards: &[Shard], leaving_for: Option<String>) -> u64 {
+        let (had_locks, slots) = self.lane.with(|core| {
+            let had_locks = !core.sequencer.locks(shards).is_empty();
+            shards.iter().for_each(|shard| core.sequencer.close(*shard));
             core.leaving_for = leaving_for;
             self.lane.announce(core);
-            core.sequencer.slots_needed()
-        })
+            (had_locks, core.sequencer.slots_needed())
+        });
+        if had_locks {
+            sleep(LEASE).await;
+        }
+        slots
     }
 }

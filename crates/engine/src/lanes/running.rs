@@ -1,6 +1,6 @@
 //! A lane that this node sequences: its state, and its links to nodes.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, atomic::AtomicBool};
 use std::time::Duration;
 
 use fencepost_core::Lane;
@@ -45,6 +45,8 @@ pub struct Running {
     pub(super) slots: SlotStore,
     /// Until this uptime an earlier sequencer may hold a lease, and nothing is answered.
     pub speaks_at: Duration,
+    /// Set once it has had to wait long for open transactions before giving shards up.
+    pub has_slow_holders: AtomicBool,
     pub(super) core: Mutex<Core>,
     orders: UnboundedSender<Order>,
     pub(super) timer: Notify,
@@ -69,6 +71,7 @@ impl Running {
             lane: manifest.lane,
             epoch: manifest.epoch,
             speaks_at,
+            has_slow_holders: false.into(),
             core: Mutex::new(Core {
                 sequencer,
                 roster,

@@ -16,6 +16,7 @@ pub(super) enum Deferred {
         identical: Option<Lsn>,
     },
     Head(VolumeName),
+    Lease(VolumeName, u64),
     Locate(Locate),
     Proof,
     Diverged(VolumeName),
@@ -72,6 +73,11 @@ impl Sequencer {
         self.release_if_fresh(Held { asker, deferred, needs: Needs::Store }, self.now);
     }
 
+    /// For how long no successor can answer anything, by this machine's clock alone.
+    pub(super) fn lease_left(&self) -> Duration {
+        self.proven_at().map_or(Duration::ZERO, |at| (at + LEASE).saturating_sub(self.now))
+    }
+
     pub(super) fn release_deferred(&mut self) {
         self.freshness.forget_waiting();
         for (held, since) in mem::take(&mut self.awaiting_proof) {
@@ -92,7 +98,7 @@ impl Sequencer {
         {
             return self.resolve(held.asker, held.deferred);
         }
-        let is_leased = self.proven_at().is_some_and(|at| self.now < at + LEASE);
+        let is_leased = !self.lease_left().is_zero();
         self.freshness.note_waiting(asker.serial, *needs, since, is_leased);
         self.awaiting_proof.push((held, since));
     }
@@ -114,6 +120,7 @@ impl Sequencer {
                 self.bring_up_to_date(asker.link, &name);
                 Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head))
             }
+            Deferred::Lease(name, id) => Ok(self.lease(&name, id)),
             Deferred::Locate(locate) => return self.handle_locate(asker, locate),
             Deferred::Proof => {
                 let proof = self.proof(asker.link);

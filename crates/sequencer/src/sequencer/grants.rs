@@ -39,9 +39,9 @@ impl Sequencer {
         while let Some(late) = self.volume_mut(name).and_then(|volume| volume.turns.pop_late(now)) {
             self.refuse_as_blocked(late);
         }
-        let is_closing = self.shards.get(&name.shard()).is_some_and(|it| it.is_closing);
-        while let Some(volume) = self.volume_mut(name).filter(|_| !is_closing)
-            && let Some(waiter) = volume.turns.pop_ready(now, volume.recent.end().lsn)
+        let is_closing = self.is_closing(name);
+        while let Some(volume) = self.volume_mut(name)
+            && let Some(waiter) = volume.turns.pop_ready(now, volume.recent.end().lsn, is_closing)
         {
             match waiter {
                 Waiter::Commit(parked) => self.submit(Submission { yields: false, ..parked }),
@@ -54,11 +54,14 @@ impl Sequencer {
                 Waiter::Reserver(asker, id) => self.keep(asker, name, id),
             }
         }
-        // A turn is held for as long as anybody waits, unless the shard is about to close.
-        match self.volume_mut(name).and_then(|volume| volume.turns.lapse_at()) {
-            Some(at) => self.lapse_at = Some(self.lapse_at.map_or(at, |earlier| earlier.min(at))),
+        match self.volume_mut(name).map(|volume| &volume.turns).filter(|turns| !turns.is_empty()) {
+            Some(turns) => self.lapse_at = turns.lapse_at().into_iter().chain(self.lapse_at).min(),
             None => drop(self.contended.remove(name)),
         }
+    }
+
+    fn is_closing(&self, name: &VolumeName) -> bool {
+        self.shards.get(&name.shard()).is_some_and(|it| it.is_closing)
     }
 
     /// Refuses a commit that cannot wait for other writers' turns, or no longer.
@@ -87,12 +90,21 @@ impl Sequencer {
 
     /// Renews a reservation, and tells its node how the volume stands.
     pub(super) fn keep(&mut self, asker: Asker, name: &VolumeName, id: u64) {
-        let now = self.now;
+        let (now, is_closing) = (self.now, self.is_closing(name));
         let reserved = self.volume_mut(name).and_then(|volume| {
-            let is_wanted = volume.turns.keep(id, now)?;
+            let is_wanted = volume.turns.keep(id, now)? || is_closing;
             Some(Reserved { durable: volume.durable, tip: volume.tip().lsn, is_wanted })
         });
         self.answer(asker, Ok(reserved.map_or(Answer::Stale, Answer::Reserved)));
+    }
+
+    /// The answer to [`Question::Lease`](crate::Question::Lease). It ends with this sequencer's own lease,
+    /// which any successor waits out.
+    pub(super) fn lease(&mut self, name: &VolumeName, id: u64) -> Answer {
+        let time = self.lease_left();
+        let until = self.now + time;
+        let is_held = self.volume_mut(name).is_some_and(|volume| volume.turns.lease(id, until));
+        if is_held { Answer::Lease(time) } else { Answer::Stale }
     }
 
     /// Answers [`Question::Peek`](crate::Question::Peek).

@@ -70,7 +70,7 @@ struct Carried {
     volumes: Volumes,
     /// Cleared for good when the shard or the lane starts to move.
     open: bool,
-    /// Set while it grants no turns, as it is about to close.
+    /// Set while it grants no locks, as it is about to close.
     is_closing: bool,
     /// If set, the heads are unknown and this is the answer to everything.
     damage: Option<Error>,
@@ -339,6 +339,13 @@ impl Sequencer {
                 self.enqueue(&name, PageSet::all(), Waiter::Reserver(asker, id));
             }
             Question::Keep(name, id) => self.keep(asker, &name, id),
+            Question::Lease(name, id) if self.lease_left().is_zero() => {
+                self.defer(asker, 0, Deferred::Lease(name, id));
+            }
+            Question::Lease(name, id) => {
+                let lease = self.lease(&name, id);
+                self.answer(asker, Ok(lease));
+            }
             Question::Peek(name, wanted) => self.peek(asker, &name, wanted),
             Question::Queued(name, after, tip) => {
                 let queued = self.queued(&name, after, tip, self.answer_bytes(asker.link));

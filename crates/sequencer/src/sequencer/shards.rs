@@ -8,7 +8,7 @@ use fencepost_core::{
 use fencepost_wire::segments::ShardHistory;
 
 use super::{Carried, Sequencer};
-use crate::{Answer, Reply, load::ShardCounts, volume::Volume, volumes::Volumes};
+use crate::{Answer, Lock, Reply, load::ShardCounts, volume::Volume, volumes::Volumes};
 
 /// The durable commits that are not in segments yet.
 pub struct Cut {
@@ -91,12 +91,20 @@ impl Sequencer {
         self.shards.get(&shard)?.damage.as_ref()
     }
 
-    /// Grants no more turns in a shard, which must then be closed. Says whether a volume there is
-    /// still locked, for a transaction in SQL that would fail if it lost its turn.
-    pub fn prepare_to_close(&mut self, shard: Shard) -> bool {
-        self.shards.entry(shard).and_modify(|carried| carried.is_closing = true);
+    /// While this is set, the shard grants no [`Lock`], and tells the holders of reservations that those
+    /// are wanted.
+    pub fn set_closing(&mut self, shard: Shard, is_closing: bool) {
+        self.shards.entry(shard).and_modify(|carried| carried.is_closing = is_closing);
         let names = Vec::from_iter(self.contended.iter().filter(|it| it.shard() == shard).cloned());
-        names.iter().any(|name| self.volume_mut(name).is_some_and(|it| it.turns.lock_the_volume()))
+        names.iter().for_each(|name| self.serve_queue(name));
+    }
+
+    /// The locks that are held in these shards.
+    pub fn locks(&self, shards: &[Shard]) -> Vec<Lock> {
+        let lock = |name: &VolumeName| {
+            self.shards.get(&name.shard())?.volumes.awake.get(name)?.turns.lock()
+        };
+        self.contended.iter().filter(|it| shards.contains(&it.shard())).filter_map(lock).collect()
     }
 
     /// Stops taking questions about a shard. Its queued commits still become durable.

@@ -81,6 +81,8 @@ pub struct Clients {
     sent: RefCell<Vec<(Proposal, bool)>>,
     /// The nodes that hold or await reservations, each with the volume.
     reserving: RefCell<BTreeSet<(usize, VolumeName)>>,
+    /// The last lease on each volume: its reservation's id, and when it ends.
+    leases: RefCell<BTreeMap<VolumeName, (u64, tokio::time::Instant)>>,
     cache: PageCache,
     ticks: Cell<u64>,
 }
@@ -101,6 +103,7 @@ impl Clients {
             volumes: RefCell::default(),
             sent: RefCell::default(),
             reserving: RefCell::default(),
+            leases: RefCell::default(),
             cache: PageCache::new(0),
             ticks: Cell::new(0),
         })

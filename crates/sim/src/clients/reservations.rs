@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use fencepost_core::{Proposal, VolumeName};
 use fencepost_service::Service;
-use futures::future::{join, join_all};
-use tokio::time::sleep;
+use futures::future::{join_all, join3};
+use tokio::time::{Instant, sleep};
 
 use super::Clients;
 use super::writes::{any_write, proposal, some_pages};
@@ -48,12 +48,33 @@ impl Clients {
                     }
                 }
             };
-            join(keep, join_all((0..left.get()).map(commit))).await;
+            let lease = async {
+                while left.get() > 0 && self.take_lease(node, volume, id).await {
+                    sleep(ms(50)).await;
+                }
+            };
+            join3(keep, lease, join_all((0..left.get()).map(commit))).await;
         }
+        self.leases.borrow_mut().retain(|_, lease| lease.0 != id);
         if dice::chance(0.95) {
             node.wait(async { homes.release(volume, id) }).await;
         }
         self.reserving.borrow_mut().remove(&key);
+    }
+
+    /// Checks that no two reservations have a lease at once, and says whether this one is still held.
+    async fn take_lease(&self, node: &Node, volume: &VolumeName, id: u64) -> bool {
+        let homes = node.engine.homes().expect("an engine has them");
+        let Some(Ok(Some(until))) = node.wait(homes.lease(volume, id)).await else { return false };
+        let (until, now) = (Instant::from(until), Instant::now());
+        if now < until {
+            trace::count("reservation: leased");
+            let last = self.leases.borrow_mut().insert(volume.clone(), (id, until));
+            if last.is_some_and(|(other, until)| other != id && now < until) {
+                trace::violation(format_args!("two reservations of {volume} have a lease"));
+            }
+        }
+        true
     }
 
     /// `sent` counts it just before it is sent.

@@ -18,6 +18,7 @@ mod frozen;
 mod inbox;
 mod lanes;
 mod listings;
+mod locks;
 mod log_buckets;
 mod outages;
 mod outcomes;

@@ -65,8 +65,13 @@ fn three_hundred_seeds_with_log_buckets_break_no_promise() {
 
 #[test]
 fn two_hundred_seeds_with_reservations_break_no_promise() {
-    let depths =
-        ["reservation: kept", "reservation: wanted", "reservation: lost", "begin inside: ok"];
+    let depths = [
+        "reservation: kept",
+        "reservation: leased",
+        "reservation: wanted",
+        "reservation: lost",
+        "begin inside: ok",
+    ];
     assert_sound(FIRST_SEED_WITH_RESERVATIONS, 200, &depths);
 }
 

@@ -45,6 +45,11 @@ impl Concurrent {
         self.reservation.is_waiting(self.member)
     }
 
+    /// Whether the reservation under which its run took place is still held. A plain `BEGIN` promises no lock.
+    pub async fn holds_its_locks(&self) -> Result<bool, Failure> {
+        Ok(self.kind != Kind::Immediate || self.reservation.is_held_for(self.member).await?)
+    }
+
     /// Returns at once unless its next run must be admitted.
     pub(super) async fn await_admission(&self) -> Result<(), Failure> {
         let is_needed = |it: &State| {

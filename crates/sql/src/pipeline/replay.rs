@@ -48,7 +48,6 @@ impl Pipeline<'_> {
         let changed = connection.changes().1.wrapping_sub(before.changes.1);
         session.mixing.note_statement(sql, changed > 0);
         if connection.is_autocommit() {
-            session.concurrent = None;
             let has_triggered = changed > connection.changes().0;
             session.mixing.note_end(sql, has_triggered, before.counts, connection.disk().counts());
         }
@@ -62,9 +61,10 @@ impl Pipeline<'_> {
             }
             _ => None,
         };
+        session.forget_ended_transaction();
         let is_first = !std::mem::replace(&mut session.has_run, true);
-        let transcript = match session.transcript.take() {
-            _ if session.connection.is_autocommit() || session.is_read_only => None,
+        let transcript = match session.transaction.transcript.take() {
+            _ if session.connection.is_autocommit() || session.transaction.is_read_only => None,
             // Earlier statements would leave it things that a rollback clears.
             _ if before.is_autocommit && is_first && !self.stands_alone => {
                 let defers_keys = self.stream.settings.defers_keys;
@@ -76,7 +76,8 @@ impl Pipeline<'_> {
             }
             transcript => transcript,
         };
-        session.transcript = transcript.and_then(|so_far| so_far.and(step(), told, work));
+        session.transaction.transcript =
+            transcript.and_then(|so_far| so_far.and(step(), told, work));
         self.check_rights()?;
         self.track_functions()
     }
@@ -85,7 +86,7 @@ impl Pipeline<'_> {
     /// And a token that only reads may come with a writer's baton.
     pub(super) fn check_rights(&mut self) -> Result<(), Failure> {
         let is_writing = self.session.connection.is_writing();
-        if is_writing && self.session.is_read_only {
+        if is_writing && self.session.transaction.is_read_only {
             return Err(Stop::read_only().into_failure());
         }
         if is_writing || self.session.has_given_way() {
@@ -148,7 +149,7 @@ impl Pipeline<'_> {
         let has_changed = self.session.connection.changes().1 != transcript.changes.1;
         self.session.mixing.note_replay(has_changed && self.concurrent.is_some());
         METERS.count_replay("same");
-        self.session.transcript = Some(transcript);
+        self.session.transaction.transcript = Some(transcript);
         Ok(())
     }
 }

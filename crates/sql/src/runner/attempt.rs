@@ -173,7 +173,7 @@ impl Attempt {
                 if !was_open {
                     let needs_no_count = request.shows_unsaved || concurrent.is_some();
                     session.count_reads(!needs_no_count && leave_open(&request.requests));
-                    session.concurrent = concurrent.clone().filter(|it| !it.is_batch());
+                    session.transaction.concurrent = concurrent.clone().filter(|it| !it.is_batch());
                 }
                 session.is_on_snapshot = is_on_snapshot;
                 session.connection.observe(concurrent.clone().map(|it| it as _));

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Error, Head, Lsn, PageSet, Proposal};
+use fencepost_core::{Error, Lsn, PageSet, Proposal};
 use fencepost_service::Outcome;
 
 use super::Attach;
 use crate::Failure;
-use crate::ids::{Found, Id};
+use crate::ids::Id;
 use crate::session::Ending;
-use crate::source::{Remote, Source, Turn};
+use crate::source::{Remote, Turn};
 use crate::streams::Ticket;
 
 /// The request's turn ends as the question is sent.
@@ -78,21 +78,7 @@ async fn commit_open(
                 if head == state.lsn && tenure != last_tenure => {}
             outcome => return outcome,
         }
-        (last_tenure, turn) = (tenure, turn_again(remote, state, &proposal).await?);
+        let id = proposal.attributes.transaction().and_then(Id::parse);
+        (last_tenure, turn) = (tenure, remote.turn_again(state, id.as_ref()).await?);
     }
-}
-
-/// The commits under the last turn may be lost, and others with the same bytes be saved in their
-/// place. One of those may be another sending of this transaction.
-async fn turn_again(remote: &Remote, state: Head, proposal: &Proposal) -> Result<Turn, Failure> {
-    if let Some(id) = proposal.attributes.transaction().and_then(Id::parse) {
-        remote.await_head(state).await?;
-        match remote.ids.find_saved(remote, state, &id, u64::MAX).await? {
-            Found::Nothing => {}
-            Found::Durable(lsn) => return Err(Failure::already_saved(lsn)),
-            _ => return Err(Failure::id_out_of_reach(&id.text)),
-        }
-    }
-    let Source { head, turn } = Source::in_turn(remote.begin_unchecked().await?).await?;
-    turn.filter(|_| head.is_same(&state)).ok_or(Failure::lost(head.lsn))
 }
