@@ -189,7 +189,7 @@ def test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes(
     staying = [index for index, node in enumerate(own_cluster.nodes) if node is not leaving]
     till, rival = (stream(index, own_cluster) for index in staying)
     till.run("BEGIN IMMEDIATE", work)
-    leaving.stop()
+    leaving.kill()
     if has_rival:
         rival.run("UPDATE stock SET count = 50")
         with pytest.raises(SqlError, match="SQLITE_BUSY"):
