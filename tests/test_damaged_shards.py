@@ -1,6 +1,7 @@
 """Feeds and listings by prefix while one shard is damaged, and once it is mended."""
 
 import json
+import shutil
 import subprocess
 import threading
 import time
@@ -210,3 +211,18 @@ def test_only_those_who_are_told_get_the_healthy_shops_alone(shops, binary):
                 next(listed)
         with pytest.raises(fencepost.Damaged):
             client.follow(prefix="shop-", from_head=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its shard can still be listed")
+def test_a_sink_goes_on_beside_a_segment_that_goes_while_its_node_runs(shops):
+    shops.node.stop()
+    shutil.rmtree(shops.cluster.folder / "node-0")
+    shops.node.start()
+    shops.cluster.run("volumes")
+    [shard] = {key.rpartition("/")[0] for key in shops.objects}
+    for key in shops.cluster.keys(f"{shard}/"):
+        shops.cluster.s3("DELETE", key)
+    with shops.sink.start("--every", "0") as process:
+        for sale in 3, 4, 5:
+            shops.sell(2, sale)
+            until(lambda sale=sale: sale in sold(shops.sink), process)
