@@ -19,9 +19,9 @@ use fencepost_history::{History, MIXED_TIMES, ShardHistory};
 use futures::future::{FutureExt, OptionFuture, join, join_all, try_join, try_join_all};
 use tokio::time::timeout;
 
-use crate::giving::may_have_given;
 use crate::passing::{check_no_earlier_holder, may_have_commits, notes, pass_by};
 use crate::{Epoch, LogSetting, Manifest, Position, Slot, SlotStore, Watermark, walk::Walk};
+use crate::{collect::is_traffic, giving::may_have_given, identity::has_had_log_buckets};
 
 /// A watermark whose key hangs keeps no lane away for longer.
 const WATERMARK_PATIENCE: Duration = Duration::from_secs(2);
@@ -248,7 +248,13 @@ impl<'a> Audit<'a> {
             epoch.number >= floor.epoch.number && walk.manifest.layout.buckets(epoch).is_empty()
         };
         let mut in_log = folders.log.iter().flat_map(|(_, listed)| epochs(lane, listed));
-        let stray = self.epochs(lane).find(|(epoch, _)| is_stray(*epoch));
+        let mut stray = self.epochs(lane).find(|(epoch, _)| is_stray(*epoch));
+        // Until a claim lands, rivals take its epoch for one in the main bucket. They fence it there, and
+        // then each other's epochs. If it turns out to lie on log buckets, no walk leads to those.
+        if stray.is_some() && has_had_log_buckets(self.store).await? {
+            let traffic = self.lanes.iter().filter(|it| is_traffic(it));
+            stray = epochs(lane, traffic).find(|(epoch, _)| is_stray(*epoch));
+        }
         if let Some((epoch, _)) = stray.or_else(|| in_log.find(|(epoch, _)| is_unnamed(*epoch))) {
             let reason = format!("it does not lead to {}, {MIXED_TIMES}", epoch.folder(lane));
             return Err(Error::damaged(Manifest::key(lane), reason));
@@ -306,10 +312,13 @@ impl<'a> Audit<'a> {
 }
 
 /// The same for any listing.
-fn epochs(lane: Lane, listed: &[Listed]) -> impl Iterator<Item = (Epoch, &str)> {
+fn epochs<'a>(
+    lane: Lane,
+    listed: impl IntoIterator<Item = &'a Listed>,
+) -> impl Iterator<Item = (Epoch, &'a str)> {
     let folder = format!("lanes/{lane}/");
     // An empty object is some tool's marker of a folder.
-    listed.iter().filter(|object| object.size_bytes > 0).filter_map(move |object| {
+    listed.into_iter().filter(|object| object.size_bytes > 0).filter_map(move |object| {
         let (name, _) = object.key.strip_prefix(&folder)?.split_once('/')?;
         Some((Epoch::parse(name)?, object.key.as_str()))
     })

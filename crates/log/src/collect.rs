@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use fencepost_bucket::Store;
+use fencepost_bucket::{Listed, Store};
 use fencepost_core::{Error, Lane, Result};
 use futures::future::{join_all, try_join, try_join_all};
 
@@ -33,10 +33,13 @@ pub async fn list_all_traffic(main: &Store) -> Result<BTreeSet<String>> {
 /// The same for one bucket.
 pub async fn list_traffic(store: &Store) -> Result<BTreeSet<String>> {
     let mut listed = store.list("lanes/").await?;
-    listed.retain(|it| {
-        is_letter(&it.key) || (position_of(&it.key).is_some() && it.size_bytes > FENCE_BYTES_MAX)
-    });
+    listed.retain(is_traffic);
     Ok(listed.into_iter().map(|object| object.key).collect())
+}
+
+/// Whether an object is a letter, or a slot that may have commits.
+pub(crate) fn is_traffic(Listed { key, size_bytes, .. }: &Listed) -> bool {
+    is_letter(key) || (position_of(key).is_some() && *size_bytes > FENCE_BYTES_MAX)
 }
 
 /// Deletes from one bucket the lane's letters among `keys`, and its slots that are under the floor of a

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{LogBucket, LogIdentity};
 
 /// A log bucket's object has the key of a cluster's identity, so that no node takes it for a free
-/// prefix. That also sorts before all slots, so a tool that deletes in order deletes it first.
+/// prefix. That also sorts before all slots, so a tool that deletes in order deletes it first. For one
+/// that does not, a successor [hears the third bucket](crate::ending).
 const LOG_KEY: &str = Identity::KEY;
 const OWNER_KEY: &str = "log-owner";
 
@@ -74,7 +75,12 @@ pub(crate) async fn read_owner(main: &Store) -> Result<Option<LogIdentity>> {
     Found::read(main, OWNER_KEY).await.map(Found::identity)
 }
 
-/// The same, but it gives the main bucket one if it has none.
+/// Whether the main bucket has ever had log buckets.
+pub(crate) async fn has_had_log_buckets(main: &Store) -> Result<bool> {
+    Ok(main.version(OWNER_KEY).await?.is_some())
+}
+
+/// Its identity, but it gives the main bucket one if it has none.
 pub(crate) async fn establish_owner(main: &Store) -> Result<LogIdentity> {
     let owner = Found::establish(main, OWNER_KEY, None).await?.identity();
     owner.ok_or_else(|| Error::damaged(OWNER_KEY, "it cannot be read"))

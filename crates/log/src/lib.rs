@@ -85,6 +85,10 @@
 //! This assumes that no machine is paused with its clock through both a takeover and a wipe. Even then
 //! the third bucket stops it, if the successor's fences have reached that.
 //!
+//! A tool that empties a bucket in no order can reach the identity last. Two buckets may then deny a
+//! batch that was acknowledged. So a successor also asks the third for the batch at which it would end
+//! the epoch, and waits a second for the answer.
+//!
 //! # Buckets that have changed hands
 //!
 //! A location says nothing of whose bucket is there now. So nothing is written to a log bucket before

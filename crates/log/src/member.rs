@@ -62,7 +62,7 @@ impl Member {
     }
 
     /// Its store, unless that is known to be of no use.
-    fn store(&self) -> Result<&Store> {
+    pub fn store(&self) -> Result<&Store> {
         if self.is_wiped() {
             return Err(Error::Unavailable("it has lost its objects".into()));
         }

@@ -18,6 +18,12 @@ impl Sightings {
         Self { buckets: vec![BTreeMap::new(); buckets], durable: 0 }
     }
 
+    /// What these slots of one bucket show of a batch.
+    pub fn finding(slots: &[Slot], batch: u64) -> Finding {
+        let holds = |number| slots.iter().find(|it| it.position.slot == number).map(Slot::holds);
+        Finding::of(standing(batch, REACH, holds), false)
+    }
+
     pub fn add(&mut self, bucket: usize, slot: Slot) {
         self.durable = self.durable.max(slot.durable());
         self.buckets[bucket].insert(slot.position.slot, slot);

@@ -7,7 +7,7 @@ use fencepost_bucket::{Listed, Race, RequestKind, Store, envelope::Stored};
 use fencepost_bucket::{probe_conditions, prove_conditions};
 use fencepost_core::{Error, Lane, Result};
 use futures::FutureExt;
-use futures::future::{join_all, select_all, try_join_all};
+use futures::future::{join_all, select_all};
 use tokio::time::{sleep, timeout};
 
 use crate::{LogBucket, Position, Slot, majority::majority, member::Member};
@@ -156,14 +156,24 @@ impl SlotStore {
         self.ask(lane, list).await
     }
 
-    /// Sees that these buckets have their identities now.
+    /// Sees that a majority of all buckets is among these, and has its identities now.
     pub(crate) async fn confirm(&self, lane: Lane, numbers: &[usize]) -> Result<()> {
         assert!(numbers.len() >= self.majority(), "only a majority is worth confirming");
-        let confirm = async |&number: &usize| {
-            let confirmed = self.members[number].confirm().await;
-            confirmed.map_err(|error| self.blame(lane, &[(number, error)]))
+        let confirm = |&number: &usize| {
+            Box::pin(self.members[number].confirm().map(move |answer| (number, answer)))
         };
-        try_join_all(numbers.iter().map(confirm)).await.map(drop)
+        let (mut asked, mut failures) = (Unanswered(numbers.iter().map(confirm).collect()), vec![]);
+        let mut confirmed = 0;
+        while confirmed < self.majority() {
+            match asked.next().await.expect("too many failures end the wait") {
+                (_, Ok(())) => confirmed += 1,
+                (number, Err(error)) => failures.push((number, error)),
+            }
+            if numbers.len() - failures.len() < self.majority() {
+                return Err(self.blame(lane, &failures));
+            }
+        }
+        Ok(())
     }
 
     /// Reads the identities for ever, each at its own pace, and notes each bucket's health. After each

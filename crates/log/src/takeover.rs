@@ -170,7 +170,11 @@ impl Takeover {
                 return Ok(None);
             }
             if let Some(ending) = self.walk.ending.take() {
-                ending.secure(&self.store, self.lane()).await?;
+                let more = ending.secure(&self.store, self.lane()).await?;
+                if !more.is_empty() {
+                    self.walk.reopen(ending, more)?;
+                    continue;
+                }
             }
             assert!(self.walk.is_unbroken(), "a claim accounts for every batch from the floor on");
             self.write_claim(&mut manifest, address).await?;

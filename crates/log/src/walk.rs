@@ -53,6 +53,8 @@ pub(crate) struct Walk {
     /// Where that epoch's slots lie, and what is known to be in them.
     pub slots: SlotStore,
     seen: Sightings,
+    /// How long a read waits for the last bucket when no batch is in doubt.
+    linger: Duration,
     pub ending: Option<Ending>,
 }
 
@@ -60,8 +62,8 @@ impl Walk {
     pub fn new(store: &Store, manifest: Manifest, successor: Option<u64>) -> Self {
         let (next, slots) = (manifest.floor, manifest.slots(store, manifest.floor.epoch));
         let (store, seen) = (store.clone(), Sightings::new(slots.members().len()));
-        let mut this =
-            Self { store, successor, manifest, path: Vec::new(), next, slots, seen, ending: None };
+        let (path, linger, ending) = Default::default();
+        let mut this = Self { store, successor, manifest, path, next, slots, seen, linger, ending };
         this.learn([]).expect("only a slot can be damaged");
         this
     }
@@ -86,7 +88,7 @@ impl Walk {
             let (epoch, limit) = (self.next.epoch, self.frontier().saturating_add(WIDTH));
             let linger = doubt.filter(|(at, _)| *at == self.next).map(|(_, linger)| linger);
             let (began, from) = (Instant::now(), self.next);
-            let read = self.read(self.wanted(limit), linger.unwrap_or_default()).await?;
+            let read = self.read(self.wanted(limit), linger.unwrap_or(self.linger)).await?;
             let linger = linger.filter(|_| self.next == from);
             if self.next.epoch != epoch {
                 continue;
@@ -291,10 +293,22 @@ impl Walk {
         let seen = mem::replace(&mut self.seen, Sightings::new(self.slots.members().len()));
         if !slots.is_main() && self.manifest.layout.end(at.epoch).is_none() {
             let first = if floor.epoch == at.epoch { floor.slot } else { 0 };
-            let (shut_out, unsafe_slots) =
-                (seen.shutting_out(at.slot), seen.unsafe_slots(first, at.slot));
-            self.ending = Some(Ending { at, fence, slots, shut_out, unsafe_slots });
+            let unsafe_slots = seen.unsafe_slots(first, at.slot);
+            self.ending = Some(Ending { at, fence, slots, seen, unsafe_slots });
         }
+    }
+
+    /// Goes back into the epoch that it has just passed, as the third bucket has `more` of it. From now
+    /// on, each read waits for that bucket.
+    pub fn reopen(&mut self, ending: Ending, more: Vec<(usize, Slot)>) -> Result<()> {
+        assert_eq!(
+            self.path.pop().map(|(at, _)| at),
+            Some(ending.at),
+            "an ending is the last step"
+        );
+        (self.next, self.slots, self.seen) = (ending.at, ending.slots, ending.seen);
+        self.linger = LINGER_MAX;
+        self.learn(more)
     }
 
     /// Moves to a newer manifest, and says whether its floor lies on the path, and it lays the rest of

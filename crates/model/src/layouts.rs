@@ -19,6 +19,8 @@ pub enum Rule {
     ManifestNamesTheBuckets,
     /// A walk moves to a newer manifest only if that lays each of its epochs out as before.
     RebaseComparesTheLayout,
+    /// An audit passes an epoch that the log does not lead to, if that has only fences.
+    AuditPassesMereFences,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -66,6 +68,7 @@ pub struct Layouts {
     /// The longest history that a sequencer has served.
     served: Vec<u64>,
     has_forked: bool,
+    is_called_damaged: bool,
 }
 
 fn buckets(place: usize) -> Vec<LogBucket> {
@@ -165,6 +168,35 @@ impl Layouts {
         }
     }
 
+    /// The epochs to which the stored manifest leads a reader.
+    fn path(&self) -> Vec<Epoch> {
+        let layout = &self.manifest.layout;
+        let next = |epoch: &Epoch| {
+            let in_main = self.slots.get(epoch.number as usize)?[epoch.nonce as usize][0];
+            let fenced_by = in_main.into_iter().find_map(|slot| match slot {
+                Slot::Fence(by) if place_of(layout, *epoch) == 0 => Some(by.into()),
+                _ => None,
+            });
+            Some(epoch.next(layout.end(*epoch).map(|end| end.successor).or(fenced_by)?))
+        };
+        std::iter::successors(Some(Epoch::default()), next).collect()
+    }
+
+    /// Whether the main bucket has an epoch off that path. Nothing is ever lost here, so none is damage.
+    fn has_stray(&self, rules: Rules<Rule>) -> bool {
+        let counts = |slot: &Slot| match slot {
+            Slot::Missing => false,
+            Slot::Commit => true,
+            Slot::Fence(_) => rules.lack(Rule::AuditPassesMereFences),
+        };
+        let path = self.path();
+        (0..).zip(&self.slots).any(|(number, epochs)| {
+            (0..).zip(epochs).any(|(nonce, [in_main, ..])| {
+                in_main.iter().any(counts) && !path.contains(&Epoch { number, nonce })
+            })
+        })
+    }
+
     fn is_outranked(&self, this: &Process) -> bool {
         self.manifest.epoch.number >= this.next.epoch.number
     }
@@ -183,6 +215,9 @@ impl Protocol for Layouts {
     }
 
     fn steps(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {
+        if self.has_stray(rules) {
+            steps.add(PROCESSES, "audits the lane", |next| next.is_called_damaged = true);
+        }
         for (me, this) in self.processes.iter().enumerate() {
             match this.phase {
                 Phase::Idle => steps.add(me, "reads the manifest", |next| {
@@ -202,7 +237,8 @@ impl Protocol for Layouts {
     }
 
     fn broken(&self) -> Option<&'static str> {
-        self.has_forked.then_some("an acknowledged commit survives, in one history")
+        let fork = self.has_forked.then_some("an acknowledged commit survives, in one history");
+        fork.or(self.is_called_damaged.then_some("a lane that has lost nothing passes its audit"))
     }
 
     /// Three sequencers have had a commit saved, each in another place.

@@ -29,6 +29,8 @@ pub type Overlapping = Majority<2, 1, false, 0>;
 pub type Collected = Majority<1, 0, true, 0>;
 /// One batch, leases, and up to two wipes.
 pub type Wiped = Majority<1, 0, false, 2>;
+/// One batch, which a tool deletes from one bucket before it gets to the identity.
+pub type Emptied = Majority<1, 0, false, 0, true>;
 
 /// What the safety of a log on several buckets rests on.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,6 +66,9 @@ pub enum Rule {
     /// The sequencer's clock runs on while it is paused. This is an assumption, and matters only
     /// if a bucket is wiped in the same pause.
     ClockRunsThroughAWipe,
+    /// Once it has found the end, a successor looks for that batch in the third bucket. That this
+    /// answers in time is an assumption, and matters only while a bucket is half emptied.
+    HearsTheThirdBucket,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -128,8 +133,15 @@ struct Walker {
 
 /// The sequencer starts up to `BATCHES` slots, each carries up to `REACH` earlier batches, and up to
 /// `WIPES` buckets are wiped. Leases matter only then. All later slots are fenced from the start.
+/// If it `EMPTIES`, one bucket loses acknowledged slots and keeps its identity.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Majority<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8> {
+pub struct Majority<
+    const BATCHES: u8,
+    const REACH: u8,
+    const COLLECTS: bool,
+    const WIPES: u8,
+    const EMPTIES: bool = false,
+> {
     buckets: [Bucket; BUCKETS],
     /// The batches that have a copy in the main bucket.
     copied: [bool; SLOTS_MAX],
@@ -150,8 +162,8 @@ pub struct Majority<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, co
     wrong: Option<&'static str>,
 }
 
-impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8>
-    Majority<BATCHES, REACH, COLLECTS, WIPES>
+impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8, const EMPTIES: bool>
+    Majority<BATCHES, REACH, COLLECTS, WIPES, EMPTIES>
 {
     const FRESH: Lease = if WIPES > 0 { Lease::Fresh } else { Lease::Out };
 
@@ -162,6 +174,15 @@ impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8>
             Some(Slot::Fence) | None => Some(Holds::Fence { stands_alone: false }),
         };
         Finding::of(standing(batch.into(), REACH.into(), seen), true)
+    }
+
+    fn is_held_anywhere(&self, batch: u8) -> bool {
+        self.buckets.iter().any(|it| self.finding(it, batch) == Finding::Held)
+    }
+
+    /// Whether the third bucket always answers in time. In the other models it may or may not.
+    fn hears_all(rules: Rules<Rule>) -> bool {
+        EMPTIES && rules.keep(Rule::HearsTheThirdBucket)
     }
 
     fn calls_durable(&self, bucket: &Bucket, batch: u8) -> bool {
@@ -362,12 +383,22 @@ impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8>
                 next.move_walker(Phase::Walking, self.floor);
             }),
             Phase::Walking => self.walk(rules, steps),
-            Phase::Waiting => steps.add(1, "ends its wait, and reads the identities", |next| {
-                if rules.keep(Rule::WaitsBeforeItConfirms) {
-                    runs_out(next);
+            Phase::Waiting => {
+                let is_held = self.is_held_anywhere(self.walker.at);
+                if is_held {
+                    steps.add(1, "hears of the batch from the third bucket", |next| {
+                        next.move_walker(Phase::Walking, self.walker.at);
+                    });
                 }
-                next.confirm(rules);
-            }),
+                if !is_held || !Self::hears_all(rules) {
+                    steps.add(1, "ends its wait, and reads the identities", |next| {
+                        if rules.keep(Rule::WaitsBeforeItConfirms) {
+                            runs_out(next);
+                        }
+                        next.confirm(rules);
+                    });
+                }
+            }
             Phase::Claiming if self.is_walk_confirmed(rules) => steps.add(1, "claims", |next| {
                 runs_out(next);
                 next.claim(self.walker.at, rules);
@@ -388,7 +419,8 @@ impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8>
             };
             let is_kept = |batch: &u8| for_successor(&findings(*batch)) == Verdict::Keep;
             let end = (self.floor..).find(|batch| !is_kept(batch)).expect("later slots are fences");
-            if for_successor(&findings(end)) == Verdict::End {
+            let is_overruled = Self::hears_all(rules) && self.is_held_anywhere(end);
+            if for_successor(&findings(end)) == Verdict::End && !is_overruled {
                 steps.add(2, "walks, waits and claims", |next| {
                     for batch in (self.floor..end).filter(|_| self.claimed.is_none()) {
                         next.copied[usize::from(batch)] |= !is_safe(&findings(batch), false);
@@ -446,6 +478,14 @@ impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8>
                     next.wipes += 1;
                 });
             }
+            if EMPTIES && self.wipes == 0 && self.acknowledged > 0 {
+                steps.add(WORLD, "deletes a bucket's slot, and not its identity", |next| {
+                    let slot = &mut next.buckets[index].slots[0];
+                    if *slot == Slot::Commits {
+                        (*slot, next.wipes) = (Slot::Missing, 1);
+                    }
+                });
+            }
             if rules.lack(Rule::IdentityNeverReturns) {
                 steps.add(WORLD, "has the put of an old identity land again", |next| {
                     next.buckets[index].is_wiped = false;
@@ -461,8 +501,8 @@ impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8>
     }
 }
 
-impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8> Protocol
-    for Majority<BATCHES, REACH, COLLECTS, WIPES>
+impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8, const EMPTIES: bool>
+    Protocol for Majority<BATCHES, REACH, COLLECTS, WIPES, EMPTIES>
 {
     type Rule = Rule;
 
@@ -471,7 +511,8 @@ impl<const BATCHES: u8, const REACH: u8, const COLLECTS: bool, const WIPES: u8> 
             walker: Walker { only_reads, ..Walker::default() },
             ..Self::default()
         };
-        vec![start(false), start(true)]
+        // A reader may stop early at a half-emptied bucket. It decides nothing.
+        [false, true].into_iter().filter(|reads| !(*reads && EMPTIES)).map(start).collect()
     }
 
     fn steps(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {

@@ -99,9 +99,15 @@ model! {
 }
 
 model! {
+    majority_emptied = majority::Emptied,
+    needs_hears_the_third_bucket: HearsTheThirdBucket,
+}
+
+model! {
     layouts::Layouts,
     needs_manifest_names_the_buckets: ManifestNamesTheBuckets,
     needs_rebase_compares_the_layout: RebaseComparesTheLayout,
+    needs_audit_passes_mere_fences: AuditPassesMereFences,
 }
 
 model! {

@@ -2,7 +2,7 @@
 
 mod upkeep;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use fencepost_bucket::{Bucket, BucketError, Condition, Identity, Listed, Object,
 use fencepost_history::History;
 use fencepost_log::{Depth, LogBucket, LogSetting, SlotStore, Unleased, read_shards};
 use fencepost_wire::lease::LEASE;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::*;
 
@@ -25,11 +25,14 @@ struct Path {
     address: &'static str,
     is_cut: AtomicBool,
     manifest_delay: Duration,
+    /// What each get takes.
+    delay_ms: AtomicU64,
 }
 
 impl Path {
     fn new(bucket: Arc<dyn Bucket>, manifest_delay: Duration) -> Arc<Self> {
-        Arc::new(Self { bucket, address: "", is_cut: AtomicBool::new(false), manifest_delay })
+        let (is_cut, delay_ms) = Default::default();
+        Arc::new(Self { bucket, address: "", is_cut, manifest_delay, delay_ms })
     }
 
     fn bucket(&self) -> Result<&dyn Bucket, BucketError> {
@@ -51,6 +54,9 @@ impl Bucket for Path {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, BucketError> {
+        if let delay @ 1.. = self.delay_ms.load(Relaxed) {
+            sleep(Duration::from_millis(delay)).await;
+        }
         self.bucket()?.get(key, range).await
     }
 
@@ -326,4 +332,59 @@ async fn a_manifest_from_before_the_move_to_log_buckets_is_damage() {
     let put_back = Manifest::load(&rig.main, LANE).await.unwrap();
     let refusal = Takeover::audited(&rig.main, &history, put_back).await.err().unwrap();
     assert_eq!(refusal.code(), "damaged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_epochs_of_rivals_that_a_late_claim_has_outrun_are_no_damage() {
+    let rig = Rig::with_first_epoch_on(&[]).await;
+    switch(&rig.main, &LOCATIONS).await;
+    let manifest = Manifest::load(&rig.main, LANE).await.unwrap();
+    let contend = async |turn: u64| {
+        let slow = rig.main.through(|it| Path::new(it, Duration::from_secs(3)));
+        let takeover = Takeover::begin(&slow, manifest.clone()).await.unwrap();
+        sleep(Duration::from_millis(500 * turn)).await;
+        takeover.finish("rival").await.unwrap().is_some()
+    };
+    assert_eq!(futures::future::join_all([0, 1, 2].map(contend)).await, [true, false, false]);
+    let listed = rig.main.list("lanes/").await.unwrap();
+    let epochs = listed.iter().filter_map(|it| Epoch::parse(it.key.split('/').nth(2)?));
+    let stray = epochs.max_by_key(|epoch| epoch.number).unwrap();
+    assert_eq!(stray.number, rig.epoch.number + 2);
+    assert_eq!(rig.read().await, Ok(vec![]));
+
+    // They stay once the layout has forgotten the late epoch. A commit in one is still damage.
+    switch(&rig.main, &[]).await;
+    let mut manifest = take(&rig.main, "back").await.unwrap().unwrap().manifest;
+    manifest.raise_floor(0, []);
+    assert!(matches!(manifest.save(&rig.main).await, Ok(Save::Won)));
+    assert_eq!(rig.read().await, Ok(vec![]));
+    plant(&rig.main, [slot(stray, 200, 0)]).await;
+    assert_eq!(rig.read().await.unwrap_err().code(), "damaged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_third_bucket_gives_the_batches_that_a_half_emptied_one_has_lost() {
+    for (kept, acknowledged) in [(0, 1), (5, 10), (2, 300)] {
+        let rig = Rig::new().await;
+        for number in 0..acknowledged {
+            rig.plant(if number < kept { &[B, C] } else { &[B] }, number, number).await;
+        }
+        rig.paths[B].delay_ms.store(500, Relaxed);
+        assert_eq!(rig.take().await.unwrap(), Vec::from_iter(1..=acknowledged));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_freezes_in_a_takeover_does_not_hold_it_up() {
+    let rig = Rig::new().await;
+    rig.plant(&[A, B, C], 0, 0).await;
+    // So A and B are the first to be fenced.
+    rig.paths[C].delay_ms.store(20, Relaxed);
+    let freeze = async {
+        sleep(LEASE / 2).await;
+        rig.paths[A].delay_ms.store(60_000, Relaxed);
+    };
+    let began = Instant::now();
+    assert_eq!(tokio::join!(rig.take(), freeze).0.unwrap(), [1]);
+    assert!(began.elapsed() < 2 * LEASE, "{:?}", began.elapsed());
 }

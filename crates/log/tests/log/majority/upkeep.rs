@@ -7,8 +7,8 @@ use super::*;
 
 /// The bucket, at another address.
 fn elsewhere(bucket: Arc<dyn Bucket>) -> Arc<dyn Bucket> {
-    let (is_cut, manifest_delay) = Default::default();
-    Arc::new(Path { bucket, address: "elsewhere", is_cut, manifest_delay })
+    let (is_cut, manifest_delay, delay_ms) = Default::default();
+    Arc::new(Path { bucket, address: "elsewhere", is_cut, manifest_delay, delay_ms })
 }
 
 /// Makes commits that follow each other.
