@@ -5,4 +5,4 @@
 - **Cause:** Each lane was cut by itself, and a fork read its parent by LSN alone.
 - **Fix:** A salvage drops a fork with its parent's state. For one that is compacted already, a node compares the parent's checksum before it serves a page, and answers `damaged`.
 - **Test:** `a_salvage_keeps_no_fork_without_its_parents_state`, `a_fork_that_outlives_its_parents_state_never_reads_the_commit_that_takes_its_place`.
-- **Cost:** One lookup for each parent's state on each node, beside the first read. `backup` still copies such a fork without a word.
+- **Cost:** One lookup for each parent's state on each node, beside the first read. `backup` [names such a fork](backup-is-silent-about-an-orphan.md).

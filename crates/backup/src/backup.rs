@@ -10,7 +10,7 @@ use fencepost_log::{Depth, ShardState};
 use futures::future::{join_all, try_join};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::forks::{Entries, too_far_ahead};
+use crate::forks::{Entries, orphans, too_far_ahead};
 use crate::generation::{Entry, Generation};
 use crate::keep::{self, KEEP_DEFAULT};
 use crate::reading::{Reading, read_source};
@@ -328,6 +328,10 @@ impl Backup {
             }
             settings = draft.generation.settings.clone().with_lasting(&settings);
             versions.clone_from(&draft.versions);
+        }
+        if depth == Depth::Thorough && faults.is_empty() {
+            let found = orphans(&self.ends.backup, &draft.generation.shards).await;
+            faults.extend(found.unwrap_or_else(|fault| vec![fault]));
         }
         draft.generation.taken_over_in = taken_over_in;
         let making = &mut draft.generation.making;

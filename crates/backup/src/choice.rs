@@ -13,7 +13,7 @@ use crate::{forks::unless_damaged, settings::Settings, shard::of_backup};
 
 const CACHE_BYTES: usize = 16 << 20;
 
-/// Gives the generation, and the lasting settings of the newest one.
+/// Gives the generation, and those settings of the newest one that a recovery may need.
 ///
 /// With a `time`, it has the commits of the last generation that has none after that time. Of those
 /// with the same commits it is the one that was the newest then, or failing that the first. So it
@@ -34,7 +34,7 @@ pub async fn choose(
         return Ok((newest.clone(), newest.settings));
     };
     let (_, newest) = search.last_before(search.listed.len()).await?.ok_or_else(none)?;
-    let lasting = Settings::default().with_lasting(&newest.settings);
+    let lasting = Settings::default().for_recovery(&newest.settings);
     drop(newest);
     let end = search.count(search.listed.len(), async |it| Ok(it.last_commit() <= time)).await?;
     let Some((last, latest)) = search.last_before(end).await? else {

@@ -55,6 +55,29 @@ pub async fn too_far_ahead(
     Ok(ahead)
 }
 
+/// The damage of each fork whose parent had lost its state in the source already, as after a salvage.
+/// No wait mends that, so it holds no shard back.
+pub async fn orphans(backup: &History, entries: &Entries) -> Result<Vec<Error>> {
+    let mut found = Vec::new();
+    for entry in entries.values() {
+        let forks = unless_damaged(backup.forks(&entry.history).await)?;
+        for (pin, fork) in forks.unwrap_or_default() {
+            let Pin { parent, at, child, .. } = &pin;
+            if let Some(of_parent) = entries.get(&parent.shard())
+                && let has = backup.has_parent(&of_parent.history, &Tail::default(), &fork).await
+                && unless_damaged(has)? == Some(false)
+            {
+                let reason = format!(
+                    "{parent} lacks the state at LSN {at} that its fork {child} rests on, so that \
+                     fork cannot be read; delete it, and then erase it"
+                );
+                found.push(Error::damaged(pin.key(), reason));
+            }
+        }
+    }
+    Ok(found)
+}
+
 /// Fails if a fork's parent is of another history, as release 0.5 could store it.
 pub async fn check_parents(backup: &History, generation: &Generation) -> Result<()> {
     for entry in generation.shards.values().filter(|_| !generation.is_complete) {

@@ -16,7 +16,7 @@ use fencepost_log::Manifest;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use crate::copier::{self, Copier, SEAL_BYTES};
-use crate::forks::{check_parents, unless_damaged};
+use crate::forks::{check_parents, orphans, unless_damaged};
 use crate::marker::{MARKER, Marker, Stage, Traces, Writer, check_unused, in_use, overtaken};
 use crate::settings::{IDENTITY, Settings};
 use crate::{Progress, choice::choose, generation::Generation, shard::of_backup, spares};
@@ -45,7 +45,7 @@ pub struct Source {
 
 impl Source {
     /// Chooses the newest generation, or the one for `time`. Only in the second case does it pass
-    /// over damaged generations, and `warn` is told of each.
+    /// over damaged generations. `warn` is told of each, and of each fork that cannot be read.
     pub async fn open(
         backup: Store,
         time: Option<Timestamp>,
@@ -54,7 +54,12 @@ impl Source {
     ) -> Result<Self> {
         let backup = spares::standing_in(&backup);
         let (mut chosen, newest) = choose(&backup, time, &warn).await?;
-        let settings = std::mem::take(&mut chosen.settings).with_lasting(&newest);
+        let settings = std::mem::take(&mut chosen.settings).for_recovery(&newest);
+        if !chosen.is_complete {
+            let history = History::new(backup.clone(), CACHE_BYTES, None);
+            // Whatever keeps this from reading the generation fails the recovery itself.
+            orphans(&history, &chosen.shards).await.iter().flatten().for_each(warn);
+        }
         Ok(Self { backup, time, copier: Copier::new(progress), chosen, settings })
     }
 

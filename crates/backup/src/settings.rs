@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 pub const IDENTITY: &str = "identity";
 pub const REVOKED: &str = "revoked";
 const GUARDED: &str = "guarded";
+const TRANSACTIONS: &str = "transactions";
+/// From this format on, transactions run side by side unless that setting says otherwise.
+const CONCURRENT_FORMAT: u16 = 6;
 const EXPIRY: &str = "expiry/";
 const BANS: &str = "bans/";
 
@@ -30,7 +33,7 @@ pub const AFTER_LOGS: &[&str] = &[
     "retention",
     "plan",
     "time-zone",
-    "transactions",
+    TRANSACTIONS,
     "partitions/",
     EXPIRY,
     BANS,
@@ -173,6 +176,19 @@ impl Settings {
         self
     }
 
+    /// The same for a recovery. The newest identity brings its format along. If that is what has made
+    /// transactions concurrent, the exceptions come along too.
+    pub fn for_recovery(mut self, newest: &Self) -> Self {
+        let is_concurrent = |of: &Self| {
+            let format = of.0.get(IDENTITY).and_then(|it| envelope::version(IDENTITY, it).ok());
+            format >= Some(CONCURRENT_FORMAT)
+        };
+        if is_concurrent(newest) && !is_concurrent(&self) {
+            self.0.extend(newest.0.get(TRANSACTIONS).map(|it| (TRANSACTIONS.into(), it.clone())));
+        }
+        self.with_lasting(newest)
+    }
+
     /// All but those of bans and spills, which do no harm where they are not needed.
     pub fn keys(&self) -> BTreeSet<String> {
         let matters = |key: &&String| !key.starts_with(BANS) && !key.starts_with(SPILLS);
@@ -243,6 +259,21 @@ mod tests {
         let former = former.iter().map(retiring).collect();
         let rotation = Rotation { count, former, ..Rotation::default() };
         Identity { id: 1, secret: [secret; 32], rotation }.seal()
+    }
+
+    #[test]
+    fn a_recovery_to_before_the_upgrade_keeps_serial_shops_serial() {
+        let settings = |format, transactions: Option<&'static str>| {
+            let identity = Identity { id: 1, secret: [0; 32], rotation: Rotation::default() };
+            let transactions = transactions.map(|it| (TRANSACTIONS.into(), it.into()));
+            let identity = (IDENTITY.into(), identity.seal_as(format));
+            Settings(transactions.into_iter().chain([identity]).collect())
+        };
+        let newest = settings(6, Some("bank is serial"));
+        assert!(settings(5, None).for_recovery(&newest) == newest);
+        for own in [settings(6, None), settings(6, Some("all are serial"))] {
+            assert!(own.clone().for_recovery(&newest) == own);
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What a backup keeps over days and months, in virtual time.
 
 mod consumers;
+mod forks;
 mod recoveries;
 mod spills;
 
