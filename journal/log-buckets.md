@@ -186,6 +186,4 @@ B's sales spend 91 to 109 ms of 129 to 153 waiting for locks. The best seller is
 
 - The misses above, and the error of `lose-log`.
 - No model has overlap and wipes together, and a hand-over on log buckets is only argued.
-- `backup` copies a fork whose parent's state a salvage has lost, without a word.
-- A misspelt variable in the file of keys is ignored, as it is in the environment. A log bucket may be another prefix of the main bucket.
-- A node that is started on a log bucket calls its `identity` damaged, and `dev --dir` on a folder that had log buckets needs `--log-buckets` again.
+- `dev --dir` on a folder that had log buckets needs `--log-buckets` again.

@@ -64,6 +64,12 @@ impl S3Options {
         }
     }
 
+    /// Whether a variable of this name has any effect.
+    pub fn is_variable(name: &str) -> bool {
+        let is_the_librarys = name.to_ascii_lowercase().parse::<AmazonS3ConfigKey>().is_ok();
+        name == "AWS_CA_BUNDLE" || (name.starts_with("AWS_") && is_the_librarys)
+    }
+
     /// The URL in its one plain spelling, with no final slash.
     pub fn place(&self) -> Result<String> {
         let (bucket, prefix) = split_url(&self.url)?;

@@ -33,7 +33,7 @@ pub use copies::has_fallen_behind;
 pub use expiry::{Oldest, check_expiry, expire, may_expire_before, newly_expired};
 pub use handover::Peers;
 pub use lanes::LanePlan;
-pub use lineage::{CopyId, Witness, mark_copied};
+pub use lineage::{CopyId, Witness, mark_copied, mark_put_back};
 pub use packed::Packed;
 pub use page::Page;
 pub use record::{CURSORS_MAX, CheckedCursors, Cursors, Standing};

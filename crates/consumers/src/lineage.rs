@@ -127,6 +127,12 @@ pub async fn mark_copied(store: &Store) -> Result<()> {
     Record::read(store).await?.update(mark).await
 }
 
+/// Marks a prefix as put back, for a tool that gives up commits in place. No node may be running.
+pub async fn mark_put_back(store: &Store) -> Result<()> {
+    let Record { unconfirmed, .. } = Record::copied(store);
+    Record::read(store).await?.update(|record| record.unconfirmed = unconfirmed).await
+}
+
 /// What one node knows of the last copying. A prefix is only put back while no node runs.
 #[derive(Default)]
 pub struct Lineage(OnceCell<Mutex<Option<CopyId>>>);

@@ -15,12 +15,14 @@
 //! | `pins` | Keeps the states that forks rest on. |
 //! | `receipts` | Keeps the ids of erased commits. |
 //! | `copy` | Whole objects and the log's tail, for a backup. |
+//! | `leftovers` | The commits of segments that no manifest lists, for a salvage. |
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod copy;
 mod fetch;
 mod format;
+mod leftovers;
 mod pins;
 mod read;
 mod receipts;
@@ -40,6 +42,7 @@ pub use fetch::{FetchQueue, Need, Priority, ShardReader, Turn};
 #[doc(hidden)]
 pub use format::decode_as_every_block;
 pub use format::zstandard;
+pub use leftovers::Leftover;
 pub use pins::Pin;
 pub use read::{Parents, Wanted, is_damage_of_a_parent, upload_stretches};
 pub use tuning::Tuning;

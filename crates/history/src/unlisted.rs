@@ -95,7 +95,7 @@ impl History {
     }
 
     /// Those of `listed` that have commits, and are no part of the history's segments.
-    async fn unlisted(
+    pub(crate) async fn unlisted(
         &self,
         shard: Shard,
         listed: &[Listed],
@@ -168,14 +168,14 @@ impl History {
         Ok(unless_damaged(runs)?.is_none_or(|runs| states.iter().any(|state| has(&runs, state))))
     }
 
-    async fn is_of_another_recovery(&self, object: ObjectId) -> Result<bool> {
+    pub(crate) async fn is_of_another_recovery(&self, object: ObjectId) -> Result<bool> {
         let (list, key) = (self.store().get(NOT_RECOVERED).await?, object.key());
         let mut lines = list.iter().flat_map(|it| it.bytes.split(|byte| *byte == b'\n'));
         Ok(lines.any(|line| line == key.as_bytes()))
     }
 
     /// The LSNs that an object has of its volumes.
-    async fn lsns_in(&self, object: ObjectId) -> Result<Vec<(VolumeName, Lsn)>> {
+    pub(crate) async fn lsns_in(&self, object: ObjectId) -> Result<Vec<(VolumeName, Lsn)>> {
         let (at, bytes) = self.frame_after(Extent::start_of(object)).await?;
         if object.role == Role::Quarantine {
             let QuarantineBlock(commits) = frame::open(at, &bytes)?;
@@ -191,17 +191,26 @@ impl History {
         }
         // Retention leaves no block of a volume without pages, but only its head.
         if object.role == Role::Old {
-            let (mut at, mut bytes) = self.frame_after(leaf.last).await?;
-            if bytes.first() != Some(&Heads::KIND) {
-                (at, bytes) = self.frame_after(at).await?;
-            }
+            let (_, (at, bytes)) = self.root_and_heads(&leaf).await?;
             let Heads(heads) = frame::open(at, &bytes)?;
             lsns.extend(heads.into_iter().map(|(volume, head)| (volume, head.lsn)));
         }
         Ok(lsns)
     }
 
-    async fn frame_after(&self, before: Extent) -> Result<(Extent, Bytes)> {
+    /// What follows a part's blocks: its root, unless it is the first part, and the frame of its heads.
+    pub(crate) async fn root_and_heads(
+        &self,
+        leaf: &Leaf,
+    ) -> Result<(Option<Extent>, (Extent, Bytes))> {
+        let (at, bytes) = self.frame_after(leaf.last).await?;
+        match bytes.first() == Some(&Heads::KIND) {
+            true => Ok((None, (at, bytes))),
+            false => Ok((Some(at), self.frame_after(at).await?)),
+        }
+    }
+
+    pub(crate) async fn frame_after(&self, before: Extent) -> Result<(Extent, Bytes)> {
         let object = before.object;
         let read = |len| async move {
             let at = before.next(len);
@@ -224,7 +233,7 @@ fn has_commits(object: &ObjectId) -> bool {
     !matches!(object.role, Role::Upload(_))
 }
 
-fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
         Err(Error::Damaged { .. }) => Ok(None),
         read => read.map(Some),

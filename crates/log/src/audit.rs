@@ -150,16 +150,24 @@ impl<'a> Audit<'a> {
         folders: &Folders,
         walk: &Walk,
     ) -> Result<Unchecked> {
-        self.check_stored(manifest).await?;
-        let shards = self.check_claims(manifest)?;
-        check_no_earlier_holder(manifest, &self.manifests)?;
-        self.outdated.get(&manifest.lane).cloned().map_or(Ok(()), Err)?;
+        let shards = self.check_manifest(manifest).await?;
         walk.commits().try_for_each(|(slot, (volume, _))| {
             walk.manifest.check_carries(volume.shard(), slot)
         })?;
         Ok(try_join(self.check_log(walk, folders), self.check_segments(shards, folders, walk))
             .await?
             .1)
+    }
+
+    /// The part of that which needs no log. Gives the shards that the lane carries or has been given.
+    pub async fn check_manifest<'b>(
+        &'b self,
+        manifest: &'b Manifest,
+    ) -> Result<Vec<(Shard, &'b ShardHistory)>> {
+        self.check_stored(manifest).await?;
+        let shards = self.check_claims(manifest)?;
+        check_no_earlier_holder(manifest, &self.manifests)?;
+        self.outdated.get(&manifest.lane).cloned().map_or(Ok(shards), Err)
     }
 
     /// For a lane that has passed [`Audit::check`] and is about to be taken. It fails if the lane

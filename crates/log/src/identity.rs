@@ -14,7 +14,7 @@ use crate::{LogBucket, LogIdentity};
 /// prefix. That also sorts before all slots, so a tool that deletes in order deletes it first. For one
 /// that does not, a successor [hears the third bucket](crate::ending).
 const LOG_KEY: &str = Identity::KEY;
-const OWNER_KEY: &str = "log-owner";
+pub(crate) const OWNER_KEY: &str = "log-owner";
 
 #[derive(Serialize, Deserialize)]
 struct Label {
@@ -97,6 +97,20 @@ pub(crate) async fn renew_owner(main: &Store) -> Result<()> {
 /// may have been emptied, and given to another cluster.
 pub(crate) async fn is_owned(log: &Store, by: Option<LogIdentity>) -> Result<bool> {
     Ok(matches!(Found::read(log, LOG_KEY).await?, Found::Label { owner, .. } if owner == by))
+}
+
+/// The main bucket that a log bucket names, if it still has its identity.
+pub(crate) async fn owner_of(main: &Store, bucket: &LogBucket) -> Result<Option<LogIdentity>> {
+    Ok(match Found::read(&main.elsewhere(&bucket.location)?, LOG_KEY).await? {
+        Found::Label { identity, owner } if identity == bucket.identity => owner,
+        _ => None,
+    })
+}
+
+/// Fails if a prefix that is meant as a cluster's is a log bucket.
+pub async fn refuse_a_log_bucket(store: &Store) -> Result<()> {
+    let why = "this prefix is a log bucket; name its cluster's main bucket in --store";
+    read_identity(store).await?.map_or(Ok(()), |_| Err(Error::Invalid(why.into())))
 }
 
 impl LogBucket {

@@ -3,19 +3,40 @@
 //! No majority can say where such a log ended, so commits that were acknowledged may be missing. Only
 //! an operator starts this, and only while no node runs.
 
+mod slots;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use fencepost_bucket::{Listed, Store};
-use fencepost_core::{Error, Lane, Result, Shard, VolumeCommit, VolumeName};
-use fencepost_history::{History, Pin};
-use futures::future::{join_all, try_join_all};
+use fencepost_bucket::Store;
+use fencepost_core::{Error, Head, Lane, Result, Shard, VolumeCommit, VolumeName};
+use fencepost_history::{History, Leftover, MIXED_TIMES, Pin};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Batch, Content, Epoch, LogSetting, Manifest, PackedBatch, Position, Save, Slot};
-use crate::{sightings::Sightings, survey::View, walk::Walk};
+use self::slots::read_remains;
+use crate::survey::{Depth, Logs, View};
+use crate::{Batch, Content, Epoch, LogSetting, Manifest, PackedBatch, Save, Slot};
+use crate::{TWO_LOST, Watermark, audit::Audit};
 
 const SLOTS_AT_ONCE: usize = 64;
 const CACHE_BYTES: usize = 256 << 20;
+/// Commits from segments are put in slots of about this size.
+const BATCH_BYTES: usize = 2 << 20;
+
+/// The heads of each shard whose segments can be read.
+type Heads = BTreeMap<Shard, BTreeMap<VolumeName, Head>>;
+
+type Leftovers = BTreeMap<Shard, Vec<Leftover>>;
+
+/// Why some lane cannot be taken in the usual way, which loses nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Two of its log buckets are lost.
+    Buckets,
+    /// The log does not fit the main bucket. That is so once the main bucket has been put back, but also
+    /// in an exact copy whose original has gone on.
+    Mismatch,
+}
 
 /// What can be kept of all lanes' logs. Nothing is written until [`Salvage::carry_out`].
 ///
@@ -27,13 +48,17 @@ pub struct Salvage {
     /// Forks that have been compacted, and so stay, though their parents' states are lost. The pages
     /// that they have not written are `damaged`.
     pub orphans: BTreeSet<VolumeName>,
+    /// The keys of the segments that no manifest lists, and that have commits which are not kept.
+    given_up: Vec<String>,
+    /// Those of the forks that are kept. A copy lacks the ones that its original has made since.
+    pins: Vec<Pin>,
 }
 
 /// What is left of one lane's log.
 pub struct SalvagedLane {
     manifest: Manifest,
     batches: Vec<Vec<VolumeCommit>>,
-    /// How many commits of each volume were found, but rest on one that is lost.
+    /// How many commits of each volume were found, but rest on something that is lost.
     pub dropped: BTreeMap<VolumeName, usize>,
 }
 
@@ -48,6 +73,57 @@ impl SalvagedLane {
         self.batches.iter().map(Vec::len).sum()
     }
 
+    fn is_rewritten(&self) -> bool {
+        !self.manifest.layout.is_empty() || !self.dropped.is_empty()
+    }
+
+    /// Takes in commits from outside the slots, and puts those of their volumes in order.
+    fn add(&mut self, commits: Vec<VolumeCommit>) {
+        let volumes = BTreeSet::from_iter(commits.iter().map(|(volume, _)| volume.clone()));
+        let mut all = commits;
+        for batch in &mut self.batches {
+            all.extend(batch.extract_if(.., |(volume, _)| volumes.contains(volume)));
+        }
+        let all = all.into_iter().map(|it| ((it.0.clone(), it.1.lsn()), it));
+        let mut room_bytes = 0;
+        for commit in BTreeMap::from_iter(all).into_values() {
+            if commit.1.weight_bytes() >= room_bytes {
+                self.batches.push(Vec::new());
+                room_bytes = BATCH_BYTES;
+            }
+            room_bytes = room_bytes.saturating_sub(commit.1.weight_bytes());
+            self.batches.last_mut().expect("one was just begun").push(commit);
+        }
+    }
+
+    /// Ends each volume's commits before the first that does not follow, or that the main bucket cannot
+    /// take. A copy lacks the uploads and the moves of shards that its original has had since.
+    ///
+    /// Those of a shard whose segments are damaged all stay, and a node puts them in quarantine.
+    async fn cut_at_gaps(&mut self, history: &History, heads: &Heads) -> Result<()> {
+        let (mut heads, mut verdicts) = (heads.clone(), Vec::new());
+        for (volume, commit) in self.batches.iter().flatten() {
+            let is_carried =
+                self.manifest.check_carries(volume.shard(), self.manifest.floor).is_ok();
+            let Some(heads) = heads.get_mut(&volume.shard()).filter(|_| is_carried) else {
+                verdicts.push(is_carried);
+                continue;
+            };
+            let head = heads.entry(volume.clone()).or_default();
+            let has_upload = async || match commit.changes.bulk() {
+                Some(bulk) => unless_damaged(history.verify_upload(volume, bulk).await),
+                None => Ok(Some(())),
+            };
+            if commit.follows(head) && has_upload().await?.is_some() {
+                *head = commit.head;
+            }
+            verdicts.push(commit.lsn() <= head.lsn);
+        }
+        let mut verdicts = verdicts.into_iter();
+        self.drop_unless(|_| verdicts.next() == Some(true));
+        Ok(())
+    }
+
     fn drop_unless(&mut self, mut is_kept: impl FnMut(&VolumeCommit) -> bool) {
         for batch in &mut self.batches {
             for (volume, _) in batch.extract_if(.., |commit| !is_kept(commit)) {
@@ -58,35 +134,64 @@ impl SalvagedLane {
 }
 
 impl Salvage {
-    /// Whether some lane cannot be taken in the usual way, which loses nothing.
-    pub async fn is_needed(main: &Store, lost: &[String]) -> Result<bool> {
+    /// What calls for a salvage, if anything does. It fails if too few log buckets can be read to tell.
+    pub async fn loss(main: &Store, lost: &[String]) -> Result<Option<Loss>> {
         if !LogSetting::damaged_lanes(main, lost).await?.is_empty() {
-            return Ok(true);
+            return Ok(Some(Loss::Buckets));
         }
-        let manifests = View::load(main).await?.manifests;
-        let walk = async |it: &Manifest| Walk::new(main, it.clone(), None).advance(|_| false).await;
-        let walks = join_all(manifests.iter().filter(|it| !it.layout.is_empty()).map(walk)).await;
-        Ok(walks.iter().any(|walk| matches!(walk, Err(Error::Damaged { .. }))))
+        match Self::audit(main).await {
+            Err(Error::Damaged { reason, .. }) if reason.starts_with(TWO_LOST) => {
+                Ok(Some(Loss::Buckets))
+            }
+            Err(Error::Damaged { .. }) => Ok(Some(Loss::Mismatch)),
+            audited => audited.map(|()| None),
+        }
+    }
+
+    /// Fails with whatever would keep a node from taking some lane.
+    pub async fn audit(main: &Store) -> Result<()> {
+        let history = History::new(main.clone(), CACHE_BYTES, None);
+        Logs::read(main, &history, Depth::Thorough).await.map(drop)
     }
 
     /// It does not read the log buckets at the `lost` locations, and fails if it cannot read any other.
+    /// It also fails for damage that no salvage mends, such as a manifest that was put back alone.
     pub async fn plan(main: &Store, lost: &[String]) -> Result<Self> {
         let (view, setting) = (View::load(main).await?, LogSetting::load(main).await?);
-        let mut this = Self { lanes: Vec::new(), orphans: BTreeSet::new() };
+        let history = History::new(main.clone(), CACHE_BYTES, None);
+        let (audit, mut lanes) = (Audit::begin(main, &history).await?, Vec::new());
         for manifest in view.manifests.iter().filter(|it| it.is_stored()) {
+            audit.check_manifest(manifest).await?;
+            if manifest.counter < Watermark::load(main, manifest.lane).await.acted_on {
+                let reason = format!("it is older than {}", Watermark::key(manifest.lane));
+                return Err(mixed_times(Manifest::key(manifest.lane), &reason));
+            }
             let batches = read_remains(main, &setting, manifest, lost).await?;
             let (manifest, dropped) = (manifest.clone(), BTreeMap::new());
-            this.lanes.push(SalvagedLane { manifest, batches, dropped });
+            lanes.push(SalvagedLane { manifest, batches, dropped });
         }
-        let history = History::new(main.clone(), CACHE_BYTES, None);
-        this.cut_at_gaps(&history, &view).await?;
+        let (heads, leftovers) = read_segments(&history, &view).await?;
+        for lane in &mut lanes {
+            let shards = lane.manifest.held().filter(|_| !lane.manifest.layout.is_empty());
+            let own = shards.filter_map(|(shard, ..)| leftovers.get(&shard)).flatten();
+            let commits = own.flat_map(|it| it.commits.iter().cloned()).collect();
+            lane.add(commits);
+            lane.cut_at_gaps(&history, &heads).await?;
+        }
+        let (orphans, given_up, pins) = Default::default();
+        let mut this = Self { lanes, orphans, given_up, pins };
         while this.drop_orphans(&history, &view).await? {}
-        this.lanes.retain(|it| !it.manifest.layout.is_empty() || !it.dropped.is_empty());
+        this.give_up(heads, leftovers)?;
+        this.lanes.retain(SalvagedLane::is_rewritten);
         Ok(this)
     }
 
     /// Gives each of its lanes the new epoch. It writes to no log bucket.
     pub async fn carry_out(self, main: &Store) -> Result<()> {
+        let history = History::new(main.clone(), CACHE_BYTES, None);
+        let pins = stream::iter(&self.pins).map(Ok);
+        pins.try_for_each_concurrent(SLOTS_AT_ONCE, |pin| history.pin(pin)).await?;
+        main.delete(&self.given_up).await?;
         for SalvagedLane { manifest, mut batches, .. } in self.lanes {
             batches.retain(|batch| !batch.is_empty());
             rewrite(main, manifest, batches).await?;
@@ -94,24 +199,25 @@ impl Salvage {
         Ok(())
     }
 
-    /// Ends each volume's commits before the first that does not follow. Those of a shard whose
-    /// segments are damaged all stay, and a node puts them in quarantine.
-    async fn cut_at_gaps(&mut self, history: &History, view: &View) -> Result<()> {
-        let heads = async |shard| {
-            let tail = async { history.tail(view.claim(shard)?.1, Vec::new()).await };
-            Ok(unless_damaged(tail.await)?.map(|tail| (shard, tail.heads())))
-        };
-        let heads: Result<Vec<_>> = try_join_all(Shard::all().map(heads)).await;
-        let mut heads = BTreeMap::from_iter(heads?.into_iter().flatten());
-        for lane in &mut self.lanes {
-            lane.drop_unless(|(volume, commit)| {
-                let Some(heads) = heads.get_mut(&volume.shard()) else { return true };
-                let head = heads.entry(volume.clone()).or_default();
-                if commit.follows(head) {
-                    *head = commit.head;
+    /// Finds the leftovers that have more than is kept. A node would take those for damage.
+    fn give_up(&mut self, mut heads: Heads, leftovers: Leftovers) -> Result<()> {
+        for (volume, commit) in self.lanes.iter().flat_map(|lane| lane.batches.iter().flatten()) {
+            let head = heads.entry(volume.shard()).or_default().entry(volume.clone()).or_default();
+            if commit.lsn() > head.lsn {
+                *head = commit.head;
+            }
+        }
+        for (shard, leftovers) in leftovers {
+            let mut lanes = self.lanes.iter().filter(|lane| lane.is_rewritten());
+            let is_rewritten = lanes.any(|lane| lane.manifest.held().any(|it| it.0 == shard));
+            for Leftover { key, is_young, .. } in
+                leftovers.into_iter().filter(|it| it.passes(&heads[&shard]))
+            {
+                if !(is_young && is_rewritten) {
+                    return Err(mixed_times(key, "it has commits that no manifest leads to"));
                 }
-                commit.lsn() <= head.lsn
-            });
+                self.given_up.push(key);
+            }
         }
         Ok(())
     }
@@ -134,6 +240,7 @@ impl Salvage {
         };
         let shards = try_join_all(Vec::from_iter(Shard::all().map(read))).await?;
         let (shards, mut cuts) = (BTreeMap::from_iter(shards.into_iter().flatten()), Vec::new());
+        self.pins = shards.values().flat_map(|(_, tail, _)| tail.forks()).map(|it| it.0).collect();
         for (_, tail, compacted) in shards.values() {
             for (pin, fork) in compacted.clone().into_iter().chain(tail.forks()) {
                 let Some((segments, tail, _)) = shards.get(&fork.parent.shard()) else { continue };
@@ -156,78 +263,23 @@ impl Salvage {
     }
 }
 
+/// Each shard's compacted heads, and the segments past those that its manifest never came to list.
+async fn read_segments(history: &History, view: &View) -> Result<(Heads, Leftovers)> {
+    let read = async |shard| {
+        let tail = async { history.tail(view.claim(shard)?.1, Vec::new()).await };
+        let Some(heads) = unless_damaged(tail.await)?.map(|it| it.heads()) else { return Ok(None) };
+        let leftovers = history.leftovers(shard, view.claim(shard)?.1, &heads).await?;
+        Ok::<_, Error>(Some(((shard, heads), (shard, leftovers))))
+    };
+    Ok(try_join_all(Shard::all().map(read)).await?.into_iter().flatten().unzip())
+}
+
+fn mixed_times(key: String, reason: &str) -> Error {
+    Error::damaged(key, format!("{reason}, {MIXED_TIMES}"))
+}
+
 fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     if let Err(Error::Damaged { .. }) = read { Ok(None) } else { read.map(Some) }
-}
-
-/// The batches that any bucket still holds, in order.
-async fn read_remains(
-    main: &Store,
-    setting: &LogSetting,
-    manifest: &Manifest,
-    lost: &[String],
-) -> Result<Vec<Vec<VolumeCommit>>> {
-    let (lane, mut next, mut batches) = (manifest.lane, manifest.floor, Vec::new());
-    loop {
-        let buckets = manifest.layout.buckets(next.epoch);
-        let mut seen = Sightings::new(1);
-        read_folder(main, lane, next, buckets.is_empty(), &mut seen).await?;
-        for location in buckets.iter().map(|it| &it.location).filter(|it| !lost.contains(it)) {
-            let read = async {
-                setting.check_address(main, location).await?;
-                read_folder(&main.elsewhere(location)?, lane, next, false, &mut seen).await
-            };
-            read.await.map_err(|error| {
-                Error::Unavailable(format!("{location} cannot be read: {error}"))
-            })?;
-        }
-        let end = manifest.layout.end(next.epoch);
-        while next.slot < end.map_or(seen.frontier(), |end| end.slot) {
-            match seen.holder(next.slot) {
-                Some(holder) => batches.push(holder.batch(lane, next.slot)?),
-                // The main bucket has lost nothing, so there the epoch ends.
-                None if buckets.is_empty() => break,
-                None => {}
-            }
-            next = next.ahead(1);
-        }
-        let recorded = end.map(|end| (end.slot, end.successor));
-        let fenced = seen.fences(next.slot).next().map(|(slot, fence)| (slot, fence.successor));
-        match recorded.or(fenced) {
-            Some((slot, successor)) if slot == next.slot => {
-                next = next.epoch.next(successor).slot(0)
-            }
-            _ => return Ok(batches),
-        }
-    }
-}
-
-/// Adds an epoch's slots in one bucket, and successors' copies of them. One that is damaged is left out.
-async fn read_folder(
-    store: &Store,
-    lane: Lane,
-    from: Position,
-    with_fences: bool,
-    seen: &mut Sightings,
-) -> Result<()> {
-    let load = async |Listed { key, .. }| {
-        let number = key.rsplit('/').next().and_then(|name| name.parse().ok());
-        let Some(at) = number.filter(|it| *it >= from.slot).map(|it| from.epoch.slot(it)) else {
-            return Ok(None);
-        };
-        let slot = match key {
-            _ if key == at.key(lane) => Slot::load(store, lane, at).await,
-            _ if key == at.copy_key(lane) => Slot::load_copy(store, lane, at).await,
-            _ => Ok(None),
-        };
-        if let Err(Error::Damaged { .. }) = slot { Ok(None) } else { slot }
-    };
-    let listed = store.list(&from.epoch.folder(lane)).await?;
-    let slots: Vec<_> =
-        stream::iter(listed).map(load).buffered(SLOTS_AT_ONCE).try_collect().await?;
-    let is_wanted = |slot: &Slot| with_fences || !matches!(slot.content, Content::Fence(_));
-    slots.into_iter().flatten().filter(is_wanted).for_each(|slot| seen.add(0, slot));
-    Ok(())
 }
 
 async fn rewrite(

@@ -11,7 +11,7 @@ use fencepost_core::{Error, Lane, Result};
 use futures::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{establish_owner, is_owned, read_owner, renew_owner};
+use crate::identity::{OWNER_KEY, establish_owner, is_owned, owner_of, read_owner, renew_owner};
 use crate::{Layout, LogBucket, LogIdentity, Manifest, list_traffic, survey::View};
 
 /// A cluster's log buckets. Without this object it has never had any.
@@ -56,6 +56,8 @@ impl Stored for LogSetting {
 impl LogSetting {
     /// The key of its object.
     pub const KEY: &str = "log-buckets";
+    /// That of the object which tells the main bucket from a copy.
+    pub const OWNER_KEY: &str = OWNER_KEY;
     /// How many log buckets a cluster has, if it has any.
     pub const COUNT: usize = 3;
 
@@ -77,9 +79,11 @@ impl LogSetting {
 
     /// A process that can reach no log bucket can do no harm there, so its address does not count.
     pub async fn provenance(&self, main: &Store) -> Result<Provenance> {
-        Ok(if self.locations().next().is_none() {
-            Provenance::Original
-        } else if read_owner(main).await? != self.owner {
+        if self.locations().next().is_none() {
+            return Ok(Provenance::Original);
+        }
+        let lost = || Error::damaged(OWNER_KEY, "it is missing, or cannot be read");
+        Ok(if Some(read_owner(main).await?.ok_or_else(lost)?) != self.owner {
             Provenance::Copy
         } else if main.reaches_elsewhere() && !self.addresses.contains(&main.address()) {
             Provenance::Unknown
@@ -115,10 +119,42 @@ impl LogSetting {
         )))
     }
 
-    /// Takes from a copy all that it has of the original's log buckets. No lane may need them.
+    /// Has the main bucket count as a copy from now on, whatever its dates and its address.
     pub async fn disown(main: &Store) -> Result<()> {
-        renew_owner(main).await?;
+        renew_owner(main).await
+    }
+
+    /// Takes from a copy all that it has of the original's log buckets. No lane may need them.
+    pub async fn clear(main: &Store) -> Result<()> {
         Self::update(main, |setting| *setting = Self::default()).await.map(drop)
+    }
+
+    /// Replaces a setting that is damaged with what the manifests say, and tells whether it has. The
+    /// log buckets say whose they are, so a copy stays one.
+    pub async fn mend(main: &Store) -> Result<bool> {
+        let is_damaged =
+            |bytes: &[u8]| matches!(Self::open(Self::KEY, bytes), Err(Error::Damaged { .. }));
+        let Some(damaged) = main.get(Self::KEY).await?.filter(|it| is_damaged(&it.bytes)) else {
+            return Ok(false);
+        };
+        let manifests = View::load(main).await?.manifests;
+        let sets = Vec::from_iter(manifests.iter().flat_map(|it| it.layout.sets()));
+        let buckets = sets.last().map(|it| it.to_vec()).unwrap_or_default();
+        let named = BTreeSet::from_iter(sets.into_iter().flatten());
+        let owners = join_all(named.iter().map(|bucket| owner_of(main, bucket))).await;
+        let owner = match owners.iter().find_map(|it| it.clone().ok().flatten()) {
+            None if let Some(Err(error)) = owners.into_iter().find(Result::is_err) => {
+                return Err(error);
+            }
+            None => read_owner(main).await?,
+            owner => owner,
+        };
+        let mut former = BTreeSet::from_iter(named.iter().map(|it| it.location.clone()));
+        let logs = former.iter().filter_map(|location| main.elsewhere(location).ok());
+        let addresses = logs.map(|log| log.address()).chain([main.address()]).collect();
+        former.retain(|location| buckets.iter().all(|it| it.location != *location));
+        let mended = Self { buckets, former: Vec::from_iter(former), owner, addresses };
+        main.replace(Self::KEY, &mended, Condition::Is(damaged.version)).await.map(|_| true)
     }
 
     /// Fails until the cluster writes a format that has log buckets.
@@ -191,19 +227,17 @@ impl LogSetting {
         Ok(lanes.map(|it| it.lane).collect())
     }
 
-    /// Edits the stored setting, and gives the result. After a lost race, `edit` runs again.
+    /// Edits the stored setting, and gives the result. After a lost race, `edit` runs again. It writes
+    /// even if nothing changes, so that no late put of an earlier change can land afterwards.
     async fn update(main: &Store, edit: impl Fn(&mut Self)) -> Result<Self> {
         loop {
-            let (old, condition) = match main.load::<Self>(Self::KEY).await? {
+            let (mut setting, condition) = match main.load::<Self>(Self::KEY).await? {
                 Some((setting, version)) => (setting, Condition::Is(version)),
                 None => (Self::default(), Condition::Absent),
             };
-            let mut new = old.clone();
-            edit(&mut new);
-            if new == old
-                || matches!(main.put(Self::KEY, new.seal(), condition).await?, Race::Won(_))
-            {
-                return Ok(new);
+            edit(&mut setting);
+            if let Race::Won(_) = main.replace(Self::KEY, &setting, condition).await? {
+                return Ok(setting);
             }
         }
     }

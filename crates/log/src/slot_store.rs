@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{pin::Pin, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Listed, Race, RequestKind, Store, envelope::Stored};
-use fencepost_bucket::{probe_conditions, prove_conditions};
 use fencepost_core::{Error, Lane, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
@@ -174,54 +173,6 @@ impl SlotStore {
             }
         }
         Ok(())
-    }
-
-    /// Reads the identities for ever, each at its own pace, and notes each bucket's health. After each
-    /// look it calls `looked` with the bucket, its store, and whether it lacks its identity.
-    pub async fn watch<F: Future<Output = ()>>(
-        &self,
-        gap: Duration,
-        looked: impl Fn(LogBucket, Store, bool) -> F,
-    ) {
-        let looked = &looked;
-        let watch = |member: Member| async move {
-            let Some((bucket, store)) = member.bucket().zip(member.reached()) else { return };
-            let _watching = store.health().watch();
-            loop {
-                drop(store.health().look(member.confirm()).await);
-                looked(bucket.clone(), store.clone(), member.is_wiped()).await;
-                sleep(gap).await;
-            }
-        };
-        join_all(self.members.iter().cloned().map(watch)).await;
-    }
-
-    /// Tries for ever whether each log bucket honours conditions, at first and whenever `progress` has
-    /// changed. One that does not would let a deposed sequencer overwrite its fences, so none of its
-    /// answers counts in this process until it passes a whole trial.
-    pub async fn probe(&self, key: &str, gap: Duration, progress: impl Fn() -> u64) {
-        let progress = &progress;
-        let probe = |member: Member| async move {
-            let Some((bucket, store)) = member.bucket().zip(member.reached()) else { return };
-            let (location, health, mut probed_at) = (&bucket.location, store.health(), None);
-            loop {
-                let (pause, now) = (sleep(gap), Some(progress()));
-                if health.check_fit().is_err() {
-                    if prove_conditions(store).await.is_ok() {
-                        tracing::warn!(location, "a log bucket has passed its trial again");
-                        health.note_trial(Ok(()));
-                    }
-                } else if std::mem::replace(&mut probed_at, now) != now
-                    && member.known_store().await.is_ok()
-                    && let Ok(Err(fault)) = timeout(gap, probe_conditions(store, key)).await
-                {
-                    tracing::error!(location, %fault, "a log bucket no longer counts");
-                    health.note_trial(Err(fault));
-                }
-                pause.await;
-            }
-        };
-        join_all(self.members.iter().cloned().map(probe)).await;
     }
 
     /// Deletes objects from every bucket. What fails is tried again in the background.

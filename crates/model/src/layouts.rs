@@ -2,13 +2,16 @@
 //!
 //! The manifest's record is the product's own [`Layout`]. A set of log buckets acts as one place here,
 //! which [`majority`](crate::majority) justifies. Process 0 starts as the sequencer and two others
-//! contend, each by whichever setting it has last read. An epoch's nonce is its process.
+//! contend, each by whichever setting it has last read. A third contends too, but dies before it
+//! claims. An epoch's nonce is its process.
 
 use fencepost_log::{Epoch, Layout, LogBucket, Position};
 
 use crate::{Protocol, Rules, Steps};
 
-const PROCESSES: usize = 3;
+const PROCESSES: usize = 4;
+/// The process that only fences.
+const NEVER_CLAIMS: usize = 3;
 /// The main bucket, and two sets of log buckets.
 const PLACES: usize = 3;
 
@@ -147,6 +150,8 @@ impl Layouts {
             {
                 steps.add(me, "reads or fences a slot", |next| next.walk(me, place));
             }
+        } else if me == NEVER_CLAIMS {
+            // Its fences are all that it leaves.
         } else if this.manifest == self.manifest && !self.is_outranked(this) {
             for place in 0..PLACES {
                 steps.add(me, "claims, on the buckets of some setting", |next| {
@@ -244,6 +249,6 @@ impl Protocol for Layouts {
     /// Three sequencers have had a commit saved, each in another place.
     fn is_goal(&self) -> bool {
         let place = |it: &Process| place_of(&self.manifest.layout, it.next.epoch);
-        self.served.len() == PROCESSES && self.processes.each_ref().map(place) == [1, 0, 2]
+        self.served.len() == 3 && self.processes[..3].iter().map(place).eq([1, 0, 2])
     }
 }

@@ -1,13 +1,15 @@
 //! Notices a bucket that has stopped honouring conditions, and keeps lanes off this node meanwhile.
 //!
 //! On such a bucket a deposed sequencer overwrites its successor's fences, and both acknowledge.
-//! A node that can read the bucket but not write it would only stall a lane, so it stops asking for one.
+//! A node that can read the bucket or its log buckets but not write them would only stall a lane, so it
+//! stops asking for one.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::{RequestKind, Store, probe_conditions, prove_conditions};
 use fencepost_core::{Error, Lane, Result};
+use fencepost_log::{LogSetting, SlotStore};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -94,5 +96,17 @@ impl Fitness {
 
 async fn writes_soon(store: &Store, lane: Lane) -> bool {
     let time = TRIAL_TIME.max(store.usual_time(RequestKind::Get) * TRIAL_READS);
-    matches!(timeout(time, try_put(store, lane)).await, Ok(Ok(())))
+    let (main, log) =
+        futures::join!(timeout(time, try_put(store, lane)), writes_log(store, lane, time));
+    matches!(main, Ok(Ok(()))) && log
+}
+
+/// Tries the log buckets on which the lane's next epoch would lie, if there are any.
+async fn writes_log(store: &Store, lane: Lane, main_time: Duration) -> bool {
+    let setting = timeout(main_time, LogSetting::load_for_lanes(store)).await;
+    let buckets = setting.ok().and_then(Result::ok).unwrap_or_default().buckets;
+    let slots = SlotStore::new(store, &buckets);
+    // The identity is read before and after, so this trial has twice the requests.
+    let time = 2 * TRIAL_TIME.max(slots.usual_time(RequestKind::Get) * TRIAL_READS);
+    slots.is_main() || matches!(timeout(time, slots.try_puts(lane)).await, Ok(Ok(())))
 }

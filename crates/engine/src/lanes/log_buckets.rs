@@ -20,20 +20,30 @@ const IDENTITY_GAP: Duration = Duration::from_secs(1);
 /// A lane waits so long for those before it to move, and reads the next one's manifest this often.
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
 const TURN_GAP: Duration = Duration::from_millis(100);
+/// An order does nothing while an earlier offer is open, so each heir's turn outlasts one that fails.
+const ORDERS_PER_HEIR: usize = 6;
 /// A bucket that has been away for this long gets a warning, and again as often.
 const WARNING_GAP: Duration = Duration::from_secs(30);
 
 impl Running {
     pub(super) async fn follow_log_setting(self: Arc<Self>) {
+        let mut orders = 0;
         loop {
             sleep(SETTING_GAP).await;
             let Ok(setting) = LogSetting::load(&self.env.store).await else { continue };
             if !self.slots.buckets().eq(&setting.buckets) {
                 drop(timeout(TURN_PATIENCE, self.await_turn(&setting.buckets)).await);
-                match self.with(|core| core.roster.standby().cloned()) {
-                    Some(standby) => self.order(Order::HandOver(standby)),
-                    None => return self.end(Departure::Relocated),
+                // The standby may be the one node that cannot read the log, so the deputies get turns.
+                let now = self.env.host.uptime();
+                let heirs = self.with(|core| {
+                    let standby = core.roster.standby().cloned();
+                    Vec::from_iter(standby.into_iter().chain(core.roster.watchers(now).0))
+                });
+                if heirs.is_empty() {
+                    return self.end(Departure::Relocated);
                 }
+                self.order(Order::HandOver(heirs[orders / ORDERS_PER_HEIR % heirs.len()].clone()));
+                orders += 1;
             }
         }
     }
@@ -80,6 +90,7 @@ impl Running {
             }
         };
         let (key, progress) = (trial_key(*lane), || self.core.lock().sequencer.slots_durable());
-        join(slots.watch(IDENTITY_GAP, looked), slots.probe(&key, PROBE_GAP, progress)).await;
+        join(slots.watch(*lane, IDENTITY_GAP, looked), slots.probe(&key, PROBE_GAP, progress))
+            .await;
     }
 }

@@ -11,6 +11,7 @@ use fencepost_core::Error;
 use serde_json::json;
 use tokio::{net::TcpListener, time::Instant, time::sleep};
 
+use super::log_access::refuse_what_may_be_a_copy;
 use super::output::{Output, printable, remark};
 use super::{signals::interruption, store_options::StoreOptions, values};
 
@@ -61,7 +62,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     // A job that always took the backup over would do so from a drill's copy too.
     anyhow::ensure!(!(args.take_over && args.follow), "run --take-over once, without --follow");
     let target = args.store.open_backup(&args.to)?;
-    let (source, _) = args.store.open_existing().await?;
+    let (source, _) = args.store.open_even_a_copy().await?;
+    refuse_what_may_be_a_copy(&source).await?;
     refuse_nesting(&args.store.backup_s3(&args.to).0).await?;
     let progress = Arc::<Progress>::default();
     if let Some(address) = args.metrics {

@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use fencepost_bucket::{Mark, RollCall, S3Options, Store, probe_listing};
 use fencepost_core::{Error, Result};
-use fencepost_log::{LogSetting, Provenance};
-use futures::future::join_all;
+use fencepost_log::{LogSetting, Provenance, refuse_a_log_bucket};
+use futures::future::{join_all, try_join};
 use tokio::time::{Instant, sleep, timeout};
 
 pub const LOOK_GAP: Duration = Duration::from_millis(500);
@@ -41,50 +41,59 @@ impl LogAccess {
                 ))
             })?;
         for (url, variables) in entries {
+            let unknown = variables.keys().find(|name| !S3Options::is_variable(name)).cloned();
             let options =
                 S3Options::from_variables(&url, self.role_credentials, variables.into_iter());
             if options.place().map_err(|error| bad(error.to_string()))? == location {
-                return Ok(options);
+                let misspelt = |name| bad(format!("{location} has the unknown variable {name}"));
+                return unknown.map(misspelt).map_or(Ok(options), Err);
             }
         }
         Err(bad(format!("it has no entry for {location}")))
     }
 }
 
-/// Whether the prefix is the one whose log buckets it names. An unknown address of it is settled by
-/// asking the nodes through it: only those of the original can be running.
-pub async fn provenance(store: &Store, setting: &LogSetting) -> Result<Provenance> {
-    let provenance = setting.provenance(store).await?;
-    if provenance == Provenance::Unknown {
-        let (mut call, began) = (RollCall::for_access(store, &[]).await?, Instant::now());
-        while !call.silent().await?.is_empty()
-            && call.answers.is_empty()
-            && began.elapsed() < Mark::ANSWER_TIME
-        {
-            sleep(LOOK_GAP).await;
-        }
-        if !call.answers.is_empty() {
-            return LogSetting::vouch(store, &[store.address()])
-                .await
-                .map(|_| Provenance::Original);
-        }
+/// Asks the nodes through this prefix, and gives the first to answer in time. None of a copy's can.
+pub async fn answers(store: &Store) -> Result<Vec<Mark>> {
+    let (mut call, began) = (RollCall::for_access(store, &[]).await?, Instant::now());
+    while !call.silent().await?.is_empty()
+        && call.answers.is_empty()
+        && began.elapsed() < Mark::ANSWER_TIME
+    {
+        sleep(LOOK_GAP).await;
     }
-    Ok(provenance)
+    Ok(call.answers)
 }
 
-/// A copy of a cluster would write to the original's log buckets, and read its commits from them.
+/// A copy of a cluster would write to the original's log buckets, and read its commits from them. An
+/// unknown address is settled by asking the nodes through it.
 pub async fn refuse_a_copy(store: &Store) -> Result<LogSetting> {
     let setting = LogSetting::load(store).await?;
+    match setting.provenance(store).await? {
+        Provenance::Unknown if !answers(store).await?.is_empty() => {
+            LogSetting::vouch(store, &[store.address()]).await
+        }
+        provenance => check_original(store, provenance).map(|()| setting),
+    }
+}
+
+/// The same for a command that writes nothing, and so can ask no node.
+pub async fn refuse_what_may_be_a_copy(store: &Store) -> Result<()> {
+    check_original(store, LogSetting::load(store).await?.provenance(store).await?)
+}
+
+fn check_original(store: &Store, provenance: Provenance) -> Result<()> {
     let salvage = "give it a log of its own with `fencepost log-buckets --salvage`";
-    Err(Error::Invalid(match provenance(store, &setting).await? {
-        Provenance::Original => return Ok(setting),
+    Err(Error::Invalid(match provenance {
+        Provenance::Original => return Ok(()),
         Provenance::Copy => format!(
             "this prefix is a copy of a cluster that has log buckets, and must not use the \
              original's; {salvage}"
         ),
         Provenance::Unknown => format!(
-            "the cluster has log buckets, and has never been reached as {}. If that is a copy, \
-             {salvage}. If it is the original, say so with `fencepost log-buckets --moved`",
+            "the cluster has log buckets, and has never been reached as {}. If that is the \
+             original, use the nodes' endpoint, or say so once with `fencepost log-buckets --moved` \
+             at this one. If it is a copy, {salvage}",
             store.address()
         ),
     }))
@@ -93,7 +102,7 @@ pub async fn refuse_a_copy(store: &Store) -> Result<LogSetting> {
 /// A node that could not use them would be offered lanes, and fail each takeover. It starts without any
 /// one of them, since that may be the one that is lost.
 pub async fn check_node(store: &Store) -> Result<()> {
-    let setting = &refuse_a_copy(store).await?;
+    let (setting, ()) = &try_join(refuse_a_copy(store), refuse_a_log_bucket(store)).await?;
     let logs = setting.buckets.iter().map(|it| Ok((&it.location, store.elsewhere(&it.location)?)));
     let logs: Vec<_> = logs.collect::<Result<_>>()?;
     let try_one = async |(location, log): &(&String, Store)| {

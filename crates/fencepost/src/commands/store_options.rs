@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use fencepost_bucket::{Identity, S3Options, Store, SystemHost, open_bucket};
+use fencepost_log::refuse_a_log_bucket;
 
 use super::connect::{Refusal, fail};
 use super::log_access::{LogAccess, refuse_a_copy};
@@ -86,7 +87,11 @@ impl StoreOptions {
     /// The same, but it may be a copy that still names the original's log buckets.
     pub async fn open_even_a_copy(&self) -> anyhow::Result<(Store, Identity)> {
         let store = self.open()?;
-        let identity = Identity::find(&store).await?.with_context(|| {
+        let identity = Identity::find(&store).await;
+        if identity.as_ref().is_err_and(|error| !error.is_transient()) {
+            refuse_a_log_bucket(&store).await?;
+        }
+        let identity = identity?.with_context(|| {
             format!("no node has used {} yet; check the name, or start a node first", self.store)
         })?;
         Ok((store, identity))

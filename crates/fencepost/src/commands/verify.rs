@@ -4,7 +4,7 @@ use clap::builder::BoolishValueParser;
 use fencepost_access::Tokens;
 use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
-use fencepost_log::{MIXED_TIMES, Report, TWO_LOST};
+use fencepost_log::{LogSetting, MIXED_TIMES, Report, TWO_LOST};
 use fencepost_sql::{modes::Modes, time_zone::TimeZone};
 use serde_json::{Value, json};
 
@@ -62,13 +62,19 @@ fn remedy(object: &str, reason: &str) -> &'static str {
     if reason.starts_with(TWO_LOST) {
         "check the file in --log-access. If they are lost, stop all nodes, and keep what is left with \
          `fencepost log-buckets --salvage`"
+    } else if object == LogSetting::KEY {
+        "set it anew: run `fencepost log-buckets` with the three buckets, or with --main"
+    } else if object == LogSetting::OWNER_KEY {
+        "nothing else tells this cluster from a copy. Stop all nodes, run `fencepost log-buckets \
+         --salvage`, and then set empty log buckets"
     } else if reason.contains("has a later claim") {
         "do not put back an older manifest alone. If a whole copy was put back over a cluster with \
          more lanes, each lane that the copy lacks is left over: delete its folder under lanes/. \
          Otherwise restore the very last version of every manifest"
     } else if object.ends_with("/manifest") || reason.ends_with(MIXED_TIMES) {
         "do not put back an older manifest alone. Restore the very last version of every \
-         manifest, or put a whole copy back as docs/operations.md says"
+         manifest, or put a whole copy back as docs/operations.md says. If the cluster has log buckets \
+         and that is done, stop all nodes, and run `fencepost log-buckets --salvage`"
     } else {
         "restore it from a backup"
     }

@@ -1,8 +1,9 @@
 //! The log lies on three buckets, which fail and change.
 
-use std::{fs, path::PathBuf, process::Output};
+use std::{fs, path::PathBuf, process::Output, sync::Arc};
 
-use fencepost_cluster::{Cluster, Disk, Latency, Options, Store};
+use fencepost_bucket::{S3Bucket, SystemHost};
+use fencepost_cluster::{Cluster, Disk, Fault, FaultKind, Latency, Options, Store};
 use serde_json::Value;
 
 use crate::rig::{Rig, options};
@@ -31,6 +32,26 @@ async fn run(cluster: &Cluster, name: &str, args: &[&str]) -> Result<String, Str
 
 fn urls(cluster: &Cluster) -> [String; 3] {
     std::array::from_fn(|index| cluster.store().logs()[index].url())
+}
+
+/// The objects of the main bucket, or of a log bucket.
+fn objects(store: &Store) -> fencepost_bucket::Store {
+    let bucket = S3Bucket::new(&store.s3_options("guest")).unwrap();
+    fencepost_bucket::Store::new(Arc::new(bucket), SystemHost::shared())
+}
+
+/// One node, which has saved a sale.
+async fn start_shop() -> Cluster {
+    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    let sale = "CREATE TABLE sales(n); INSERT INTO sales VALUES (42)";
+    run(&cluster, "sql", &["shop", sale]).await.unwrap();
+    cluster
+}
+
+async fn assert_serves_the_sale(cluster: &mut Cluster) {
+    run(cluster, "verify", &[]).await.unwrap();
+    cluster.restart(0, Disk::Empty).await.unwrap();
+    assert!(run(cluster, "sql", &["shop", "SELECT n FROM sales"]).await.unwrap().contains("42"));
 }
 
 async fn puts(store: &Store) -> u64 {
@@ -95,10 +116,17 @@ async fn no_call_fails_while_the_log_goes_back_to_the_main_bucket_and_out_again(
     let (cluster, [a, b, c]) = (&rig.cluster, urls(&rig.cluster));
     let all =
         Vec::from_iter(cluster.nodes().iter().map(|it| it.advertised().to_string())).join(",");
+    let nested = format!("{}-log", cluster.store().url());
+    let file = edited_access(cluster, |it| {
+        it[&nested] = it[&c].clone();
+        it["s3://other/dev"] = serde_json::json!({"AWS_ENDPIONT_URL": "http://127.0.0.1:1"});
+    });
     for (args, why) in [
         (&[&*a, &b][..], "three log buckets, not 2"),
         (&[&a, &b, &format!("{b}/")], "may be one bucket"),
         (&[&a, &b, "s3://other/dev"], "no entry for s3://other/dev"),
+        (&[&a, &b, &nested, "--log-access", file.to_str().unwrap()], "may lie in the main bucket"),
+        (&[&a, &b, "s3://other/dev", "--log-access", file.to_str().unwrap()], "AWS_ENDPIONT_URL"),
         (&["--lost", &a], "is in use"),
         (&["--salvage"], "may be running"),
         (&["--salvage", "--gone", &all], "these nodes are running"),
@@ -124,10 +152,7 @@ async fn no_call_fails_while_the_log_goes_back_to_the_main_bucket_and_out_again(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_wiped_log_buckets_are_damage_until_the_third_is_salvaged() {
-    let mut cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
-    run(&cluster, "sql", &["shop", "CREATE TABLE sales(n); INSERT INTO sales VALUES (42)"])
-        .await
-        .unwrap();
+    let mut cluster = start_shop().await;
     // The third copy of a slot may still be on its way.
     let is_everywhere = async || {
         let [a, b, c] = cluster.store().logs() else { unreachable!() };
@@ -148,9 +173,11 @@ async fn two_wiped_log_buckets_are_damage_until_the_third_is_salvaged() {
 
     let gone = cluster.node(0).advertised().to_string();
     run(&cluster, "log-buckets", &["--salvage", "--gone", &gone]).await.unwrap();
-    run(&cluster, "verify", &[]).await.unwrap();
-    cluster.restart(0, Disk::Empty).await.unwrap();
-    assert!(run(&cluster, "sql", &["shop", "SELECT n FROM sales"]).await.unwrap().contains("42"));
+    assert_serves_the_sale(&mut cluster).await;
+    let follow = ["shop", "--consumer", "audit", "--limit", "1"];
+    assert!(run(&cluster, "follow", &follow).await.unwrap_err().contains("confirm"));
+    run(&cluster, "consumers", &["--confirm-all"]).await.unwrap();
+    run(&cluster, "follow", &follow).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -240,11 +267,91 @@ async fn a_new_address_of_the_main_bucket_needs_the_word_of_a_node_or_of_the_ope
         tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap()
     };
     let (running, stopped) = tokio::join!(start(), start());
+    let (backup, main) = (["backup", "--to", "s3://fencepost/backup"], objects(running.store()));
+    let setting = main.version("log-buckets").await.unwrap();
+    let refusal = String::from_utf8(run_elsewhere(&running, &backup).await.stderr).unwrap();
+    assert!(refusal.contains("--moved"), "{refusal}");
+    assert_eq!(main.version("log-buckets").await.unwrap(), setting);
     assert!(run_elsewhere(&running, &["verify"]).await.status.success());
+    assert!(run_elsewhere(&running, &backup).await.status.success());
 
     stopped.stop_nodes().await;
     let refusal = String::from_utf8(run_elsewhere(&stopped, &["verify"]).await.stderr).unwrap();
     assert!(refusal.contains("has never been reached as"), "{refusal}");
     assert!(run_elsewhere(&stopped, &["log-buckets", "--moved"]).await.status.success());
     assert!(run_elsewhere(&stopped, &["verify"]).await.status.success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_of_a_whole_log_fails_unless_it_is_of_a_copy_which_then_has_a_log_of_its_own() {
+    let mut cluster = start_shop().await;
+    cluster.stop_nodes().await;
+    let before = objects(cluster.store()).list("").await.unwrap();
+    for args in [&["--salvage"][..], &["--salvage", "--dry-run"]] {
+        let refusal = run(&cluster, "log-buckets", args).await.unwrap_err();
+        assert!(
+            refusal.contains("nothing was salvaged") && refusal.contains("--copy"),
+            "{refusal}"
+        );
+    }
+    assert_eq!(objects(cluster.store()).list("").await.unwrap(), before);
+
+    let shown = run(&cluster, "log-buckets", &["--salvage", "--copy"]).await.unwrap();
+    assert!(!shown.contains("former log bucket"), "{shown}");
+    cluster.store().logs().iter().for_each(|log| log.processes()[0].kill());
+    assert_serves_the_sale(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_salvage_runs_beside_a_node_whatever_the_prefix_is_taken_for() {
+    let mut cluster = start_shop().await;
+    let main = objects(cluster.store());
+    main.delete(&["log-owner".into()]).await.unwrap();
+    assert!(run(&cluster, "verify", &[]).await.unwrap_err().contains("log-owner is damaged"));
+    let refusal = run(&cluster, "log-buckets", &["--salvage"]).await.unwrap_err();
+    assert!(refusal.contains("may be running"), "{refusal}");
+    let refusal = run(&cluster, "log-buckets", &["--salvage", "--copy"]).await.unwrap_err();
+    assert!(refusal.contains("these nodes are running"), "{refusal}");
+    cluster.stop_nodes().await;
+    run(&cluster, "log-buckets", &["--salvage"]).await.unwrap();
+    assert_serves_the_sale(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_setting_is_replaced_by_naming_the_buckets_again() {
+    let mut cluster = start_shop().await;
+    cluster.stop_nodes().await;
+    let main = objects(cluster.store());
+    main.delete(&["log-buckets".into()]).await.unwrap();
+    main.create("log-buckets", "damaged".into()).await.unwrap();
+    assert!(run(&cluster, "verify", &[]).await.unwrap_err().contains("set it anew"));
+    run(&cluster, "log-buckets", &[&urls(&cluster).join(",")]).await.unwrap();
+    assert_serves_the_sale(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_bucket_whose_puts_fail_or_ignore_conditions_is_not_whole() {
+    let cluster = start_shop().await;
+    cluster.stop_nodes().await;
+    let logs = cluster.store().logs();
+    for (log, kind) in logs.iter().zip([FaultKind::Conflict, FaultKind::IgnoreConditions]) {
+        log.control().set_faults(&[Fault::new(kind)]).await.unwrap();
+    }
+    let shown = run(&cluster, "log-buckets", &[]).await.unwrap_err();
+    assert_eq!(shown.matches("cannot be written").count(), 2, "{shown}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_bucket_is_not_taken_for_a_damaged_cluster() {
+    let cluster = Cluster::start(Options { nodes: 1, ..with_log_buckets() }).await.unwrap();
+    let log = &cluster.store().logs()[0];
+    let cache = cluster.dir().join("misled");
+    let node = ["node", "--listen", "127.0.0.1:0", "--cache-dir", cache.to_str().unwrap()];
+    for args in [&["verify"][..], &node] {
+        let mut command = cluster.command();
+        command.envs(log.env("guest")).args(args).args(["--store", &log.url()]);
+        let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap();
+        let refusal = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(refusal.contains("this prefix is a log bucket"), "{refusal}");
+    }
 }

@@ -27,12 +27,13 @@ struct Path {
     manifest_delay: Duration,
     /// What each get takes.
     delay_ms: AtomicU64,
+    ignores_conditions: AtomicBool,
 }
 
 impl Path {
     fn new(bucket: Arc<dyn Bucket>, manifest_delay: Duration) -> Arc<Self> {
-        let (is_cut, delay_ms) = Default::default();
-        Arc::new(Self { bucket, address: "", is_cut, manifest_delay, delay_ms })
+        let (is_cut, delay_ms, ignores_conditions) = Default::default();
+        Arc::new(Self { bucket, address: "", is_cut, manifest_delay, delay_ms, ignores_conditions })
     }
 
     fn bucket(&self) -> Result<&dyn Bucket, BucketError> {
@@ -69,6 +70,10 @@ impl Bucket for Path {
     ) -> Result<Version, BucketError> {
         if key.ends_with("manifest") {
             sleep(self.manifest_delay).await;
+        }
+        if self.ignores_conditions.load(Relaxed) {
+            self.bucket()?.delete(&[key.into()]).await?;
+            return self.bucket()?.put(key, bytes, Condition::Absent).await;
         }
         self.bucket()?.put(key, bytes, condition).await
     }

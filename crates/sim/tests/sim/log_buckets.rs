@@ -7,7 +7,7 @@ use fencepost_core::{Lane, Lsn, VolumeName};
 use fencepost_log::{Manifest, Remains, Salvage, list_all_traffic, read_states};
 use fencepost_service::{At, ForkRequest, Service};
 use fencepost_sim::world::{Fate, Kind, Request, Weather, ms, now, trace};
-use fencepost_sim::{Clients, Cluster, Setup, sale, script, trial};
+use fencepost_sim::{Clients, Cluster, Setup, address, sale, script, trial};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -265,5 +265,50 @@ fn a_fork_that_outlives_its_parents_state_never_reads_the_commit_that_takes_its_
         let node = cluster.node(0);
         let read = node.wait(node.engine.read(&child, At::Head, &[0])).await.unwrap();
         assert_eq!(read.unwrap_err().code(), "damaged");
+    });
+}
+
+#[test]
+fn a_bucket_that_answers_reads_and_takes_no_puts_gets_a_warning() {
+    trial(0, Setup::nodes(1), async |clients| {
+        open_on_log_buckets(&clients).await;
+        let full = lose(&clients.cluster, |it| it.log == Some(0) && it.kind == Kind::Put);
+        sleep(ms(60_000)).await;
+        let warning = "a log bucket is away, so none is to spare; bring it back, or replace it";
+        assert!(trace::counted(warning) > 0);
+        full.release().await;
+    });
+}
+
+#[test]
+fn a_wiped_bucket_joins_again_though_the_standby_cannot_read_the_log() {
+    trial(0, three_nodes(), async |clients| {
+        let (cluster, (_, others)) = (&clients.cluster, open_on_log_buckets(&clients).await);
+        sleep(ms(5000)).await;
+        let before = manifest(cluster).await;
+        let is_standby = |it: &usize| Some(&address(*it)) == before.standby.as_ref();
+        let standby = others.iter().copied().find(is_standby).unwrap();
+        let outage = lose(cluster, move |it| it.node == standby && it.log == Some(1));
+        cluster.logs[0].wipe();
+        sleep(ms(45_000)).await;
+        assert_ne!(manifest(cluster).await.epoch, before.epoch);
+        outage.release().await;
+    });
+}
+
+#[test]
+fn a_node_whose_puts_to_the_log_buckets_fail_is_given_no_lane() {
+    trial(0, Setup::nodes(2), async |clients| {
+        let (cluster, (old, others)) = (&clients.cluster, open_on_log_buckets(&clients).await);
+        let mute = others[0];
+        let outage =
+            lose(cluster, move |it| it.node == mute && it.log.is_some() && it.kind == Kind::Put);
+        let handed_over = trace::counted("left the lane: handed over");
+        // The lane is offered to its standby, which would open an epoch on these.
+        cluster.set_log_buckets(&[3, 1, 2]).await.unwrap();
+        sleep(ms(30_000)).await;
+        assert_eq!(trace::counted("left the lane: handed over"), handed_over);
+        assert_eq!(manifest(cluster).await.sequencer, Some(address(old)));
+        outage.release().await;
     });
 }

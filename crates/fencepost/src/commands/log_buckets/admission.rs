@@ -25,7 +25,8 @@ pub async fn admit(
     let options = args.urls.iter().map(|url| access.options(url));
     let options = options.collect::<fencepost_core::Result<Vec<_>>>()?;
     // A server may have any number of endpoints, so only their names tell two buckets apart.
-    let names = args.urls.iter().map(|url| url.split('/').nth(2).map(str::to_lowercase));
+    let name = |url: &str| url.split('/').nth(2).map(str::to_lowercase);
+    let names = args.urls.iter().map(|url| name(url));
     let same = "two of these may be one bucket, and would be lost together; give each log bucket a \
                 name of its own";
     ensure!(BTreeSet::from_iter(names).len() == args.urls.len(), same);
@@ -35,6 +36,11 @@ pub async fn admit(
         match old.buckets.iter().find(|it| it.location == *location) {
             Some(staying) => buckets.push(staying.clone()),
             None => {
+                ensure!(
+                    name(location) != name(&args.store.s3().place()?),
+                    "{location} may lie in the main bucket, and would be lost, copied or put back \
+                     with it; give each log bucket a name of its own"
+                );
                 new.push(location.clone());
                 buckets.push(try_new(store, location, options).await.with_context(|| {
                     format!("nothing was changed, as {location} cannot be a log bucket")

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use fencepost_bucket::Store;
+use fencepost_core::Error;
 use fencepost_log::{LogBucket, LogSetting};
 use futures::future::{join_all, try_join};
 
@@ -20,7 +21,8 @@ pub async fn describe(store: &Store) -> Result<(String, Option<Fault>)> {
     let setting = LogSetting::load(store).await?;
     let health = async |bucket: &LogBucket| {
         let is_whole = bucket.is_whole(store).await?;
-        setting.check_address(store, &bucket.location).await.map(|()| is_whole)
+        setting.check_address(store, &bucket.location).await?;
+        Ok::<_, Error>(if is_whole { Some(bucket.try_puts(store).await) } else { None })
     };
     let healths = join_all(setting.buckets.iter().map(health));
     let lanes = try_join(setting.stragglers(store), LogSetting::damaged_lanes(store, &[]));
@@ -28,8 +30,9 @@ pub async fn describe(store: &Store) -> Result<(String, Option<Fault>)> {
     let ((stragglers, damaged), mut lines) = (lanes?, Vec::new());
     for (LogBucket { location, .. }, health) in setting.buckets.iter().zip(&healths) {
         lines.push(match health {
-            Ok(true) => format!("{location}  whole"),
-            Ok(false) => {
+            Ok(Some(Ok(()))) => format!("{location}  whole"),
+            Ok(Some(Err(error))) => format!("{location}  cannot be written: {error}"),
+            Ok(None) => {
                 format!("{location}  has lost its objects; a running node has it join again")
             }
             Err(error) => format!("{location}  cannot be reached: {error}"),
@@ -51,7 +54,7 @@ pub async fn describe(store: &Store) -> Result<(String, Option<Fault>)> {
             ),
         });
     }
-    let fault = match healths.iter().all(|health| *health == Ok(true)) {
+    let fault = match healths.iter().all(|health| *health == Ok(Some(Ok(())))) {
         _ if !damaged.is_empty() => Some(Fault::Damage),
         true => (!stragglers.is_empty()).then_some(Fault::Straggler),
         false => Some(Fault::Bucket),

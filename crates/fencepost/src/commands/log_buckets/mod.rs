@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use self::health::Fault;
 use super::log_access::{LOOK_GAP, refuse_a_copy};
-use super::output::show_setting;
+use super::output::{remark, show_setting};
 use super::store_options::{StoreOptions, change};
 use super::{upgrade::Roll, upgrade::addresses, values};
 
@@ -42,6 +42,10 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LOG_BUCKETS_DRY_RUN", requires = "salvage", value_parser = BoolishValueParser::new())]
     dry_run: bool,
 
+    /// With --salvage, this prefix is a copy, though it has the original's address and dates.
+    #[arg(long, env = "FENCEPOST_LOG_BUCKETS_COPY", requires = "salvage", conflicts_with = "moved", value_parser = BoolishValueParser::new())]
+    copy: bool,
+
     /// The main bucket has a new address, and this is the original, not a copy.
     #[arg(long, env = "FENCEPOST_LOG_BUCKETS_MOVED", value_parser = BoolishValueParser::new())]
     moved: bool,
@@ -63,6 +67,13 @@ pub async fn run(args: Args) -> Result<()> {
     let count = args.urls.len();
     ensure!([0, LogSetting::COUNT].contains(&count), "give three log buckets, not {count}");
     let (store, _) = args.store.open_even_a_copy().await?;
+    let switches = count > 0 || args.main || args.salvage;
+    if switches && !args.dry_run && change(LogSetting::mend(&store)).await? {
+        remark(format_args!(
+            "The setting was damaged, and has been made anew from the lanes' manifests. It no longer \
+             names any former log bucket that no lane needs, so destroy those."
+        ));
+    }
     let old = LogSetting::load(&store).await?;
     if args.moved && old.provenance(&store).await? == Provenance::Unknown {
         change(LogSetting::vouch(&store, &[store.address()])).await?;
@@ -70,7 +81,6 @@ pub async fn run(args: Args) -> Result<()> {
     if !args.salvage {
         refuse_a_copy(&store).await?;
     }
-    let switches = count > 0 || args.main || args.salvage;
     for lost in &args.lost {
         ensure!(old.locations().any(|it| it == lost), "{lost} is no log bucket of this cluster");
         let stays = if switches { args.urls.contains(lost) } else { !old.former.contains(lost) };
@@ -81,8 +91,7 @@ pub async fn run(args: Args) -> Result<()> {
         if args.dry_run {
             return Ok(());
         }
-    }
-    if switches {
+    } else if switches {
         switch(&store, &args).await?;
     }
     if !args.lost.is_empty() {

@@ -1,14 +1,23 @@
 //! Copies, buckets that have changed hands, and salvage.
 
-use fencepost_core::Fork;
-use fencepost_log::{Provenance, Salvage, collect_from_log_buckets, list_all_traffic};
+use fencepost_core::{Fork, Tenure, VolumeName};
+use fencepost_history::Tuning;
+use fencepost_log::Watermark;
+use fencepost_log::{Loss, Provenance, Salvage, collect_from_log_buckets, list_all_traffic};
 
 use super::*;
 
 /// The bucket, at another address.
 fn elsewhere(bucket: Arc<dyn Bucket>) -> Arc<dyn Bucket> {
-    let (is_cut, manifest_delay, delay_ms) = Default::default();
-    Arc::new(Path { bucket, address: "elsewhere", is_cut, manifest_delay, delay_ms })
+    let (is_cut, manifest_delay, delay_ms, ignores_conditions) = Default::default();
+    Arc::new(Path {
+        bucket,
+        address: "elsewhere",
+        is_cut,
+        manifest_delay,
+        delay_ms,
+        ignores_conditions,
+    })
 }
 
 /// Makes commits that follow each other.
@@ -51,6 +60,7 @@ impl Rig {
     async fn salvage(&self, lost: &[String]) -> Vec<String> {
         Salvage::plan(&self.main, lost).await.unwrap().carry_out(&self.main).await.unwrap();
         switch(&self.main, &[]).await;
+        fencepost_log::verify(&self.main).await.unwrap();
         let commits = take(&self.main, "next").await.unwrap().unwrap().commits.into_iter();
         commits.map(|(_, (volume, commit))| format!("{volume} {}", commit.lsn())).collect()
     }
@@ -74,6 +84,8 @@ async fn a_copy_of_the_main_bucket_is_told_from_the_original_and_gets_none_of_it
     let twin = rig.main.through(elsewhere);
     assert_eq!(setting.provenance(&twin).await, Ok(Provenance::Unknown));
     LogSetting::disown(&twin).await.unwrap();
+    assert_eq!(setting.provenance(&twin).await, Ok(Provenance::Copy));
+    LogSetting::clear(&twin).await.unwrap();
     assert_eq!(LogSetting::load(&twin).await.unwrap().locations().count(), 0);
     assert_eq!(LogBucket::establish(&twin, "a").await.unwrap_err().code(), "invalid");
 }
@@ -128,8 +140,15 @@ async fn a_salvage_is_needed_only_once_two_buckets_are_lost() {
     let rig = Rig::new().await;
     rig.plant(&[A, B], 0, 0).await;
     rig.wipe(A).await;
-    assert_eq!(Salvage::is_needed(&rig.main, &["a".into()]).await, Ok(false));
-    assert_eq!(Salvage::is_needed(&rig.main, &["b".into()]).await, Ok(true));
+    // Only a successor can decide on a batch that one bucket holds.
+    let doubt = Salvage::loss(&rig.main, &["a".into()]).await.unwrap_err();
+    assert!(doubt.to_string().contains("start a node"), "{doubt}");
+    rig.plant(&[C], 0, 0).await;
+    assert_eq!(Salvage::loss(&rig.main, &["a".into()]).await, Ok(None));
+    assert_eq!(Salvage::loss(&rig.main, &["b".into()]).await, Ok(Some(Loss::Buckets)));
+    rig.cut_only(&[B]);
+    assert_eq!(Salvage::loss(&rig.main, &[]).await.unwrap_err().code(), "unavailable");
+    rig.cut_only(&[]);
     rig.wipe(B).await;
     // Neither is forgotten when they have joined again.
     for wiped in rig.slots.buckets().take(2) {
@@ -174,4 +193,110 @@ async fn a_salvage_keeps_no_fork_without_its_parents_state() {
     ];
     rig.plant_commits(rig.epoch, commits).await;
     assert_eq!(rig.salvage(&["a".into(), "b".into()]).await, ["shop 1", "early 1"]);
+}
+
+impl Rig {
+    /// Stores a segment, as a sequencer does just before it lists that in its manifest. Gives the parts.
+    async fn flush(&self, commits: &[VolumeCommit], tuning: Tuning) -> Vec<String> {
+        let (volume, tenure) = (commits[0].0.clone(), Tenure { moves: 0, epoch: 1 });
+        let (shard, run) = (volume.shard(), commits.iter().map(|it| it.1.clone()).collect());
+        let history = History::new(self.main.clone(), 1 << 20, None).with_tuning(tuning);
+        history.flush(shard, tenure, &Default::default(), vec![(volume, run)]).await.unwrap();
+        let listed = self.main.list(&format!("shards/{shard}/")).await.unwrap();
+        listed.into_iter().map(|it| it.key).collect()
+    }
+
+    async fn overwrite(&self, key: &str, bytes: Bytes) {
+        self.main.delete(&[key.into()]).await.unwrap();
+        self.main.create(key, bytes).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_keeps_the_commits_of_a_segment_that_no_manifest_lists() {
+    for part_bytes in [Tuning::default().part_bytes, 1] {
+        let (rig, mut heads) = (Rig::new().await, Heads::default());
+        let page = |page| Write { page, offset: 0, data: vec![7; 4096].into() };
+        let large = Changes::of((0..40).map(page).collect()).unwrap();
+        let (first, second) = (heads.commit("shop"), heads.commit("shop"));
+        let flushed = [first.clone(), second, heads.next("shop", large, Resize::Fit)];
+        let parts = rig.flush(&flushed, Tuning { part_bytes, ..Tuning::default() }).await;
+        assert_eq!(parts.len() > 1, part_bytes == 1);
+        rig.plant_commits(rig.epoch, vec![(C, first), (C, heads.commit("shop"))]).await;
+        let kept = rig.salvage(&["a".into(), "b".into()]).await;
+        assert_eq!(kept, ["shop 1", "shop 2", "shop 3", "shop 4"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_deletes_such_a_segment_if_it_does_not_follow() {
+    let (rig, mut heads) = (Rig::new().await, Heads::default());
+    let [first, _, third] = [(); 3].map(|()| heads.commit("shop"));
+    rig.flush(&[third], Tuning::default()).await;
+    rig.plant_commits(rig.epoch, vec![(C, first)]).await;
+    assert_eq!(rig.salvage(&["a".into(), "b".into()]).await, ["shop 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_keeps_no_commit_whose_upload_or_shard_the_main_bucket_lacks() {
+    let (rig, mut heads) = (Rig::new().await, Heads::default());
+    let original = rig.main.through(|_| Arc::new(MemoryBucket::default()));
+    let (shop, moved): (VolumeName, VolumeName) =
+        ("shop".parse().unwrap(), "moved".parse().unwrap());
+    let writes = (0..400).map(|page| Write { page, offset: 0, data: vec![7; 4096].into() });
+    let history = History::new(original, 1 << 20, None);
+    let writes = Box::pin(futures::stream::iter([Ok(writes.collect())]));
+    let upload = history.upload(&shop, Tenure { moves: 0, epoch: 1 }, writes).await.unwrap();
+    let mut manifest = Manifest::load(&rig.main, LANE).await.unwrap();
+    let claim = manifest.shards.get_mut(&moved.shard()).unwrap();
+    (claim.moves, claim.lane) = (1, Lane(1));
+    assert!(matches!(manifest.save(&rig.main).await, Ok(Save::Won)));
+    let first = heads.commit("shop");
+    let large = heads.next("shop", Changes::Bulk(upload.into()), Resize::Fit);
+    let commits = [first, large, heads.commit("shop"), heads.commit("moved")];
+    rig.plant_commits(rig.epoch, commits.map(|it| (C, it)).into()).await;
+    assert_eq!(rig.salvage(&[]).await, ["shop 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_main_bucket_that_is_put_back_calls_for_a_salvage_and_a_lone_manifest_gets_none() {
+    let (rig, key) = (Rig::new().await, Manifest::key(LANE));
+    let old = rig.main.get(&key).await.unwrap().unwrap().bytes;
+    let later = take(&rig.main, "second").await.unwrap().unwrap().manifest;
+    let (slots, first) = (later.slots(&rig.main, later.epoch), slot(later.epoch, 0, 0));
+    assert_eq!(slots.create(&first, LANE, Unleased).await, Ok(true));
+    rig.overwrite(&key, old).await;
+    assert_eq!(Salvage::loss(&rig.main, &[]).await, Ok(Some(Loss::Mismatch)));
+    assert!(Salvage::plan(&rig.main, &[]).await.is_ok());
+    Watermark { acted_on: later.counter, adopted: 0 }.raise(&rig.main, LANE).await.unwrap();
+    assert_eq!(Salvage::plan(&rig.main, &[]).await.err().unwrap().code(), "damaged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_setting_is_made_anew_and_a_copy_stays_one() {
+    let rig = Rig::new().await;
+    let setting = LogSetting::load(&rig.main).await.unwrap();
+    assert_eq!(LogSetting::mend(&rig.main).await, Ok(false));
+    for provenance in [Provenance::Original, Provenance::Copy] {
+        rig.overwrite(LogSetting::KEY, "damaged".into()).await;
+        assert_eq!(LogSetting::mend(&rig.main).await, Ok(true));
+        assert_eq!(LogSetting::load(&rig.main).await.unwrap(), setting);
+        assert_eq!(setting.provenance(&rig.main).await, Ok(provenance));
+        LogSetting::disown(&rig.main).await.unwrap();
+    }
+    rig.main.delete(&[LogSetting::OWNER_KEY.into()]).await.unwrap();
+    assert_eq!(setting.provenance(&rig.main).await.unwrap_err().code(), "damaged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_mended_counts_again_though_no_lane_runs() {
+    let rig = Rig::new().await;
+    rig.cut_only(&[B]);
+    rig.paths[A].ignores_conditions.store(true, Relaxed);
+    let lane = rig.slots.probe("probes/lane", Duration::from_secs(3), || 0);
+    assert!(tokio::time::timeout(Duration::from_secs(1), lane).await.is_err());
+    assert_eq!(rig.take().await.unwrap_err().code(), "unavailable");
+    rig.paths[A].ignores_conditions.store(false, Relaxed);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(rig.take().await, Ok(vec![]));
 }
