@@ -255,6 +255,12 @@ impl Turns {
         self.reservation.is_some()
     }
 
+    /// Notes the link on which a reservation is renewed, and says whether that is a new one.
+    pub fn relink(&mut self, id: u64, link: LinkId) -> bool {
+        let moved = self.reservation.as_mut().filter(|it| it.id == id && it.link != link);
+        moved.map(|it| it.link = link).is_some()
+    }
+
     /// Renews a reservation, and says whether another writer waits for it. `None` if it is lost.
     pub fn keep(&mut self, id: u64, now: Duration) -> Option<bool> {
         let held = self.reservation.as_mut().filter(|it| it.id == id)?;

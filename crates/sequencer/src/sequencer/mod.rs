@@ -338,7 +338,13 @@ impl Sequencer {
             Question::Reserve(name, id) => {
                 self.enqueue(&name, PageSet::all(), Waiter::Reserver(asker, id));
             }
-            Question::Keep(name, id) => self.keep(asker, &name, id),
+            Question::Keep(name, id) => {
+                // Or the node's own turns would wait for its reservation.
+                if self.volume_mut(&name).is_some_and(|it| it.turns.relink(id, asker.link)) {
+                    self.serve_queue(&name);
+                }
+                self.keep(asker, &name, id);
+            }
             Question::Lease(name, id) if self.lease_left().is_zero() => {
                 self.defer(asker, 0, Deferred::Lease(name, id));
             }
