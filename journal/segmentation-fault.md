@@ -32,3 +32,10 @@ No program with one thread and no fork crashed. We cannot tell which of these, i
 
 Another 790 programs ran on a debug build with both fixes, about 590 of them with the seed that had crashed children. None crashed in the extension, one crashed at exit as above, and two hung.
 Two forked children died inside gRPC's own library, which had logged that another thread was in a call during the fork. That is a fourth way, and is open.
+
+## Why Python alone does not mend the two that are left
+
+We weighed these, and tried neither.
+
+- **At exit.** An `atexit` handler could take each connection's lock for good, so that daemon threads stop outside SQLite. But a later handler that waits for such a thread would then hang, which is worse than a crash of a process that is ending.
+- **At a fork.** `os.register_at_fork` could make the fork wait until no thread is inside gRPC. But a feed is one endless call, and gRPC has threads of its own that Python cannot see.
