@@ -11,16 +11,16 @@ PAGE = (Path(__file__).parents[2] / "docs/python-over-http.md").read_text()
 RECIPES = re.findall(r"```python\n(.*?)```\n(?:```text\n(.*?)```)?", PAGE, re.DOTALL)
 *PROGRAMS, (ENV_PY, _) = RECIPES
 
-# Before a program's first COMMIT of a sale, a rival changes what that has read.
+# Before a program's first INSERT, a rival changes what that has read.
 RIVAL = """
 from fencepost import dbapi
 
-def commit(db, plain=dbapi.Connection._commit):
-    if rivals and db._transaction and any(b"INSERT" in it for it in db._transaction._statements):
+def run(db, sql, *rest, plain=dbapi.Connection._run):
+    if rivals and sql.startswith("INSERT"):
         dbapi.connect({volume!r}, autocommit=True).execute(rivals.pop())
-    plain(db)
+    return plain(db, sql, *rest)
 
-rivals, dbapi.Connection._commit = [{change!r}], commit
+rivals, dbapi.Connection._run = [{change!r}], run
 """
 MIGRATION = """
 from alembic import op
