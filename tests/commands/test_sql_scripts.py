@@ -172,6 +172,83 @@ def test_a_sale_during_a_pause_in_a_move_is_not_lost(commands, copy, delete):
     assert code == 1 and "no rows are deleted" in errors
 
 
+LINKED = """CREATE TABLE kept(cents); CREATE TABLE days(day PRIMARY KEY);
+    ALTER TABLE prices ADD other; ALTER TABLE prices ADD twice AS (2 * cents);
+    ALTER TABLE prices ADD day REFERENCES days ON DELETE CASCADE; CREATE TABLE closings(day);
+    CREATE VIEW v AS SELECT cents AS n FROM prices; CREATE VIEW w AS SELECT n FROM v;
+    CREATE TRIGGER closing AFTER INSERT ON closings BEGIN SELECT 1; DELETE FROM prices; END;"""
+
+
+def link(commands):
+    commands.values(SHOP)
+    commands.values(LINKED)
+    commands.values("INSERT INTO days VALUES (1); UPDATE prices SET day = 1")
+
+
+@pytest.mark.parametrize(
+    ("copy", "clear"),
+    [
+        ("INSERT INTO kept SELECT n FROM w;", "DELETE FROM prices WHERE cents;"),
+        (
+            "CREATE VIEW x AS SELECT * FROM w; INSERT INTO kept SELECT n FROM x;",
+            "UPDATE OR FAIL main.prices SET other = other, (day, cents) = (day, 0) WHERE cents;",
+        ),
+        ("INSERT INTO kept SELECT twice FROM prices;", "UPDATE prices SET cents = 0;"),
+        ("INSERT INTO kept SELECT n FROM v;", "REPLACE INTO prices(rowid, cents) VALUES (1, 0);"),
+        (
+            "INSERT INTO kept SELECT n FROM v;",
+            "INSERT INTO prices(rowid, cents) VALUES (1, 0) "
+            "ON CONFLICT DO UPDATE SET cents = excluded.cents;",
+        ),
+        ("INSERT INTO kept SELECT n FROM v;", "INSERT INTO closings VALUES (1);"),
+        ("INSERT INTO kept SELECT n FROM v;", "DELETE FROM days WHERE day = 1;"),
+        ("UPDATE prices SET other = cents;", "UPDATE prices SET cents = NULL;"),
+    ],
+    ids=["views", "new view", "generated", "replace", "upsert", "trigger", "cascade", "column"],
+)
+def test_nor_if_the_statements_do_not_name_the_same_table_or_delete(commands, copy, clear):
+    link(commands)
+    code, errors = sell_during_a_pause(commands, copy, clear)
+    assert commands.values(CENTS) == [101]
+    assert code == 1 and "no rows are deleted or overwritten" in errors
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("INSERT INTO kept SELECT n FROM w;", "UPDATE prices SET cents = cents * 1;"),
+        (
+            "INSERT INTO kept SELECT n FROM w;",
+            "UPDATE kept SET cents = 0; DELETE FROM kept WHERE 1;",
+        ),
+        ("UPDATE prices SET other = 'cents' WHERE day = 1;", "UPDATE prices SET day = NULL;"),
+        ("UPDATE prices SET other = day;", "DELETE FROM prices WHERE day = 2;"),
+        ("UPDATE kept SET cents = (SELECT max(cents) FROM prices WHERE day = kept.rowid);",) * 2,
+    ],
+    ids=["relative", "the copy", "condition", "whole rows", "repeated"],
+)
+def test_a_write_that_clears_nothing_that_was_copied_may_follow_a_pause(commands, first, second):
+    link(commands)
+    assert sell_during_a_pause(commands, first, second) == (0, "")
+    assert commands.values(CENTS) == [101]
+
+
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "INSERT INTO kept SELECT cents FROM prices;",
+        "UPDATE prices SET other = cents;",
+        "UPDATE prices SET other = 'dear' WHERE cents > 50;",
+    ],
+)
+def test_a_copy_is_not_parted_from_the_drop_of_its_column(commands, copy):
+    commands.values(f"{SHOP}; CREATE TABLE kept(cents); ALTER TABLE prices ADD other;")
+    script = f"{copy}\nALTER TABLE prices DROP COLUMN cents;\n"
+    code, errors = run_file(commands, script.encode())
+    assert code == 1 and "BEGIN" in errors and commands.values(CENTS) == [100]
+    assert run_file(commands, f"BEGIN; {script} COMMIT;".encode()) == (0, "")
+
+
 @pytest.mark.parametrize("end", ["DELETE FROM prices;", "DELETE FROM prices"])
 def test_a_long_script_of_moves_keeps_each_in_one_request(commands, end):
     commands.values(f"{SHOP}; CREATE TABLE kept(cents)")

@@ -1,6 +1,7 @@
 //! `fencepost sql`.
 
 mod chain;
+mod effects;
 mod moves;
 mod print;
 mod rebuilds;

@@ -1,46 +1,99 @@
-//! Keeps sales out of a move of rows that is not one transaction: a copy, and then a `DELETE`.
+//! Keeps sales out of a move that is not one transaction: a copy, and then a statement that clears
+//! what was copied, such as a `DELETE`, an `UPDATE` that resets a count, or a `DROP COLUMN`.
 //!
-//! As for [a rebuild](super::rebuilds), the two share a request, or the `DELETE` is refused. One
-//! with a `WHERE` goes with the copies that name its table. One without goes with all, as a copy may
-//! have read the table through a view.
+//! As for [a rebuild](super::rebuilds), the two share a request, or the second is refused.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use fencepost_dbfile::words::{from_token, starts_with, tokens, unquoted};
-use fencepost_sql::table_after;
+use fencepost_dbfile::words::{from_token, tokens};
+
+use super::effects::{ALL, Clearing, Definitions, assignments, is_word, name_of, names};
 
 #[derive(Default)]
 pub struct Moves {
-    /// By each name that a copy has used. `None` stands for any.
-    copies: HashMap<Option<String>, Copy>,
+    pub definitions: Definitions,
+    copies: HashMap<Source, Copy>,
+    /// The columns that the copies of rows may have read, of whichever table.
+    columns: HashSet<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Source {
+    /// Every copy of rows is also listed under this, for a `DELETE` that empties its table.
+    Any,
+    Table(String),
+    /// A table and its column, from which an `UPDATE` has computed another column.
+    Values(String, String),
+    /// The same for a column that only chose the rows.
+    Condition(String, String),
 }
 
 struct Copy {
     statement: usize,
-    /// Whether a `DELETE` has followed, so that the next copy begins another move.
+    /// Whether its source has been cleared, so that the next copy begins another move.
     is_complete: bool,
 }
 
 impl Moves {
+    /// Takes a statement that writes what it reads after `FROM`.
     pub fn note_copy(&mut self, sql: &str, statement: usize) {
-        let rest = tokens(sql).skip_while(|word| !word.eq_ignore_ascii_case("FROM"));
-        let names = rest.filter(|word| !word.starts_with(|it: char| it.is_ascii_digit()));
-        for name in names.map(|word| Some(unquoted(word).to_ascii_lowercase())).chain([None]) {
-            if self.copies.get(&name).is_none_or(|copy| copy.is_complete) {
-                self.copies.insert(name, Copy { statement, is_complete: false });
+        let from = tokens(sql).find(|word| word.eq_ignore_ascii_case("FROM"));
+        let tables = self.definitions.expand(names(from.map_or("", |it| from_token(sql, it))));
+        self.columns.extend(names(sql).chain(tables.iter().cloned()));
+        self.note(tables.into_iter().map(Source::Table).chain([Source::Any]), statement);
+    }
+
+    /// Takes an `UPDATE`, which may copy from one column of its table to another.
+    pub fn note_update(&mut self, sql: &str, table: &str, statement: usize) {
+        let (set, values): (HashSet<_>, Vec<_>) = assignments(sql).into_iter().unzip();
+        let condition = tokens(sql).skip_while(|word| !word.eq_ignore_ascii_case("WHERE"));
+        let condition = condition.filter(|word| is_word(word)).map(name_of);
+        let is_other = |column: &String| !set.contains(column);
+        let values = values.into_iter().flatten().filter(is_other);
+        self.note(values.map(|it| Source::Values(table.into(), it)), statement);
+        self.note(
+            condition.filter(is_other).map(|it| Source::Condition(table.into(), it)),
+            statement,
+        );
+    }
+
+    fn note(&mut self, sources: impl Iterator<Item = Source>, statement: usize) {
+        for source in sources {
+            if self.copies.get(&source).is_none_or(|copy| copy.is_complete) {
+                self.copies.insert(source, Copy { statement, is_complete: false });
             }
         }
     }
 
-    /// The first copy that a `DELETE` of this table must share a request with.
-    pub fn note_delete(&mut self, sql: &str, table: String) -> Option<usize> {
-        let is_of_all = !tokens(sql).any(|word| word.eq_ignore_ascii_case("WHERE"));
-        let complete = |name| {
-            let copy = self.copies.get_mut(&name)?;
+    /// The sources that lose something by that.
+    pub fn sources(&self, table: String, clearing: Clearing) -> Vec<Source> {
+        let (column, is_dropped) = match clearing {
+            Clearing::Rows => return vec![Source::Table(table)],
+            Clearing::Values(column) => (column, false),
+            Clearing::Column(column) => (column, true),
+        };
+        let is_copied =
+            column == ALL || self.columns.contains(ALL) || self.columns.contains(&column);
+        let sources = [
+            is_copied.then(|| Source::Table(table.clone())),
+            is_dropped.then(|| Source::Condition(table.clone(), column.clone())),
+            Some(Source::Values(table, column)),
+        ];
+        sources.into_iter().flatten().collect()
+    }
+
+    /// The first copy that must share a request with the statement that clears these.
+    pub fn note_cleared(&mut self, sources: &[Source]) -> Option<usize> {
+        let complete = |source| {
+            let copy = self.copies.get_mut(source)?;
             copy.is_complete = true;
             Some(copy.statement)
         };
-        [Some(table)].into_iter().chain(is_of_all.then_some(None)).filter_map(complete).min()
+        sources.iter().filter_map(complete).min()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.copies.is_empty()
     }
 
     pub fn has_begun_after(&self, statement: usize) -> bool {
@@ -50,11 +103,4 @@ impl Moves {
     pub fn note_rollback(&mut self) {
         self.copies.values_mut().for_each(|copy| copy.is_complete = false);
     }
-}
-
-/// The table of a `DELETE`.
-pub fn deleted_from(sql: &str) -> Option<String> {
-    let is_delete = |word: &&str| word.eq_ignore_ascii_case("DELETE");
-    let may_be = starts_with(sql, &["DELETE"]) || starts_with(sql, &["WITH"]);
-    table_after("FROM", from_token(sql, may_be.then(|| tokens(sql).find(is_delete))??))
 }

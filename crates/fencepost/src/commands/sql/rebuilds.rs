@@ -7,10 +7,11 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, ensure};
-use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_dbfile::words::{changes_rows, starts_with, tokens};
 use fencepost_sql::{Nesting, alters, table_after};
 
-use super::moves::{Moves, deleted_from};
+use super::effects::{has, target};
+use super::moves::{Moves, Source};
 
 /// Follows the statements of a script as they are read. They are numbered from 1.
 #[derive(Default)]
@@ -52,18 +53,7 @@ impl Rebuilds {
             let in_use = self.copies.iter().filter(|(source, _)| !self.is_set_aside(source));
             tied = in_use.map(|(_, first)| self.last - first).max().unwrap_or(0);
         }
-        if let Some(table) = deleted_from(sql)
-            && !self.is_set_aside(&Some(table.clone()))
-            && let Some(first) = self.moves.note_delete(sql, table)
-        {
-            ensure!(
-                first > self.sent,
-                "no rows are deleted after rows were copied in an earlier request, as that copy \
-                 lacks the writes since; put both between one BEGIN and COMMIT, or if this is \
-                 another matter, run the rest as a script of its own"
-            );
-            tied = self.last - first;
-        }
+        tied = tied.max(self.follow_move(sql)?);
         let (writes, table) = (writes_rows(sql), table_after("TABLE", sql));
         if is_drop {
             self.dropped.extend(self.copies.remove_entry(&Some(table.clone().unwrap_or_default())));
@@ -71,7 +61,7 @@ impl Rebuilds {
         } else if renames_table(sql) {
             self.taken.extend(table);
             self.given.extend(table_after("TO", sql));
-        } else if (writes || may_start_rebuild(sql)) && count("FROM", sql) > 0 {
+        } else if copies_rows(sql) {
             self.copies.entry(only_source(sql)).or_insert(self.last);
             self.given.extend(table.filter(|_| !writes));
             self.moves.note_copy(sql, self.last);
@@ -85,6 +75,40 @@ impl Rebuilds {
             self.dropped.clear();
         }
         Ok(tied)
+    }
+
+    /// The same for a statement that clears what an earlier one has copied.
+    fn follow_move(&mut self, sql: &str) -> Result<usize> {
+        self.moves.definitions.note(sql);
+        let (target, mut sources) = (target(sql), Vec::new());
+        if !self.moves.is_empty() {
+            let is_in_use = |table: &String| !self.is_set_aside(&Some(table.clone()));
+            for (table, clearing) in self.moves.definitions.clearings(sql) {
+                if is_in_use(&table) {
+                    sources.extend(self.moves.sources(table, clearing));
+                }
+            }
+            if matches!(&target, Some(("DELETE", table)) if is_in_use(table)) && !has("WHERE", sql)
+            {
+                sources.push(Source::Any);
+            }
+        }
+        let first = self.moves.note_cleared(&sources);
+        ensure!(
+            first.is_none_or(|first| first > self.sent),
+            "no rows are deleted or overwritten, and no column is dropped, after they were copied in \
+             an earlier request, as that copy lacks the writes since; put both between one BEGIN \
+             and COMMIT, or if this is another matter, run the rest as a script of its own"
+        );
+        if let Some(("UPDATE", table)) = &target {
+            self.moves.note_update(sql, table, self.last);
+        }
+        Ok(first.map_or(0, |first| self.last - first))
+    }
+
+    /// Takes the definition of a table, view or trigger that the volume has.
+    pub fn note_definition(&mut self, sql: &str) {
+        self.moves.definitions.note(sql);
     }
 
     /// Whether the script has made up this table's name, so that no till writes to it.
@@ -101,7 +125,7 @@ impl Rebuilds {
 
     /// Whether a statement that starts so belongs with those that are not sent yet.
     pub fn would_tie(&self, start: &str) -> bool {
-        self.may_go_on() && (alters(start) || starts_with(start, &["DELETE"]))
+        self.may_go_on() && (alters(start) || changes_rows(start))
     }
 
     /// The statements so far are sent.
@@ -112,6 +136,10 @@ impl Rebuilds {
 
 pub fn may_start_rebuild(sql: &str) -> bool {
     alters(sql) || starts_with(sql, &["CREATE", "TABLE"])
+}
+
+pub fn copies_rows(sql: &str) -> bool {
+    (writes_rows(sql) || may_start_rebuild(sql)) && has("FROM", sql)
 }
 
 fn writes_rows(sql: &str) -> bool {

@@ -5,10 +5,11 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{start_of, starts_with, tokens};
 use fencepost_migrate::sharing;
+use fencepost_sql::hrana::{Stmt, Value};
 use fencepost_sql_client::{Splitter, Stream, is_needless_in_a_dump};
 
 use super::print::Printer;
-use super::rebuilds::Rebuilds;
+use super::rebuilds::{Rebuilds, copies_rows};
 use super::script::{ABORTED, Script, Statement, is_note};
 use crate::commands::connect::{OUTPUT_LOST, Refusal};
 use crate::commands::output::{printable, remark};
@@ -21,6 +22,7 @@ const HELP: &str = "End each statement with a semicolon. Also: .tables, .schema,
 const TABLES: &str = "SELECT name FROM sqlite_schema \
     WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name";
 const SCHEMA: &str = "SELECT sql || ';' AS [.schema] FROM sqlite_schema WHERE sql NOT NULL";
+const DEFINITIONS: &str = "SELECT sql FROM sqlite_schema WHERE type <> 'index'";
 
 pub struct Shell {
     script: Script,
@@ -32,6 +34,8 @@ pub struct Shell {
     partial: Splitter,
     whole: Vec<Statement>,
     rebuilds: Rebuilds,
+    /// Whether it has been given the volume's schema, which it needs from the first copy on.
+    has_definitions: bool,
     /// Those that statements may have made since the last look.
     indexes: Vec<String>,
 }
@@ -39,8 +43,8 @@ pub struct Shell {
 impl Shell {
     pub fn new(stream: Stream, printer: Printer, is_interactive: bool) -> Self {
         let script = Script::new(stream, printer);
-        let (line, partial, whole, rebuilds, indexes) = Default::default();
-        Self { script, is_interactive, line, partial, whole, rebuilds, indexes }
+        let (line, partial, whole, rebuilds, has_definitions, indexes) = Default::default();
+        Self { script, is_interactive, line, partial, whole, rebuilds, has_definitions, indexes }
     }
 
     pub async fn run(mut self, input: impl Read) -> Result<()> {
@@ -65,7 +69,7 @@ impl Shell {
             remark(HELP);
         }
         loop {
-            let has_more = self.read_piece(&mut input);
+            let has_more = self.read_piece(&mut input).await;
             // What came before an error in the input runs first.
             self.send().await?;
             if !self.script.stream.is_in_transaction {
@@ -78,7 +82,7 @@ impl Shell {
     }
 
     /// Reads what is there without waiting for more, and says whether the input goes on.
-    fn read_piece(&mut self, input: &mut BufReader<impl Read>) -> Result<bool> {
+    async fn read_piece(&mut self, input: &mut BufReader<impl Read>) -> Result<bool> {
         let (mut line, mut bytes) = (String::new(), 0);
         loop {
             self.prompt();
@@ -91,10 +95,14 @@ impl Shell {
             bytes += read.context("cannot read the SQL, which must be UTF-8")?;
             let command = line.trim_start_matches('\u{feff}').trim().trim_end_matches(';');
             match command.strip_prefix('.').filter(|_| self.partial.is_idle()) {
-                None => self.partial.push(&line).into_iter().try_for_each(|sql| self.add(sql))?,
+                None => {
+                    for sql in self.partial.push(&line) {
+                        self.add(sql).await?;
+                    }
+                }
                 Some("quit" | "exit") => break,
-                Some("tables") => self.add(TABLES.into())?,
-                Some("schema") => self.add(SCHEMA.into())?,
+                Some("tables") => self.add(TABLES.into()).await?,
+                Some("schema") => self.add(SCHEMA.into()).await?,
                 Some(_) if self.is_interactive => remark(HELP),
                 Some(_) => bail!("there is no command {command}. {HELP}"),
             }
@@ -104,10 +112,9 @@ impl Shell {
                 return Ok(true);
             }
         }
-        std::mem::take(&mut self.partial)
-            .finish()?
-            .into_iter()
-            .try_for_each(|sql| self.add(sql))?;
+        if let Some(sql) = std::mem::take(&mut self.partial).finish()? {
+            self.add(sql).await?;
+        }
         Ok(false)
     }
 
@@ -119,7 +126,7 @@ impl Shell {
     }
 
     /// Takes a statement that ends in the last line.
-    fn add(&mut self, sql: String) -> Result<()> {
+    async fn add(&mut self, sql: String) -> Result<()> {
         let mut tied = 0;
         if !self.is_interactive {
             if is_needless_in_a_dump(&sql) {
@@ -131,12 +138,26 @@ impl Shell {
                 "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
                  load the dump into a file, and use `fencepost import`"
             );
+            if !self.has_definitions && copies_rows(&sql) {
+                self.fetch_definitions().await?;
+            }
             tied = self.rebuilds.follow(&sql)?;
         }
         let start = tokens(&sql).next().map_or(0, |first| start_of(&sql, first));
         let line = (self.line + 1).saturating_sub(sql[start..].lines().count());
         self.indexes.extend(sharing::made_by(&sql));
         self.whole.push(Statement { sql, line, tied });
+        Ok(())
+    }
+
+    async fn fetch_definitions(&mut self) -> Result<()> {
+        let results = self.script.stream.another().query(&[Stmt::new(DEFINITIONS, true)]).await?;
+        for value in results.iter().flat_map(|result| &result.rows).flat_map(|row| &row.values) {
+            if let Value::Text { value } = value {
+                self.rebuilds.note_definition(value);
+            }
+        }
+        self.has_definitions = true;
         Ok(())
     }
 
