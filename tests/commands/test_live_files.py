@@ -95,6 +95,16 @@ def test_an_import_misses_no_sale_that_goes_to_the_wal_meanwhile(commands, volum
     assert code == 1 and "changed while it was read" in printed
 
 
+def test_nor_one_in_a_wal_that_is_beside_another_path(commands, volume, tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
+        db.executescript("CREATE TABLE t(a); PRAGMA journal_mode = WAL; INSERT INTO t VALUES (7)")
+        os.link(path, link := tmp_path / "mounted.db")
+        code, printed = commands.run("import", volume, link)
+        assert code == 1 and "-wal file is not beside" in printed
+    assert commands.run("import", volume, link)[0] == 0
+    assert commands.values("SELECT a FROM t") == [7]
+
+
 def test_pages_of_an_open_transaction_are_not_imported(commands, client, volume, tmp_path):
     with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
         db.executescript("""PRAGMA journal_mode = MEMORY; PRAGMA cache_size = 1;

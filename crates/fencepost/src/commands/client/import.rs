@@ -166,6 +166,14 @@ impl Source {
             let why = "another program has the database locked for writing; import it afterwards";
             return Err(io::Error::other(why));
         }
+        let has_wal_elsewhere =
+            |path| sqlite_file::has_wal_elsewhere(&self.file, &self.start, path);
+        if self.place.as_deref().is_some_and(has_wal_elsewhere) {
+            return Err(io::Error::other(
+                "another program has the database open in WAL mode, and its -wal file is not beside \
+                 this path, so its latest commits would be missed; use that program's own path",
+            ));
+        }
         let is_database = self.start.starts_with(sqlite_file::MAGIC);
         let (now, then) = (self.file.metadata()?, &self.as_opened);
         if (now.len(), now.modified()?) != (then.len(), then.modified()?)

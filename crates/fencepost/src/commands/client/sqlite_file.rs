@@ -108,6 +108,16 @@ pub fn is_being_written(file: &File, start: &[u8]) -> bool {
     may_be_database(start) && fcntl_getlk(file, &reader).is_ok_and(|rival| rival.is_some())
 }
 
+/// Whether another program has the database open in WAL mode under another path, as through a hard
+/// link or a mount of the one file. Such a program always has a `-wal`, and a reader's lock.
+pub fn has_wal_elsewhere(file: &File, start: &[u8], path: &Path) -> bool {
+    let (start_byte, length) = (SHARED_LOCK_START, SHARED_LOCK_BYTES);
+    let writer = Flock { start: start_byte, length, ..FlockType::WriteLock.into() };
+    is_in_wal_mode(start)
+        && !beside(path, "-wal").exists()
+        && fcntl_getlk(file, &writer).is_ok_and(|rival| rival.is_some())
+}
+
 /// A file beside `path` that SQLite would apply to the database when it opens it.
 pub fn live_journal(path: &Path) -> Option<PathBuf> {
     // A spent journal is empty, or has had its start zeroed.
