@@ -436,6 +436,9 @@ impl Pipeline<'_> {
         let affected_row_count = if has_changed { changes } else { 0 };
         // A write tells its count and its row's id. SQLite counts `BEGIN IMMEDIATE` as a write too.
         self.session.has_told |= statement.column_count() > 0 || (was_open && statement.writes());
+        if !was_open && statement.writes() && !statement.is_explain() {
+            self.session.connection.note_copy(&statement.sql())?;
+        }
         Ok(hrana::StmtResult {
             // Only now, as the first step prepares the statement again if the schema has changed.
             cols: self.columns(statement)?,

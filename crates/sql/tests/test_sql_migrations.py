@@ -218,6 +218,51 @@ def test_a_rebuild_in_several_requests_drops_no_sale(sales, sale):
     sales.run(PUSH[2])
 
 
+COPIES = {
+    "another name": [sql.replace("__new_", "new_") for sql in PUSH[:2]],
+    "renamed column": [
+        "CREATE TABLE __new_sales(id INTEGER PRIMARY KEY, cents)",
+        "INSERT INTO __new_sales SELECT id, pence FROM sales",
+    ],
+    "one statement": ["CREATE TABLE Spare AS SELECT * FROM main.Sales ORDER BY id"],
+}
+
+
+@pytest.mark.parametrize("copy", COPIES)
+@pytest.mark.parametrize("sale", ["UPDATE sales SET pence = 7", "INSERT INTO sales(id) VALUES (3)"])
+def test_nor_under_other_names(sales, stream, copy, sale):
+    for sql in COPIES[copy]:
+        stream().run(sql)
+    stream(1).run(sale)
+    with pytest.raises(SqlError, match=r"has changed since it was copied|differs from its copy"):
+        sales.run(PUSH[2])
+    sales.run("BEGIN", PUSH[2], "COMMIT")
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        *COPIES.values(),
+        [*COPIES["another name"], "UPDATE sales SET gone = 1", "UPDATE new_sales SET pence = 0"],
+        [*COPIES["one statement"], "DELETE FROM sales", "DROP TABLE spare"],
+        ["CREATE TABLE last AS SELECT max(id) FROM sales", "DELETE FROM sales"],
+    ],
+    ids=[*COPIES, "not copied", "copy dropped", "no copy"],
+)
+def test_a_table_is_dropped_if_no_copy_lacks_its_changes(sales, steps):
+    for sql in *steps, PUSH[2]:
+        sales.run(sql)
+    assert sales.one("SELECT count(*) FROM sqlite_schema WHERE name = 'sales'") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a node remembers a copy")
+def test_a_rebuild_drops_no_sale_although_another_node_gets_the_drop(sales, stream):
+    for sql in *COPIES["another name"], "UPDATE sales SET pence = 7":
+        stream(1).run(sql)
+    with pytest.raises(SqlError, match="has changed since it was copied"):
+        sales.run(PUSH[2])
+
+
 def test_nor_a_change_of_digits_in_a_text(sales):
     for sql in "UPDATE sales SET item = '77'", *PUSH[:2], "UPDATE sales SET item = '077'":
         sales.run(sql)

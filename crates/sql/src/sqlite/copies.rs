@@ -1,16 +1,48 @@
-//! Keeps `drizzle-kit push` from dropping the sales that came in the middle of a table's rebuild.
+//! Keeps a migration program from dropping the sales that came in the middle of a table's rebuild.
 //!
-//! It sends each statement in a request of its own: it copies the table to `__new_NAME`, drops the
-//! table, and renames the copy. So the copy must still have the table's rows at that `DROP`.
+//! Programs such as `drizzle-kit push` send each statement in a request of its own: they copy the
+//! table, drop it, and rename the copy. So a node remembers what such a copy has read, and refuses the
+//! `DROP` if that has changed. A node that has only just taken the volume remembers nothing, but still
+//! knows drizzle-kit's copy by its name, and compares the two tables.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use fencepost_dbfile::words::quoted;
+use fencepost_core::{Error, VolumeName};
+use fencepost_dbfile::words::{quoted, starts_with, starts_with_any, tokens, unquoted};
+use tokio::time::Instant;
 
 use super::{Connection, scrub::text};
 use crate::failure::{Failure, Stop};
 use crate::hrana::Value;
+use crate::mixing::table_after;
+
+/// After this, a copy is taken for an archive, and its table may be dropped whatever it holds.
+const KEPT_TIME: Duration = Duration::from_secs(3600);
+/// Beyond this many, the oldest half are forgotten. A rebuild needs its own only for moments.
+const KEPT_MAX: usize = 4096;
+/// A copy's names take at most this much memory. If its columns' are longer, all columns count.
+const NAMES_BYTES_MAX: usize = 1024;
+
+/// The latest copy of each volume's table. Any of the volume's connections may get the `DROP`.
+static COPIES: Mutex<BTreeMap<(VolumeName, String), Copy>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone)]
+struct Copy {
+    name: String,
+    /// The columns that it may have read, or `None` for all.
+    columns: Option<Vec<String>>,
+    digest: Digest,
+    made_at: Instant,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Digest {
+    rows: u64,
+    sum: u64,
+}
 
 /// Gives the name under which a table is rebuilt.
 pub fn copy_of(table: &str) -> String {
@@ -18,15 +50,92 @@ pub fn copy_of(table: &str) -> String {
 }
 
 impl Connection {
-    /// Fails if the table has a copy that differs from it, in the columns that they share.
+    /// Takes a statement that has just run outside a transaction, and remembers it if it has copied
+    /// all rows of a table.
+    pub fn note_copy(&mut self, sql: &str) -> Result<(), Failure> {
+        match whole_copy(sql).map(|(name, table)| self.remember(sql, name, table)) {
+            Some(Err(Stop::Request(failure))) => Err(failure),
+            // The statement has committed, so it must not seem to have failed.
+            _ => Ok(()),
+        }
+    }
+
+    fn remember(&mut self, sql: &str, name: String, table: String) -> Result<(), Stop> {
+        if name.len() + table.len() > NAMES_BYTES_MAX || !self.has_both(&table, &name)? {
+            return Ok(());
+        }
+        let rows = match starts_with(sql, &["CREATE"]) {
+            true => self.digest(&format!("SELECT NULL FROM main.{}", quoted(&name)))?.rows,
+            false => self.changes().0,
+        };
+        let words = Vec::from_iter(tokens(sql).map(|word| unquoted(word).to_ascii_lowercase()));
+        let all = self.column_types(&quoted(&table))?.into_keys();
+        let columns = Some(Vec::from_iter(all.filter(|column| words.contains(column))))
+            .filter(|columns| columns.concat().len() <= NAMES_BYTES_MAX)
+            .filter(|_| !tokens(sql).any(|word| word == "*"));
+        // The limit keeps a statement that reads little, as for `max(id)`, from costing a scan.
+        let digest = self.digest_of(&table, columns.as_deref(), rows)?;
+        let Some(digest) = digest.filter(|digest| digest.rows == rows) else { return Ok(()) };
+        let (key, mut copies) = ((self.disk().remote.volume.clone(), table), copies());
+        if copies.len() >= KEPT_MAX {
+            let mut times = Vec::from_iter(copies.values().map(|copy| copy.made_at));
+            let median = *times.select_nth_unstable(KEPT_MAX / 2).1;
+            copies.retain(|_, copy| copy.made_at > median);
+        }
+        copies.insert(key, Copy { name, columns, digest, made_at: Instant::now() });
+        Ok(())
+    }
+
+    /// Fails if the table has a copy that lacks some of its changes.
     pub fn check_copy(&mut self, table: &str) -> Result<(), Stop> {
-        let copy = copy_of(table);
-        let [old_name, new_name] = [table, &copy].map(|name| name.replace('\'', "''"));
+        self.compare_by_name(table)?;
+        let copy = copies().get(&(self.disk().remote.volume.clone(), table.into())).cloned();
+        let Some(Copy { name, columns, digest, made_at }) = copy else { return Ok(()) };
+        if made_at.elapsed() > KEPT_TIME
+            || !self.has_both(table, &name)?
+            || self.digest_of(table, columns.as_deref(), digest.rows)? == Some(digest)
+        {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "{table:?} has changed since it was copied to {name:?}, as by a sale in the middle of a \
+             rebuild, so it was not dropped. Start the rebuild again, as one transaction. To drop \
+             the table as it is, put the DROP between BEGIN and COMMIT"
+        ))
+        .into())
+    }
+
+    fn has_both(&mut self, table: &str, copy: &str) -> Result<bool, Stop> {
+        let [table, copy] = [table, copy].map(|name| name.replace('\'', "''"));
         let both = format!(
             "SELECT 1 FROM main.sqlite_schema WHERE type = 'table'
-            AND name COLLATE NOCASE IN ('{old_name}', '{new_name}') LIMIT 1 OFFSET 1"
+            AND name COLLATE NOCASE IN ('{table}', '{copy}') LIMIT 1 OFFSET 1"
         );
-        if self.first_value(&both)?.is_none() {
+        Ok(self.first_value(&both)?.is_some())
+    }
+
+    /// Reads one row more than are `expected` at most. `None` if those columns cannot be read.
+    fn digest_of(
+        &mut self,
+        table: &str,
+        columns: Option<&[String]>,
+        expected: u64,
+    ) -> Result<Option<Digest>, Stop> {
+        let table = quoted(table);
+        let all = Vec::from_iter(self.column_types(&table)?.into_keys());
+        let terms =
+            columns.unwrap_or(&all).iter().map(|it| format!("CAST({} AS BLOB)", quoted(it)));
+        let terms = Vec::from_iter(terms.chain(["NULL".into()])).join(", ");
+        match self.digest(&format!("SELECT {terms} FROM main.{table} LIMIT {}", expected + 1)) {
+            Err(Stop::Statement(_)) => Ok(None),
+            digest => digest.map(Some),
+        }
+    }
+
+    /// Fails if the table differs from drizzle-kit's copy, in the columns that they share.
+    fn compare_by_name(&mut self, table: &str) -> Result<(), Stop> {
+        let copy = copy_of(table);
+        if !self.has_both(table, &copy)? {
             return Ok(());
         }
         let (old, new) = (quoted(table), quoted(&copy));
@@ -51,8 +160,9 @@ impl Connection {
     }
 
     /// Of a query's rows of blobs, in any order. Sorting a large table would pass a request's memory.
-    fn digest(&mut self, query: &str) -> Result<u64, Stop> {
-        let (Some(mut query), mut sum) = (self.prepare(query)?.0, 0u64) else { return Ok(0) };
+    fn digest(&mut self, query: &str) -> Result<Digest, Stop> {
+        let mut digest = Digest::default();
+        let Some(mut query) = self.prepare(query)?.0 else { return Ok(digest) };
         while self.step(&mut query)? {
             let mut row = DefaultHasher::new();
             for column in 0..query.column_count() {
@@ -62,9 +172,9 @@ impl Connection {
                 }
                 .hash(&mut row);
             }
-            sum = sum.wrapping_add(row.finish());
+            digest = Digest { rows: digest.rows + 1, sum: digest.sum.wrapping_add(row.finish()) };
         }
-        Ok(sum)
+        Ok(digest)
     }
 
     fn column_types(&mut self, quoted_table: &str) -> Result<BTreeMap<String, String>, Stop> {
@@ -73,6 +183,27 @@ impl Connection {
         let plain = |value| text(value).to_ascii_lowercase();
         Ok(columns.iter().map(|[_, name, kind]| (plain(name), plain(kind))).collect())
     }
+}
+
+fn copies() -> MutexGuard<'static, BTreeMap<(VolumeName, String), Copy>> {
+    COPIES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The copy and its table, if the statement fills the one from the other with no condition.
+fn whole_copy(sql: &str) -> Option<(String, String)> {
+    let is = |word: &str, keyword| word.eq_ignore_ascii_case(keyword);
+    let keyword = match starts_with_any(sql, &["INSERT", "REPLACE"]) {
+        true => "INTO",
+        // With IF NOT EXISTS it may have copied nothing.
+        false if starts_with(sql, &["CREATE", "TABLE", "IF"]) => return None,
+        false => starts_with(sql, &["CREATE", "TABLE"]).then_some("TABLE")?,
+    };
+    let mut words = tokens(sql).take_while(|word| !is(word, "VALUES"));
+    words.find(|word| is(word, "FROM"))?;
+    if words.any(|word| is(word, "WHERE")) {
+        return None;
+    }
+    table_after(keyword, sql).zip(table_after("FROM", sql))
 }
 
 /// How SQLite converts what is stored in a column of this type, given in lower case.

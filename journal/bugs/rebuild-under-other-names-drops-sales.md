@@ -1,0 +1,13 @@
+# A rebuild in separate requests dropped sales, unless it used drizzle-kit's names (partly open)
+
+- **Found by:** a reading of the project's own records, by a model, which then showed it.
+- **How it showed:** A program copied `sales` to `new_sales`, and dropped it in a later request. A sale in between was gone. So was a refund if the copy had the guarded name, and renamed the column.
+- **Cause:** [The check](push-drops-sales.md) found the copy by its name, and matched columns by theirs.
+- **Fix:** After a statement outside a transaction has copied all rows of a table, the node keeps a digest of the columns that it named. For an hour, and while the copy exists, a lone `DROP` of the table is refused if that digest has changed.
+- **Tests:** `test_nor_under_other_names` and `test_a_table_is_dropped_if_no_copy_lacks_its_changes`.
+- **Not chosen:** More names, such as `new_TABLE`. Comparing the two tables refuses a sound rebuild that converts a value, and cannot match a renamed column.
+  A digest for every `INSERT ... SELECT` would make a sale that looks up one price scan all prices. So a copy with a `WHERE` does not count, and no more rows are read than were written.
+- **Cost:** Such a copy reads its table twice, and the `DROP` once more. Not measured. A table that was saved in the last hour, and has changed, must be dropped in a transaction.
+- **Open:** Only that node's memory has the digest, as the stored format has no place for it. If another node runs the `DROP`, as behind a balancer or after a failover, the older check alone is left. I had wrongly taken all of a shop's writes to run on one node. Expected to fail: `test_a_rebuild_drops_no_sale_although_another_node_gets_the_drop`.
+  A cure would have to find the copy's commit in the volume's history, and compare the table with its state then.
+  By reading, these are not guarded either: a copy with a `WHERE`, through a view or in a transaction of its own, and a table that is renamed before it is dropped.
