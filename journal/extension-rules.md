@@ -69,4 +69,4 @@ The blank page for [an empty volume](bugs/empty-volume-is-not-serialized.md) nee
 | `ffi/chained.rs` finds the authorizer in `struct sqlite3`, and calls it after ours. | A write to an R-tree or an old FTS5 has failed, and a probe shows that the connection lacks our authorizer. | SQLite [keeps its lock](bugs/failed-write-keeps-a-read-lock.md), and then answers from the first page with no call that could fail. Each public hook would displace the program's own, and a limit that fails all statements would end the connection after an ordinary constraint error. The place is found by comparing with a connection of our own, so it rests on no release's layout. |
 | `ffi/databases.rs` reads the databases' names from `struct sqlite3`. | SQLite 3.34 to 3.38 only. | They have no call for that, and without the names a commit [could span a file](../docs/sqlite.md#with-other-databases). Those releases no longer change. Dropping them would shut out several long-term Linux distributions. |
 
-After a failed `RELEASE`, the authorizer is no longer chained. Under a program's own, the next write in a transaction fails once, aloud, even if the program had rolled back.
+It is also chained after a [failed `RELEASE`](bugs/failed-release-leaves-a-transaction.md). We had dropped that while it only spared a program one loud error. Now it keeps a `COMMIT` from succeeding with nothing saved.

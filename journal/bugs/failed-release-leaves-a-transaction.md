@@ -1,4 +1,4 @@
-# Writes after a failed `RELEASE` were not saved (partly open)
+# Writes after a failed `RELEASE` were not saved
 
 - **Found by:** a review of the fix for changesets, by a model.
 - **How it showed:** The commit of an outermost `RELEASE`, or of a changeset, failed in an outage. Later lone writes and `close` succeeded, and nothing was saved.
@@ -17,9 +17,9 @@
 - **Attempt:** My first version also refused with `autocommit=False`, where the program takes that transaction for its next one. `test_nor_does_one_that_has_outgrown_the_cache` failed.
   So that mode is left alone, and with it a Python whose mode the extension cannot read.
 - **Test:** `crates/sqlite/tests/test_sqlite_releases.py`, and `test_sqlite_changesets.py` beside it. Both failed before. The case `plain` of the test above now expects the one error.
-- **Open:** In a plain driver a second `RELEASE`, or a `COMMIT`, ends the empty transaction and succeeds, although the first one's writes are gone. SQLite calls no volume for it.
-  The authorizer could refuse it, but programs end the transaction that way. That was not built. Expected to fail: `test_a_second_release_does_not_succeed_with_nothing_saved`.
-- **Limits, by reading:** The authorizer hears a statement as it is prepared. So a `COMMIT` or `ROLLBACK` that is prepared after the failure, and not run, lifts the guard.
-  A program that sets an authorizer between the failure and its rollback can get the error once, at the first write of its next transaction. Writes to other databases than volumes are not guarded.
+- **Second fix:** In a plain driver a second `RELEASE`, or a `COMMIT`, ended the empty transaction and succeeded. SQLite calls no volume for it, so the authorizer refuses both with `SQLITE_AUTH`, until a `ROLLBACK`, or a `ROLLBACK TO` of the old savepoint. A program's own authorizer is called after ours.
+  The test is `test_a_second_release_does_not_succeed_with_nothing_saved`. A program that ended the transaction by `COMMIT` must now roll back.
+- **Limits, by reading:** The authorizer hears a statement as it is prepared. So a `ROLLBACK` that is prepared after the failure, and not run, lifts the guard.
+  A program that sets an authorizer between the failure and its rollback is not refused a `COMMIT`, and can get the error once, at the first write of its next transaction. Writes to other databases than volumes are not guarded.
 - **Cost:** After such a failure, all of the connection's statements are prepared again. A program that went on writing in that transaction, and committed it, now gets one error.
 - **A review of the fixes,** by another model, saw no silent loss, and three loud costs after such a failure. They stay, as each takes the place of a silent loss. In `fencepost.connect`, `ROLLBACK TO` and SQL's `ROLLBACK` now raise, as the transaction has ended. In plain `sqlite3`, the next block is refused once. An open query with a subquery ends with "abort due to ROLLBACK".

@@ -5,4 +5,4 @@
 - **Cause:** The shell's rule for rebuilds knew only `DROP` and `RENAME`.
 - **Fix:** A `DELETE` shares its request with the copies that name its table, or is refused. One without a `WHERE` does so with all copies. The next copy after a `DELETE` begins another move, so a long script of moves still runs.
 - **Tests:** `test_a_sale_during_a_pause_in_a_move_is_not_lost` and `test_a_long_script_of_moves_keeps_each_in_one_request`.
-- **What is left:** The shell sees only text. It misses a copy through a view before a `DELETE ... WHERE`, and an `UPDATE` that resets what was copied. Those lose the same on a local file, and a transaction cures both.
+- **What it missed:** [Views, resets and columns](shell-misses-a-copy-through-a-view.md).

@@ -213,6 +213,15 @@ def test_nor_if_the_statements_do_not_name_the_same_table_or_delete(commands, co
     assert code == 1 and "no rows are deleted or overwritten" in errors
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the statement reads no table")
+def test_nor_if_a_trigger_has_made_the_copy(commands):
+    link(commands)
+    commands.values("""CREATE TRIGGER saving AFTER INSERT ON days
+        BEGIN INSERT INTO kept SELECT cents FROM prices; END""")
+    sell_during_a_pause(commands, "INSERT INTO days VALUES (2);", "DELETE FROM prices;")
+    assert commands.values(CENTS) == [101]
+
+
 @pytest.mark.parametrize(
     ("first", "second"),
     [

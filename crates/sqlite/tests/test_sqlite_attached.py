@@ -177,3 +177,25 @@ def test_a_local_file_is_copied_into_a_volume(connect, cluster, volume, tmp_path
         fill(local, "t", 200)
         local.execute("VACUUM INTO ?", [uri(volume, cluster.urls[0])])
     assert one(connect(), "SELECT count(*) FROM t") == 200
+
+
+@pytest.mark.parametrize(
+    "has_own_authorizer",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="nothing hears it"))],
+)
+def test_a_volume_keeps_no_lock_for_good_once_the_main_one_is_replaced(
+    connect, cluster, volume, shop, has_own_authorizer
+):
+    db, count = connect(name=f"{volume}-main"), "SELECT count FROM shop.stock"
+    if has_own_authorizer:
+        db.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+    with opened(":memory:") as other:
+        image = other.execute("CREATE TABLE t(a)").connection.serialize()
+    db.execute("ATTACH ? AS shop", [uri(volume, cluster.urls[0])])
+    db.execute("BEGIN")
+    assert one(db, count) == 10
+    db.deserialize(image)
+    attempt(db, "PRAGMA locking_mode = EXCLUSIVE; COMMIT")
+    sell(shop)
+    with suppress(sqlite3.OperationalError):
+        assert one(db, count) == 9

@@ -18,6 +18,7 @@ from volumes import assert_sound, fails, fill, in_another_thread, one, sell, tea
 def overtaken(connect, shop):
     """A connection whose function `overtake` makes it lose its turn."""
     db = connect(1, turn=0.01)
+    db.execute("PRAGMA fencepost_confirms_blobs")
     db.create_function("overtake", 0, lambda: in_another_thread(sell, shop))
     return db
 
@@ -82,6 +83,28 @@ def test_a_blob_that_is_not_saved_fails_the_next_statement(shop, overtaken):
         in_another_thread(sell, shop)
     with fails("SQLITE_IOERR_UNLOCK"):
         tea(overtaken)
+
+
+def test_a_blob_is_written_only_in_a_transaction(shop):
+    label = add_label(shop)
+    with pytest.raises(sqlite3.OperationalError):
+        shop.blobopen("stock", "count", label)
+    assert "between BEGIN and COMMIT" in one(shop, "SELECT fencepost_error()")
+    shop.execute("BEGIN")
+    with shop.blobopen("stock", "count", label) as blob:
+        blob.write(b"hi")
+    shop.execute("COMMIT")
+    with shop.blobopen("stock", "count", label, readonly=True) as blob:
+        assert blob.read() == b"hi"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite words that error itself")
+def test_no_error_quotes_a_token(connect, cluster, volume):
+    with pytest.raises(sqlite3.OperationalError) as failure:
+        connect().execute(
+            "ATTACH ? AS other", [uri(volume, cluster.urls[0], token="sesame", oops=1)]
+        )
+    assert "sesame" not in str(failure.value)
 
 
 def add_label(db):

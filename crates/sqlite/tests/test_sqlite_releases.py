@@ -1,7 +1,6 @@
 """After an outermost `RELEASE` fails to commit, SQLite is inside an empty transaction."""
 
 import sqlite3
-from contextlib import suppress
 
 import pytest
 from volumes import fails, in_another_thread, sell, tea
@@ -50,34 +49,33 @@ def test_a_lone_write_after_a_failed_release_fails_or_is_saved(db, shop, between
         "ROLLBACK",
         "ROLLBACK; BEGIN",
         "BEGIN; ROLLBACK; BEGIN",
-        "COMMIT; BEGIN IMMEDIATE",
-        "RELEASE a",
-        "RELEASE a; SAVEPOINT a",
+        "ROLLBACK TO a; COMMIT; BEGIN IMMEDIATE",
+        "SAVEPOINT b; ROLLBACK TO a; RELEASE a",
         "ROLLBACK TO a",
         "ROLLBACK TO a; RELEASE a; SAVEPOINT a",
     ],
 )
-def test_a_program_that_ends_it_or_rolls_back_goes_on(request, db, shop, steps):
+def test_a_program_that_rolls_back_goes_on(db, shop, steps):
     for sql in steps.split("; "):
         if sql == "BEGIN" and db.in_transaction:
             with fails("SQLITE_ERROR"):
                 db.execute(sql)
         else:
             db.execute(sql)
-    try:
-        db.execute("PRAGMA user_version = 7")
-    except sqlite3.OperationalError:
-        # Without its own authorizer, the extension has not heard those steps.
-        assert request.node.callspec.params["db"] == "an authorizer" and not db.in_transaction
-        db.executescript("BEGIN; PRAGMA user_version = 7")
+    db.execute("PRAGMA user_version = 7")
     db.commit()
     assert (tea(shop), shop.execute("PRAGMA user_version").fetchall()) == (10, [(7,)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite calls no volume for it")
-def test_a_second_release_does_not_succeed_with_nothing_saved(connect, shop, lose_a_release):
-    db = connect(turn=0.2)
-    lose_a_release(db)
-    with suppress(sqlite3.Error):
-        db.execute("RELEASE a")
-        assert tea(shop) == 9
+@pytest.mark.parametrize("between", ["", "SAVEPOINT b", "SAVEPOINT b; ROLLBACK TO b; RELEASE b"])
+@pytest.mark.parametrize("end", ["RELEASE a", "COMMIT", "END"])
+def test_a_second_release_does_not_succeed_with_nothing_saved(db, shop, between, end, capfd):
+    for sql in between.split(";"):
+        db.execute(sql)
+    for _ in range(2):
+        with fails("SQLITE_AUTH"):
+            db.execute(end)
+    assert "roll back" in capfd.readouterr().err
+    db.rollback()
+    db.executescript("SAVEPOINT a; PRAGMA user_version = 7; RELEASE a")
+    assert (tea(shop), shop.execute("PRAGMA user_version").fetchall()) == (10, [(7,)])

@@ -84,6 +84,7 @@ def test_a_statement_that_loses_every_turn_says_so(connect, shop):
 def test_a_blob_that_loses_its_turn_says_so(connect, shop, capfd):
     shop.executescript("CREATE TABLE t(x); INSERT INTO t VALUES(zeroblob(2))")
     slow = connect(1, turn=0.01)
+    slow.execute("PRAGMA fencepost_confirms_blobs")
     # Python drops the code that closing returns.
     with slow.blobopen("t", "x", 1) as blob:
         blob.write(b"hi")

@@ -149,6 +149,7 @@ class Connection(Guard):
             else:
                 self._catch_up()
                 self._resume()
+                self._run_pragma("fencepost_confirms_blobs")
             volumes = self._volumes_named(name)
             self._confirm_rows()
             blob = plain(*place, readonly=readonly, name=name)

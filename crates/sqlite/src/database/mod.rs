@@ -352,6 +352,7 @@ impl Database {
         }
         self.remote.refuse_fork()?;
         self.check_returning()?;
+        self.check_blob()?;
         // A backup cannot start again, and need not: it commits before any `ROLLBACK TO` can come.
         if std::mem::take(&mut self.sqlite_is_mistaken)
             && self.connection.is_in_transaction()

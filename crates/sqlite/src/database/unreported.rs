@@ -21,6 +21,8 @@ pub struct Unreported {
     deferred: Option<Fault>,
     /// Whether an I/O error has been told since the last lock began.
     is_in_outage: bool,
+    /// Whether the program has promised to run `PRAGMA fencepost_confirm` after it closes a blob.
+    confirms_blobs: bool,
 }
 
 impl Database {
@@ -65,6 +67,27 @@ impl Database {
              commits, and some drivers hide that the commit failed; put it between BEGIN and \
              COMMIT, or in Python and Django use factory=fencepost.Connection, which does that",
         ))
+    }
+
+    /// Refuses it to a blob outside a transaction, which commits as it is closed.
+    pub(super) fn check_blob(&self) -> Result<()> {
+        let connection = &self.connection;
+        if self.unreported.confirms_blobs
+            || connection.is_in_transaction()
+            || !connection.is_writing_blob()
+        {
+            return Ok(());
+        }
+        Err(Fault::refused(
+            "a blob that is written outside a transaction commits as it is closed, and some drivers \
+             hide that the commit failed; open and close it between BEGIN and COMMIT",
+        ))
+    }
+
+    /// The promise holds for all volumes of the connection.
+    pub fn allow_lone_blobs(&mut self) {
+        self.unreported.confirms_blobs = true;
+        self.connection.other_volumes().for_each(|other| other.unreported.confirms_blobs = true);
     }
 
     /// A statement that has returned rows commits when it is reset, and a blob when it is closed.

@@ -1,7 +1,8 @@
 //! Hears of statements for which SQLite calls no volume: the one after a
 //! [lock that is left over](super::leftover), and those after a [failed `RELEASE`](super::released).
 //! It also tells a program's `PRAGMA page_count` from that of `sqlite3_serialize`, and hears whether the
-//! program uses [savepoints](super::savepoints). It refuses nothing.
+//! program uses [savepoints](super::savepoints). It refuses only what would give a wrong answer, and
+//! what no volume could refuse.
 //!
 //! A connection has one authorizer, so the extension sets its own only as a connection opens, when
 //! it cannot displace the application's.
@@ -13,7 +14,8 @@ use std::{
 
 use libsqlite3_sys as sys;
 
-use super::{Connection, api, methods, text};
+use super::{Connection, api, methods, report, text};
+use crate::pragma;
 
 thread_local! {
     static WAS_CALLED: Cell<bool> = const { Cell::new(false) };
@@ -36,7 +38,7 @@ pub(super) unsafe extern "C" fn authorize(
     db: *mut c_void,
     action: c_int,
     name: *const c_char,
-    _: *const c_char,
+    value: *const c_char,
     schema: *const c_char,
     _: *const c_char,
 ) -> c_int {
@@ -48,7 +50,11 @@ pub(super) unsafe extern "C" fn authorize(
     }
     if [sys::SQLITE_TRANSACTION, sys::SQLITE_SAVEPOINT].contains(&action) {
         let verb = unsafe { text(name) }.unwrap_or_default();
-        Connection::of(&db).hear_control(&verb, action == sys::SQLITE_SAVEPOINT);
+        let savepoint = unsafe { text(value) };
+        if let Err(fault) = Connection::of(&db).hear_control(&verb, savepoint.as_deref()) {
+            report(&verb, &fault);
+            return sys::SQLITE_DENY;
+        }
     }
     let main = || unsafe {
         methods::database(Connection::of(&db).pointer(c"main", sys::SQLITE_FCNTL_FILE_POINTER))
@@ -58,12 +64,23 @@ pub(super) unsafe extern "C" fn authorize(
     {
         volume.uses_savepoints = true;
     }
-    if action == sys::SQLITE_PRAGMA
-        && schema.is_null()
-        && unsafe { text(name) }.is_some_and(|it| it.eq_ignore_ascii_case("page_count"))
+    let is = |word, wanted| unsafe { text(word) }.is_some_and(|it| it.eq_ignore_ascii_case(wanted));
+    let is_bare_pragma = action == sys::SQLITE_PRAGMA && schema.is_null();
+    if is_bare_pragma
+        && is(name, "page_count")
         && let Some(volume) = main()
     {
         volume.expect_bare_page_count();
+    }
+    // `sqlite3_deserialize` may have replaced the main volume since an attached one took its lock.
+    if is_bare_pragma
+        && is(name, "locking_mode")
+        && is(value, "exclusive")
+        && !Connection::of(&db).main_is_a_volume()
+        && Connection::of(&db).other_volumes().any(|volume| volume.is_live())
+    {
+        report("PRAGMA locking_mode", &pragma::exclusive_locking());
+        return sys::SQLITE_DENY;
     }
     sys::SQLITE_OK
 }

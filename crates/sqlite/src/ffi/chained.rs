@@ -1,9 +1,10 @@
 //! Gives the extension's [authorizer](super::authorizer) to a connection that lacks it, where
-//! nothing else would notice a [lock that is left over](super::leftover).
+//! nothing else would notice a [lock that is left over](super::leftover), or the end of the
+//! transaction that a [failed `RELEASE`](super::released) leaves.
 //!
 //! No call tells a connection's authorizer, so it is read from the connection's memory, at the place
 //! where another connection has ours. The program's own is then called after ours.
-//! That is private to SQLite, so it is done only for that case: see journal/extension-rules.md.
+//! That is private to SQLite, so it is done only for those cases: see journal/extension-rules.md.
 
 use std::{
     cell::Cell,
@@ -64,6 +65,9 @@ impl Connection {
     }
 
     pub(super) fn chain_authorizer(&self) {
+        if self.has_authorizer() {
+            return;
+        }
         let (db, Some(place)) = (self.db(), *PLACE) else { return };
         let ours = [authorize as *const (), both as *const ()];
         unsafe {

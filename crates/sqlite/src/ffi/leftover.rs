@@ -13,9 +13,7 @@ pub struct Leftover(usize);
 
 impl Connection {
     pub fn note_leftover_lock(&self) -> Leftover {
-        if !self.has_authorizer() {
-            self.chain_authorizer();
-        }
+        self.chain_authorizer();
         lock(CONNECTIONS.get_or_init(Mutex::default)).push(self.id());
         Leftover(self.id())
     }

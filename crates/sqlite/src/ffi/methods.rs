@@ -163,6 +163,10 @@ unsafe fn answer_pragma(handle: *mut sys::sqlite3_file, words: *mut *mut c_char)
                 file::<Database>(handle).resume();
                 Ok(Some("ok"))
             }
+            ("fencepost_confirms_blobs", _) => {
+                file::<Database>(handle).allow_lone_blobs();
+                Ok(Some("ok"))
+            }
             ("fencepost_check_lone_write", _) => {
                 file::<Database>(handle).check_lone_write().map(|()| Some("ok"))
             }
