@@ -72,8 +72,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         tokio::spawn(progress.clone().serve(listener));
     }
     let place = args.store.s3().place()?;
-    let options = Options { place, keep: args.keep, takes_over: args.take_over };
-    let backup = Backup::open((source, target), options, progress.clone(), warn).await;
+    let backup = loop {
+        let options = Options { place: place.clone(), keep: args.keep, takes_over: args.take_over };
+        let ends = (source.clone(), target.clone());
+        match Backup::open(ends, options, progress.clone(), warn).await {
+            Err(fault) if args.follow && fault.is_transient() => warn(&fault),
+            opened => break opened,
+        }
+        sleep(args.every.min(PROGRESS_GAP)).await;
+    };
     let backup = backup.with_context(|| format!("cannot back up to {}", args.to))?;
     tokio::spawn(show_progress(progress.clone(), args.follow));
     match args.follow {

@@ -6,6 +6,7 @@ use fencepost_consumers::{Consumers, LanePlan, check_expiry, retention};
 use fencepost_core::Error;
 use fencepost_log::{LogSetting, MIXED_TIMES, Report, TWO_LOST};
 use fencepost_sql::{modes::Modes, time_zone::TimeZone};
+use futures::{TryStreamExt, future::ready};
 use serde_json::{Value, json};
 
 use super::schemas::{self, Findings};
@@ -88,7 +89,7 @@ async fn check(args: &Args) -> anyhow::Result<(Report, Findings)> {
     TimeZone::load(&store).await?;
     Modes::load(&store).await?;
     check_expiry(&store).await?;
-    Consumers::new(store.clone()).list().await?;
+    Consumers::new(store.clone()).rolls().try_for_each(|_| ready(Ok(()))).await?;
     let report = fencepost_log::verify(&store).await?;
     Ok((report, schemas::find(&store, args.records).await?))
 }

@@ -263,3 +263,16 @@ async fn a_run_that_another_backup_always_outruns_still_applies_its_keep() {
     assert!(old.iter().all(|keys| keys.iter().any(|key| !left.contains(key))), "{left:?}");
     assert_eq!(spare.recovered("").await, shell.volumes());
 }
+
+#[tokio::test]
+async fn a_backup_that_follows_outlives_lost_answers_at_its_start() {
+    let (shell, spare) = (Shell::new().await, Spare::new().await);
+    let unanswered = [Fault::new(FaultKind::LoseReply).path("probes/")];
+    spare.0.cluster.control().set_faults(&unanswered).await.unwrap();
+    let backup = spare.spawn_backup(&shell.cluster, &["--follow", "--every", "1s"]);
+    let log = || std::fs::read_to_string(backup.log_path()).unwrap();
+    eventually("the trial fails", async || log().contains("was not decided")).await;
+    spare.0.cluster.control().heal().await.unwrap();
+    eventually("it has a generation", async || !spare.keys("generations/").await.is_empty()).await;
+    backup.kill();
+}
