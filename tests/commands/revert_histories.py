@@ -35,6 +35,11 @@ class Table:
     parent: tuple[str, str] | None
     body: str
 
+    @property
+    def has_firm_key(self) -> bool:
+        """Whether its rows are known by more than their rowids."""
+        return self.kind not in ("with null", "no key")
+
 
 class Shop:
     """`states` has the rows before the noted commit, after it, and after each later commit."""
@@ -52,10 +57,12 @@ class Shop:
         self.commit([self.insert(it) for it in self.tables for _ in range(self.dice.randrange(7))])
         self.commit([self.delete(self.dice.choice(self.tables))])
         self.states = [self.rows()]
-        self.commit([f"SELECT fencepost_note('{NOTE}')", *self.slip()])
-        self.states.append(self.rows())
         # Whether the later commits change no value, and no key.
         self.is_quiet = self.dice.random() < 0.25
+        is_split = self.is_quiet and all(it.has_firm_key for it in self.tables)
+        for _ in range(self.dice.randint(1, 3 if is_split else 1)):
+            self.commit([f"SELECT fencepost_note('{NOTE}')", *self.slip()])
+        self.states.append(self.rows())
         for _ in range(self.dice.randrange(3 if self.is_quiet else 7)):
             self.go_on()
             self.states.append(self.rows())
@@ -93,7 +100,7 @@ class Shop:
         kind, is_unique = dice.choice(list(KINDS)), dice.random() < 0.6
         table = Table(name, kind, is_unique, None, "")
         targets = [(it.name, "code") for it in [*self.tables, table] if it.is_code_unique]
-        keyed = [it for it in [*self.tables, table] if it.kind not in ("with null", "no key")]
+        keyed = [it for it in [*self.tables, table] if it.has_firm_key]
         targets += [(it.name, "k") for it in keyed]
         ref = "ref"
         if targets and dice.random() < 0.7:
@@ -160,7 +167,7 @@ class Shop:
         # The lowest and the highest code change places.
         mirror = f"code - (SELECT min(code) + max(code) FROM {name})"
         choices.append([f"UPDATE OR ABORT {name} SET code = {it}" for it in ("-code", mirror)])
-        if table.kind not in ("with null", "no key"):
+        if table.has_firm_key:
             values = ", ".join(self.fresh() if it == column else it for it in COLUMNS)
             names = ", ".join(COLUMNS)
             choices.append([f"REPLACE INTO {name}({names}) SELECT {values} FROM {name} {where}"])

@@ -140,6 +140,11 @@ def test_a_fork_undoes_its_parents_commit(shop, cluster):
     assert shop.revert()[1]["state"] == "done"
     shop.commands.volume = parent
     assert shop.sql(PRICES) == [7, 0, 0, 0]
+    cluster.run("fork", parent, f"{parent}-orphan")
+    cluster.run("delete", parent)
+    shop.commands.volume = f"{parent}-orphan"
+    shop.revert()
+    assert shop.sql(PRICES) == [7, 200, 300, 400]
 
 
 def test_half_a_change_is_undone_only_with_since_but_a_migration_is_whole(

@@ -80,7 +80,7 @@ def check_is_undone_or_listed(shop, final, left):
 
 
 def has_firm_key(shop, name):
-    return all(it.kind not in ("with null", "no key") for it in shop.tables if it.name == name)
+    return all(it.has_firm_key for it in shop.tables if it.name == name)
 
 
 def check_is_sound(shop):
@@ -99,7 +99,7 @@ def check(shop, flaws, line, left):
     """Gives the kind of outcome."""
     final = shop.rows()
     is_plain = shop.is_quiet and (
-        len(shop.states) == 2 or all(has_firm_key(shop, it.name) for it in shop.tables)
+        len(shop.states) == 2 or all(it.has_firm_key for it in shop.tables)
     )
     if line["state"] == "failed":
         assert final == shop.states[-1]

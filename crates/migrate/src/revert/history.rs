@@ -5,9 +5,10 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fencepost_client::limits::NOTE_BYTES_MAX;
 use fencepost_client::{At, Client, ErrorKind, Event, Lsn, Origin, Timestamp, VolumeName};
+use fencepost_sql_client::error_code;
 
 const LOG_COMMITS: u32 = 1000;
 const UNDO_NOTE: &str = "revert of LSN ";
@@ -66,8 +67,8 @@ pub struct History {
     pub noted: Vec<Place>,
     /// Commits that are undone, each with its undo, the newest first.
     undos: Vec<(Place, Place)>,
-    /// If commits that had to be searched have expired, the time of the last of them.
-    pub expired: Option<Timestamp>,
+    /// If some commits could not be searched, a time after which all were, and why.
+    pub unsearched: Option<(Timestamp, String)>,
     /// A note that differs from the wanted one only in form.
     pub similar: Option<String>,
 }
@@ -77,7 +78,7 @@ enum Mark {
     Noted,
     Undo(Place),
     Restore(Lsn),
-    Fork(Place),
+    Fork(Place, Timestamp),
     Deletion,
 }
 
@@ -115,20 +116,22 @@ impl Search<'_> {
         let lsn = self.client.head(volume.as_str()).await?.lsn;
         let mut history = History::default();
         let mut next = self.walk(&Place { volume: volume.clone(), lsn }, &mut history).await?;
-        while let Some(parent) = next {
-            next = self.walk(&parent, &mut history).await.with_context(|| {
-                format!(
-                    "cannot search {}, from which it was forked; if the change came after the \
-                     fork, give --since",
-                    parent.volume
-                )
-            })?;
+        while let Some((parent, forked)) = next.take() {
+            match self.walk(&parent, &mut history).await {
+                Err(error) if error_code(&error) == "forbidden" => {
+                    let why =
+                        format!("are those of {}, which the token does not cover", parent.volume);
+                    history.unsearched = Some((forked, why));
+                }
+                walked => next = walked?,
+            }
+            history.unsearched.iter_mut().for_each(|(time, _)| *time = forked.min(*time));
         }
         Ok(history)
     }
 
-    /// Goes back from `end` through one volume. Gives the state from which that was forked.
-    async fn walk(&self, end: &Place, history: &mut History) -> Result<Option<Place>> {
+    /// Goes back from `end` through one volume. Gives the state from which that was forked, and when.
+    async fn walk(&self, end: &Place, history: &mut History) -> Result<Option<(Place, Timestamp)>> {
         let Log { after, marks, expired } = self.read_log(end, &mut history.similar).await?;
         let mut last = end.lsn;
         for (lsn, mark) in marks.into_iter().rev() {
@@ -145,9 +148,9 @@ impl Search<'_> {
                         last = target;
                     }
                 }
-                Mark::Fork(parent) => {
+                Mark::Fork(parent, time) => {
                     history.spans.push(span);
-                    return Ok(Some(parent));
+                    return Ok(Some((parent, time)));
                 }
                 Mark::Deletion => {
                     history.spans.push(span);
@@ -156,7 +159,7 @@ impl Search<'_> {
             }
         }
         history.spans.push(Span { after: end.at(after.min(last)), last });
-        history.expired = expired;
+        history.unsearched = expired.map(|time| (time, "have expired".into()));
         Ok(None)
     }
 
@@ -222,7 +225,7 @@ impl Search<'_> {
         let fork = || {
             let (parent, lsn) = note.strip_prefix("fork of ")?.split_once(" at LSN ")?;
             let parent = Place { volume: parent.parse().ok()?, lsn: Lsn(lsn.parse().ok()?) };
-            (is_first && self.since < Some(head.time)).then_some(Mark::Fork(parent))
+            (is_first && self.since < Some(head.time)).then_some(Mark::Fork(parent, head.time))
         };
         Place::undone_by(commit).map(Mark::Undo).or_else(restore).or_else(fork)
     }

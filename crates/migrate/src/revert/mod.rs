@@ -37,7 +37,7 @@ mod undo;
 
 use std::{cell::RefCell, num::NonZeroUsize, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use fencepost_client::{Client, Record, Timestamp, VolumeName};
 use fencepost_sql_client::{Nodes, Stream};
 use futures::{FutureExt, StreamExt, stream};
@@ -243,10 +243,11 @@ impl Job {
             commits.push(commit);
             newest.get_or_insert(past);
         }
-        if let Some(time) = history.expired.filter(|_| !commits.iter().any(|it| it.is_migration)) {
-            bail!(
-                "the commits up to {time} have expired, and some may have had that note; to undo only \
-                 later ones, give --since {time}"
+        if let Some((time, why)) = &history.unsearched {
+            ensure!(
+                commits.iter().any(|it| it.is_migration),
+                "the commits up to {time} {why}, and some may have had that note; to undo only later \
+                 ones, give --since {time}"
             );
         }
         if !tables.is_empty() && !commits.is_empty() {
