@@ -264,3 +264,27 @@ def test_a_version_and_a_sequence_go_back_or_are_listed(shop):
     assert shop.sql("INSERT INTO t DEFAULT VALUES RETURNING id; PRAGMA user_version") == [4, 1]
     shop.sql("PRAGMA user_version = 2")
     assert shop.revert()[1]["state"] == "done"
+
+
+def test_a_vacuum_that_moves_equal_rows_is_not_taken_for_an_update(shop):
+    shop.sql("CREATE TABLE t(name, n); INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 0), ('c', 0)")
+    shop.push("UPDATE t SET n = 0 WHERE name = 'b'")
+    shop.sql("DELETE FROM t WHERE name = 'a'")
+    shop.sql("VACUUM")
+    assert shop.revert()[2] == [("t", 2, "changed", "n")]
+    assert shop.sql("SELECT n FROM t") == [0, 0, 0]
+
+
+def test_a_later_row_with_an_old_ones_id_keeps_its_parent_when_keys_were_swapped(shop):
+    shop.sql(
+        "CREATE TABLE item(id INTEGER PRIMARY KEY, code UNIQUE);"
+        "INSERT INTO item VALUES (1, 1), (2, 2);"
+        "CREATE TABLE sale(id INTEGER PRIMARY KEY, who, code REFERENCES item(code));"
+        "INSERT INTO sale VALUES (1, 'Ann', 1)"
+    )
+    shop.push(
+        "PRAGMA defer_foreign_keys = ON; UPDATE item SET code = -code;"
+        "UPDATE item SET code = code + 3"
+    )
+    shop.sql("DELETE FROM sale; INSERT INTO sale(who, code) VALUES ('Bob', 1)")
+    assert "UNIQUE" in shop.refusal()

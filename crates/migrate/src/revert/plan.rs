@@ -195,7 +195,12 @@ impl<'a> Plan<'a> {
             let Some(&at) = at else { return Ok(false) };
             let mut needed = self.change_of(&child, past, &key.child_columns)?;
             needed = needed.filter(|(child, _)| !self.fates[*child].due.is_empty());
+            // A later row may have an old one's id and reference, so all its values must show it.
+            let values = |state: &State, key: &ForeignKey| {
+                key.child.select(&state.db, &child, &key.child.columns)
+            };
             if let Some(then) = then.filter(|_| needed.is_none())
+                && values(&past.after, then)? == values(head, then)?
                 && then.reference(&past.before.db, &child)? == key.reference(&head.db, &child)?
                 && let Some(old_parent) = then.parent_of(&past.before.db, &child)?
             {
