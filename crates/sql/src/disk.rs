@@ -198,6 +198,13 @@ impl Disk {
         self.draft.get(0).or(self.first.as_ref()).map(|first| Counts::of(first)).unwrap_or_default()
     }
 
+    /// How many of SQLite's commits the draft holds.
+    pub fn commits(&self) -> u32 {
+        let count = |first: &Page| header::number(first, header::CHANGE_COUNTER);
+        let before = self.first.as_ref().map_or(0, count);
+        self.draft.get(0).map_or(0, |first| count(first).wrapping_sub(before))
+    }
+
     /// Says whether there was one. SQLite must then look afresh, and may hold no lock.
     pub fn drop_draft(&mut self) -> bool {
         let had_one = !std::mem::take(&mut self.draft).is_empty();

@@ -257,6 +257,12 @@ impl Failure {
         Error::Invalid(message.into()).into()
     }
 
+    pub(crate) fn note_shared() -> Self {
+        let message = "this request commits a transaction that has a note together with another, \
+                       which would get that note too; nothing was saved. Send it in a request of its own";
+        Error::Invalid(message.into()).into()
+    }
+
     /// The stream that a baton names is gone.
     pub fn expired() -> Self {
         let message = "the stream has failed, or was silent or kept other writers waiting for too \

@@ -70,6 +70,10 @@ pub struct Session {
     pub mixing: Mixing,
     /// The note for what the running request commits.
     note: Option<Note>,
+    /// How many transactions the running request has committed that wrote anything.
+    commits: u32,
+    /// How many it may commit, if one of its transactions had a note.
+    commits_max: Option<u32>,
     /// Whether the running request began inside a transaction, and whether it has run a statement.
     was_open: bool,
     pub has_run: bool,
@@ -171,6 +175,8 @@ impl Session {
             committed_id: None,
             mixing: Mixing::default(),
             note: None,
+            commits: 0,
+            commits_max: None,
             was_open: false,
             has_run: false,
             left_open: None,
@@ -411,10 +417,15 @@ impl Session {
 
     /// Must come after each statement has run, also if it failed.
     pub fn track_note(&mut self) -> Result<(), Failure> {
+        let before = std::mem::replace(&mut self.commits, self.connection.disk().commits());
         let naming = self.connection.naming();
         let asked = naming.asked_note.take().transpose()?;
         if self.connection.is_autocommit() {
-            let committed = naming.note.take().map(|text| Note::Committed(text.to_string()));
+            let committed = naming.note.take();
+            if committed.as_ref().is_some_and(|text| !text.is_empty()) {
+                self.commits_max = self.commits_max.max(Some(u32::from(self.commits > before)));
+            }
+            let committed = committed.map(|text| Note::Committed(text.to_string()));
             self.note = asked.map(Note::Loose).or(committed).or(self.note.take());
         } else if asked.is_some() {
             naming.note.replace(asked.map(Into::into));
@@ -542,6 +553,10 @@ impl Session {
             (self.transaction, self.mixing) = Default::default();
         }
         self.give_way_if_only_begun()?;
+        let commits = std::mem::take(&mut self.commits);
+        if self.commits_max.take().is_some_and(|most| commits > most) {
+            return Err(Failure::note_shared());
+        }
         let commits_draft = self.leave_missing_if_unwritten()?;
         let (is_locked, is_writing) = (self.connection.is_locked(), self.connection.is_writing());
         let changed = if commits_draft { self.connection.disk().take_changes()? } else { None };

@@ -46,3 +46,21 @@ def test_a_note_that_cannot_be_saved_is_refused(till):
     with pytest.raises(SqlError, match="needs a commit"):
         till.run(NOTE)
     assert till.one(TEA) == 10
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["BEGIN", NOTE, SELL, "COMMIT", SELL],
+        [SELL, "BEGIN", NOTE, SELL, "COMMIT"],
+        ["BEGIN", NOTE, "COMMIT", SELL],
+        ["BEGIN", NOTE, SELL, "COMMIT", "SELECT fencepost_note('another')", SELL],
+    ],
+)
+def test_a_transaction_with_a_note_shares_its_commit_with_no_other(till, statements):
+    with pytest.raises(SqlError, match=r"INVALID.*a request of its own"):
+        till.run(*statements)
+    assert till.one(TEA) == 10
+    till.run(TEA, "BEGIN", NOTE, SELL, "COMMIT", TEA)
+    till.run(SELL, SELL)
+    assert notes(till) == ["by maria", ""]
