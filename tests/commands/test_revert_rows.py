@@ -130,6 +130,15 @@ def test_a_voucher_that_was_redeemed_under_its_new_code_stays_gone(shop, kind):
     assert shop.sql("SELECT code FROM v") == ["cd"]
 
 
+def test_a_row_whose_key_and_unique_value_both_changed_does_not_come_back_twice(shop):
+    shop.sql("CREATE TABLE t(id INTEGER PRIMARY KEY, place UNIQUE, name, n)")
+    shop.sql("INSERT INTO t VALUES (1, 1, 'jam', 0), (2, 2, 'tea', 0)")
+    shop.push("DELETE FROM t WHERE id = 2; UPDATE t SET id = 7, place = 2")
+    shop.sql("UPDATE t SET n = 1")
+    shop.revert()
+    assert shop.sql("SELECT id FROM t WHERE name = 'jam'") == [7]
+
+
 def test_an_inserted_row_whose_key_has_changed_since_is_listed(shop):
     shop.sql(ITEMS)
     shop.push("INSERT INTO item VALUES (5, 1, 1), (6, 1, 1)")
@@ -288,3 +297,13 @@ def test_a_later_row_with_an_old_ones_id_keeps_its_parent_when_keys_were_swapped
     )
     shop.sql("DELETE FROM sale; INSERT INTO sale(who, code) VALUES ('Bob', 1)")
     assert "UNIQUE" in shop.refusal()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the pages are those of an update")
+def test_a_key_that_one_commit_gave_to_another_row_on_purpose_is_not_trusted(shop):
+    shop.sql("CREATE TABLE t(id INTEGER PRIMARY KEY, who, state)")
+    shop.sql("INSERT INTO t VALUES (1, 'Ann', 'open'), (2, 'Di', 'open')")
+    shop.push("UPDATE t SET state = 'paid' WHERE id = 1")
+    shop.sql("BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'Bob', 'paid'); COMMIT")
+    shop.revert()
+    assert shop.sql("SELECT state FROM t WHERE who = 'Bob'") == ["paid"]

@@ -122,3 +122,19 @@ def test_a_note_from_before_a_write_ends_with_that_write(cluster, volume, shop, 
 def test_a_note_keeps_the_count_of_changes_where_there_are_no_savepoints(shop):
     shop.executescript(f"BEGIN; DELETE FROM stock; {NOTE}")
     assert one(shop, "SELECT changes()") > 0
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="only the main database's savepoints can be watched"
+)
+def test_a_rollback_to_a_savepoint_drops_the_note_of_an_attached_volume(
+    cluster, connect, volume, shop
+):
+    db = connect(name=f"{volume}-main")
+    db.execute("ATTACH ? AS shop", [fencepost.sqlite_uri(volume, cluster.urls[0])])
+    db.executescript(
+        "BEGIN; SAVEPOINT a; SELECT fencepost_note('refund', 'shop'); ROLLBACK TO a;"
+        "DELETE FROM stock; COMMIT"
+    )
+    with fencepost.Client(cluster.urls[0]) as client:
+        assert [event.note for event in client.log(volume, after=1)] == [""]

@@ -79,12 +79,13 @@ impl Ties {
         }
         let mut twins = groups(changes, signs);
         let paired = HashSet::<usize>::from_iter(twins.iter().flatten().copied());
-        rests.retain(|(at, ..)| !paired.contains(at));
         let columns = rests.iter().flat_map(|(at, _, rest): &(_, _, Vec<Value>)| {
             let values = rest.iter().enumerate().filter(|(_, value)| **value != Value::Null);
             values.map(|(place, value)| (*at, Sign::Column(place), vec![value.clone()]))
         });
         twins.extend(groups(changes, columns.collect()).into_iter().filter(|it| it.len() == 2));
+        // Many rows may have the same rest, so it counts only where no surer sign does.
+        rests.retain(|(at, ..)| !paired.contains(at));
         twins.extend(groups(changes, rests));
         Ok(Self { references, twins, rowids })
     }
