@@ -7,6 +7,8 @@ A trial as a chain's engineer pushed ruinous prices to 201 shops. The dry run ha
 
 ## Choices
 
+These are the first design's. [The second](revert-proves-its-undo.md) replaced those on ids, triggers and foreign keys.
+
 | question | choice | what lost, and why |
 |---|---|---|
 | How is it applied once? | The undo's transaction has an id that is made from the commit's LSN and checksum. | A table in each shop, as for migrations, would make every first undo a change of schema. Comparing values alone would undo a price that a manager had set again on purpose. |

@@ -10,5 +10,5 @@
   - After the first fix, a count that a sale had moved back to its old value was not listed, a foreign key came back to a row that had taken its parent's id, and an insert that a trigger ignored was counted.
 - **Cause:** The undo knew rows by their keys, values and names as they are now, and trusted the schema's triggers and actions.
 - **Fix:** It reads the later commits' rows, and changes only the commit's own. [The design](../revert.md) has both choices. The others are refused, with their cause.
-- **Tests:** Those in `test_revert.py` from `test_no_trigger_and_no_action_of_a_key_touches_a_later_sale` to `test_a_commit_that_may_have_expired_is_not_taken_for_none`, and `test_a_token_for_only_some_shops_gives_no_total_and_reverts_nothing`.
+- **Tests:** Those in `test_revert.py` from `test_no_trigger_and_no_action_of_a_key_touches_a_later_sale` to `test_rows_whose_keys_are_null_come_back`, and `test_a_token_for_only_some_shops_gives_no_total_and_reverts_nothing`.
 - **Cost:** The command decodes every later commit of the tables, and a total that has moved since is listed and no longer mended.
