@@ -4,10 +4,11 @@
 - **How it showed:** A program copied `sales` to `new_sales`, and dropped it in a later request. A sale in between was gone. So was a refund if the copy had the guarded name, and renamed the column.
 - **Cause:** [The check](push-drops-sales.md) found the copy by its name, and matched columns by theirs.
 - **Fix:** After a statement outside a transaction has copied all rows of a table, the node keeps a digest of the columns that it named. For an hour, and while the copy exists, a lone `DROP` of the table is refused if that digest has changed.
-- **Tests:** `test_nor_under_other_names` and `test_a_table_is_dropped_if_no_copy_lacks_its_changes`.
-- **Not chosen:** More names, such as `new_TABLE`. Comparing the two tables refuses a sound rebuild that converts a value, and cannot match a renamed column.
+  Only that node's memory has the digest. I had wrongly taken all of a shop's writes to run on one node, and a test through three nodes failed. So a node that lacks it compares the two tables if the newest has the dropped one's name with `new`, `tmp` or `temp`.
+- **Tests:** `test_nor_under_other_names`, `test_a_rebuild_drops_no_sale_although_another_node_gets_the_drop` and `test_a_table_is_dropped_if_no_copy_lacks_its_changes`.
+- **Not chosen:** Names alone. Comparing the two tables refuses a sound rebuild that converts a value, and cannot match a renamed column.
   A digest for every `INSERT ... SELECT` would make a sale that looks up one price scan all prices. So a copy with a `WHERE` does not count, and no more rows are read than were written.
-- **Cost:** Such a copy reads its table twice, and the `DROP` once more. Not measured. A table that was saved in the last hour, and has changed, must be dropped in a transaction.
-- **Open:** Only that node's memory has the digest, as the stored format has no place for it. If another node runs the `DROP`, as behind a balancer or after a failover, the older check alone is left. I had wrongly taken all of a shop's writes to run on one node. Expected to fail: `test_a_rebuild_drops_no_sale_although_another_node_gets_the_drop`.
+- **Cost:** Such a copy reads its table twice, and the `DROP` once more. Not measured. A table that was saved in the last hour, and has changed, must be dropped in a transaction. So must one whose copy has such a name and other values, unless the node has made that copy whole.
+- **Open:** If another node runs the `DROP`, as behind a balancer or after a failover, it misses a copy with any other name, and a change of only a renamed column. The case `spare` of that test is expected to fail.
   A cure would have to find the copy's commit in the volume's history, and compare the table with its state then.
-  By reading, these are not guarded either: a copy with a `WHERE`, through a view or in a transaction of its own, and a table that is renamed before it is dropped.
+  By reading, only its name guards a copy with a `WHERE`, through a view or in a transaction of its own. Nothing guards a table that is renamed before it is dropped.

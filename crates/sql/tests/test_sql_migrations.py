@@ -255,12 +255,23 @@ def test_a_table_is_dropped_if_no_copy_lacks_its_changes(sales, steps):
     assert sales.one("SELECT count(*) FROM sqlite_schema WHERE name = 'sales'") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a node remembers a copy")
-def test_a_rebuild_drops_no_sale_although_another_node_gets_the_drop(sales, stream):
-    for sql in *COPIES["another name"], "UPDATE sales SET pence = 7":
-        stream(1).run(sql)
-    with pytest.raises(SqlError, match="has changed since it was copied"):
+UNKNOWN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one node knows it")
+
+
+@pytest.mark.parametrize("copy", ["new_sales", "Sales_tmp", pytest.param("spare", marks=UNKNOWN)])
+def test_a_rebuild_drops_no_sale_although_another_node_gets_the_drop(sales, stream, copy):
+    stream(1).run(f"CREATE TABLE {copy} AS SELECT * FROM sales")
+    stream(1).run("UPDATE sales SET pence = 7")
+    with pytest.raises(SqlError, match="was not dropped"):
         sales.run(PUSH[2])
+    stream(1).run(f"UPDATE {copy} SET pence = 7")
+    sales.run(PUSH[2])
+
+
+def test_a_rebuild_in_one_request_may_leave_rows_out(sales):
+    sales.script(f"""CREATE TABLE new_sales AS SELECT * FROM sales WHERE pence NOT NULL;
+        {PUSH[2]}; ALTER TABLE new_sales RENAME TO sales""")
+    assert sales.one("SELECT count(*) FROM sales") == 1
 
 
 def test_nor_a_change_of_digits_in_a_text(sales):

@@ -2,8 +2,8 @@
 //!
 //! Programs such as `drizzle-kit push` send each statement in a request of its own: they copy the
 //! table, drop it, and rename the copy. So a node remembers what such a copy has read, and refuses the
-//! `DROP` if that has changed. A node that has only just taken the volume remembers nothing, but still
-//! knows drizzle-kit's copy by its name, and compares the two tables.
+//! `DROP` if that has changed. Another node may get the `DROP`, so a copy is also known by its usual
+//! names, and the two tables are then compared.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -88,21 +88,39 @@ impl Connection {
 
     /// Fails if the table has a copy that lacks some of its changes.
     pub fn check_copy(&mut self, table: &str) -> Result<(), Stop> {
-        self.compare_by_name(table)?;
-        let copy = copies().get(&(self.disk().remote.volume.clone(), table.into())).cloned();
-        let Some(Copy { name, columns, digest, made_at }) = copy else { return Ok(()) };
-        if made_at.elapsed() > KEPT_TIME
-            || !self.has_both(table, &name)?
-            || self.digest_of(table, columns.as_deref(), digest.rows)? == Some(digest)
-        {
-            return Ok(());
+        let usual = copy_of(table);
+        if self.has_both(table, &usual)? && self.differs(table, &usual)? {
+            return Err(Failure::copy_differs(table, &usual).into());
         }
-        Err(Error::Invalid(format!(
-            "{table:?} has changed since it was copied to {name:?}, as by a sale in the middle of a \
-             rebuild, so it was not dropped. Start the rebuild again, as one transaction. To drop \
-             the table as it is, put the DROP between BEGIN and COMMIT"
-        ))
-        .into())
+        let known = copies().get(&(self.disk().remote.volume.clone(), table.into())).cloned();
+        let known = known.filter(|copy| copy.made_at.elapsed() < KEPT_TIME);
+        if let Some(Copy { name, columns, digest, .. }) = &known
+            && self.has_both(table, name)?
+            && self.digest_of(table, columns.as_deref(), digest.rows)? != Some(*digest)
+        {
+            return Err(refusal(table, "has changed since it was copied to", name));
+        }
+        // A request that has written may have made the copy itself, and converted its values.
+        if self.disk().is_draft_blank()
+            && let Some(name) = self.named_like_a_copy(table)?
+            && known.is_none_or(|copy| copy.name != name)
+            && self.differs(table, &name)?
+        {
+            return Err(refusal(table, "differs from what seems to be its copy,", &name));
+        }
+        Ok(())
+    }
+
+    /// The newest table, if it has that table's name with a word such as `new` before or after it.
+    fn named_like_a_copy(&mut self, table: &str) -> Result<Option<String>, Stop> {
+        let newest = "SELECT name FROM main.sqlite_schema WHERE type = 'table'
+            AND name NOT GLOB 'sqlite_*' ORDER BY rowid DESC LIMIT 1";
+        let name = self.first_value(newest)?.map(|name| text(&name).to_ascii_lowercase());
+        Ok(name.filter(|name| {
+            let rest = name.strip_suffix(table).or(name.strip_prefix(table)).unwrap_or_default();
+            *name != copy_of(table)
+                && rest.split('_').any(|it| ["new", "tmp", "temp"].contains(&it))
+        }))
     }
 
     fn has_both(&mut self, table: &str, copy: &str) -> Result<bool, Stop> {
@@ -132,13 +150,9 @@ impl Connection {
         }
     }
 
-    /// Fails if the table differs from drizzle-kit's copy, in the columns that they share.
-    fn compare_by_name(&mut self, table: &str) -> Result<(), Stop> {
-        let copy = copy_of(table);
-        if !self.has_both(table, &copy)? {
-            return Ok(());
-        }
-        let (old, new) = (quoted(table), quoted(&copy));
+    /// Whether the two tables differ in the columns that they share.
+    fn differs(&mut self, table: &str, copy: &str) -> Result<bool, Stop> {
+        let (old, new) = (quoted(table), quoted(copy));
         let kept = self.column_types(&new)?;
         let mut terms = vec!["x''".to_owned()];
         for (name, old_type) in self.column_types(&old)? {
@@ -153,10 +167,7 @@ impl Connection {
             terms.push(format!("CAST({value} AS BLOB)"));
         }
         let [old, new] = [old, new].map(|it| format!("SELECT {} FROM main.{it}", terms.join(", ")));
-        if self.digest(&old)? != self.digest(&new)? {
-            return Err(Failure::copy_differs(table, &copy).into());
-        }
-        Ok(())
+        Ok(self.digest(&old)? != self.digest(&new)?)
     }
 
     /// Of a query's rows of blobs, in any order. Sorting a large table would pass a request's memory.
@@ -183,6 +194,15 @@ impl Connection {
         let plain = |value| text(value).to_ascii_lowercase();
         Ok(columns.iter().map(|[_, name, kind]| (plain(name), plain(kind))).collect())
     }
+}
+
+fn refusal(table: &str, how: &str, copy: &str) -> Stop {
+    Error::Invalid(format!(
+        "{table:?} {how} {copy:?}, as after a sale in the middle of a rebuild, so it was not dropped. \
+         Start the rebuild again, as one transaction. To drop the table as it is, put the DROP \
+         between BEGIN and COMMIT"
+    ))
+    .into()
 }
 
 fn copies() -> MutexGuard<'static, BTreeMap<(VolumeName, String), Copy>> {
