@@ -18,6 +18,7 @@ Only the last option was built. The others were weighed on paper.
 
 The first try waits 0.75 s, as before. If a holder is left, the lane serves everybody until that one has finished, and then tries again, for the full time. In the simulator, with a holder of 4.9 s, no turn on another volume took 1 s.
 Where slow tills never stop coming, the second try still stalls the lane's SQL writers for up to 5.5 s. Only handing the locks over would cure that.
+On three real nodes, 72 tills sold in 24 shops, and paused for 1 to 3 s inside one sale in fifty. In 9 restarts, none of 10,486 sales failed. Without its own pause, the slowest took 5.7 s. That was a debug build on a busy machine.
 
 Turns on some pages, and commits without a turn, now pass while a shard closes. They were held back before, which cost little at 0.75 s.
 
