@@ -15,7 +15,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Planning lanes, and moving shards](planning.md). **Replaced in part:** the planner [no longer looks ahead, or learns a link's capacity](group-commit.md#the-number-of-lanes).
 - [Slots overlap, so a commit is faster than one put](overlap.md). **Replaced in part** by the next entry: the gap between puts, and what a slot carries.
 - [Puts follow the bucket, and lanes the load](group-commit.md)
-- [The log on two of three buckets](log-buckets.md)
+- [The log on two of three buckets](log-buckets.md), and [what a salvage is](salvage.md)
 - [One task for a link, and a stamp for the proposer](links-on-the-loop.md)
 - [Turns: 300 commits a second on one page](turns.md)
 - [Refusals that must be true](true-refusals.md)
@@ -115,6 +115,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A Python driver for SQL over HTTP](python-driver.md)
 - [Python's blocks do not nest](blocks-do-not-nest.md)
 - [The extension refuses, and does not inspect its host](extension-rules.md)
+- [Traps of drivers that a refusal would not cure](traps-that-stay.md)
 - [The search for a segmentation fault](segmentation-fault.md)
 - [SQL over HTTP: the transaction travels to the data](sql-over-http.md). **Replaced in part:** a sale now runs [on its request's thread](sale-in-sql.md), and in a quiet shop [without a turn](no-turn.md).
 - [Deferred transactions, silent clients, and queues that starve other volumes](deferred-transactions.md)
@@ -130,13 +131,15 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Concurrent transactions beside other writers, and by default](concurrent-by-default.md)
 - [Keeping `BEGIN IMMEDIATE` a lock](latches.md)
 - [How long to wait for a silent client](patience.md)
+- [Keeping `BEGIN IMMEDIATE` a lock when the sequencer changes](locks-across-failover.md)
 - [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
 - [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md). **Replaced in part** by the next entry, which brings likely pages back.
 - [Homes that move, threads that grow, and the most on one machine](homes-that-move.md)
 - [SQL waits, and is then refused cheaply](sql-waits-and-is-refused.md)
 - [The worst day, and why the chain in SQL failed on 400 nodes](worst-day.md)
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
-- [Undoing a change in every shop](revert.md)
+- [Undoing a change in every shop](revert.md). **Replaced in part** by the next entry: the undo is no longer sent as SQL.
+- [`revert` proves its undo](revert-proves-its-undo.md)
 
 ## Feeds
 

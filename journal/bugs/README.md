@@ -15,13 +15,14 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 - [A write's count, its row's id and a refusal could rest on a commit that was then lost](count-rests-on-an-unsaved-commit.md)
 - [Django dropped the news that a transaction's reads were lost](django-drops-a-failed-rollback.md)
 - [The error that Django got for lost reads was its own cause](django-error-was-its-own-cause.md)
-- [Writes after a failed `RELEASE` were not saved (partly open)](failed-release-leaves-a-transaction.md)
+- [Writes after a failed `RELEASE` were not saved](failed-release-leaves-a-transaction.md)
 - [Rows of a lost commit stayed readable](lost-rows-stay-readable.md)
 - [An open cursor hid that a transaction's reads were lost](open-cursor-hides-a-lost-commit.md)
 - [Under `unsaved/`, a refusal could rest on a commit that was then lost](refusal-rests-on-an-unsaved-commit.md)
 - [`.get()` on `INSERT ... RETURNING` gave a receipt for a lost sale](returning-gives-a-receipt-for-a-lost-sale.md)
 - [A savepoint emptied a volume after a failed first commit](savepoint-after-a-failed-first-commit.md)
 - [Two answers still rested on unsaved commits](trigger-hides-a-write-that-changes-nothing.md)
+- [A blob's `close` succeeded, and nothing was saved](blob-is-closed-and-not-saved.md)
 
 ## An unknown outcome taken for a known one
 
@@ -53,7 +54,7 @@ A missing answer says nothing about a commit, and a refusal speaks only for the 
 - [A refused resend was taken for a verdict on the first sending](resend-hides-a-saved-commit.md)
 - [A lost commit stayed in doubt behind the next writer's turn](resend-waits-behind-a-turn.md)
 - [A saved `COMMIT` was called expired by a node without the bucket](resent-commit-expires-without-the-bucket.md)
-- [A resent `COMMIT` was called unsaved while the first still ran (open, in part)](resent-commit-outruns-the-first.md)
+- [A resent `COMMIT` was called unsaved while the first still ran](resent-commit-outruns-the-first.md)
 - [A fork that was sent again was called invalid](resent-fork-is-called-invalid.md)
 - [A saved restore that was sent again was called expired](resent-restore-is-called-expired.md)
 - [A restore without an id applied each time that it was sent](restore-without-an-id-applies-twice.md)
@@ -66,6 +67,12 @@ A missing answer says nothing about a commit, and a refusal speaks only for the 
 - [The shell ran a saved statement again](shell-runs-a-saved-script-again.md)
 - [A sale that never began was given another commit's id](start-gets-another-commits-doubt.md)
 - [A till that made its own ids could never sell after a recovery](till-with-its-own-ids-cannot-sell.md)
+- [A cancelled sale was saved after its node had been paused for an hour](ban-deleted-after-an-hour.md)
+- [A deferred commit stayed unknown for good](deferred-commit-never-settles.md)
+- [A gateway's error was taken for a failed commit](driver-believes-a-gateway.md)
+- [After a lost answer, `last_insert_rowid()` was an older sale's](driver-forgets-the-last-rowid.md)
+- [`settle()` confirmed sales that were never sent](driver-settles-a-sale-that-was-never-sent.md)
+- [A late put undid a corrected setting](late-put-undoes-a-setting.md)
 
 ## State that outlived its snapshot
 
@@ -127,6 +134,9 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [After a failed write to an R-tree or to FTS5, the next read was stale](failed-write-keeps-a-read-lock.md)
 - [After a replay, `changes()` was that of the run that was dropped](replay-keeps-the-old-count.md)
 - [`PRAGMA temp.user_version` passed to the next client](temporary-number-passes-to-the-next-client.md)
+- [`deserialize` inside a read gets past the check of attachments (open under a program's own authorizer)](deserialize-passes-the-check-of-attachments.md)
+- [A pooled connection kept parts of its last transaction](connection-keeps-its-last-transaction.md)
+- [A reader was told an LSN, and then read at a later one](reader-told-an-lsn-that-it-leaves.md)
 
 ## A transaction that ended elsewhere than its program thought
 
@@ -171,6 +181,38 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [A `with` block ignored `PRAGMA foreign_keys`, and a rebuild deleted child rows](block-ignores-foreign-keys-pragma.md)
 - [libSQL's clients closed a stream whose transaction was to go on](driver-closes-an-open-transaction.md)
 - [`fencepost sql` lost a sale in the middle of a table's rebuild](rebuild-is-sent-in-pieces.md)
+- [The manual's recipe for Alembic saved nothing](alembics-recipe-saves-nothing.md)
+- [Django's `atomic()` ended well after an inner error had undone all of it](django-hides-an-undone-block.md)
+- [A reader wrote, and an engine in autocommit read one old snapshot](driver-ignores-the-mode.md)
+- [A block of the DB-API driver stayed open, or was undone in silence](driver-leaves-a-block-open.md)
+- [The driver replayed what an operator or a deletion had ended](driver-replays-what-was-ended.md)
+- [A time limit's `TimeoutError` was taken for a broken connection](driver-swallows-a-time-limit.md)
+- [A transaction that an operator had ended was told to run again](ended-transaction-told-busy.md)
+- [Two job queues could not start on the DB-API driver](job-queues-cannot-start.md)
+- [`Client.transact` took a generator, and saved nothing](page-transaction-takes-a-generator.md)
+- [The extension's note outlived a savepoint, or a write that saved nothing](note-outlives-a-savepoint-or-its-write.md)
+- [A transaction with a note shared its commit, and `revert` undid the others](noted-transaction-shares-its-commit.md)
+
+## A lock that kept nobody out
+
+What a transaction locks must follow from its text alone, and no lock may end without its holder being told.
+
+- [A till was answered under a lock that its node had lost](answered-under-a-lost-lock.md)
+- [An open transaction got `SQLITE_BUSY` in a rolling upgrade](busy-in-a-rolling-upgrade.md)
+
+## An undo that guessed
+
+Only the pages show what an undo has changed, and a key names a row only while nothing can have reused it.
+
+- [A delayed `revert` deleted a later sale](delayed-revert-deletes-a-sale.md)
+- [`revert`'s statements deleted or changed later rows on the side](revert-changes-rows-on-the-side.md)
+- [`revert` could not undo a push by `REPLACE`, or one before a rebuild](revert-fails-on-replace-and-rebuilds.md)
+- [`revert` left a search index wrong](revert-leaves-a-search-index-wrong.md)
+- [`revert` missed commits behind retention, a restore or a fork](revert-misreads-history.md)
+- [`revert` reported the whole, and had undone a part](revert-reports-more-than-it-did.md)
+- [`revert` took one row for another](revert-takes-one-row-for-another.md)
+- [`revert` failed within its limits, and on values that had changed places](revert-trips-over-limits-and-unique-keys.md)
+- [`revert` put rows under a name that meant something else by then](revert-writes-under-a-reused-name.md)
 
 ## Two versions that disagree
 
@@ -285,6 +327,16 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [After a salvage, forks read another history's pages](salvage-keeps-a-fork-without-its-parent.md)
 - [A late put in a replaced log bucket outlived `erase`](late-put-outlives-erase.md)
 - [A snapshot of the main bucket wrote to the original's log buckets](exact-copy-writes-to-log-buckets.md)
+- [A backup said nothing of a fork that could not be read](backup-is-silent-about-an-orphan.md)
+- [A backup wrote to the cluster's bucket](backup-writes-through-a-new-endpoint.md)
+- [A takeover lost commits while a log bucket was being emptied](half-emptied-log-bucket.md)
+- [A recovery made a serial shop concurrent](recovery-makes-a-serial-shop-concurrent.md)
+- [A salvage ran beside live nodes once `log-owner` was lost](salvage-beside-running-nodes.md)
+- [A salvage left a lane damaged if the loss came during a compaction](salvage-leaves-shards-damaged.md)
+- [A salvage that did nothing reported success](salvage-that-does-nothing.md)
+- [A salvage warned no named consumer](salvage-warns-no-consumer.md)
+- [A salvaged snapshot took later commits without their uploads](salvaged-copy-lacks-uploads.md)
+- [`erase` succeeded on a bucket that kept old versions](erase-overlooks-old-versions.md)
 
 ## One bad part that stopped the rest
 
@@ -331,6 +383,13 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [An open offer kept a stopping node from handing over to its standby](open-offer-shuts-out-the-standby.md)
 - [Two fixes of the extension could hang a program](extension-hangs-under-stress.md)
 - [A salvage dropped 200 commits after one missing slot](salvage-stops-at-the-first-gap.md)
+- [One damaged segment stops a feed of all shops (open)](damaged-block-stops-a-feed-of-all-shops.md)
+- [A damaged setting of log buckets had no cure](damaged-setting-of-log-buckets.md)
+- [A late claim in a move to log buckets stopped a lane for good](late-claim-leaves-stray-epochs.md)
+- [A log bucket that froze during a takeover stopped sales for 7 s](log-bucket-freezes-in-a-takeover.md)
+- [A mended log bucket never counted again](mended-log-bucket-never-counts-again.md)
+- [A node that could not write to the log buckets was given lanes again and again](node-that-cannot-write-log-buckets.md)
+- [A wiped log bucket waited for one standby](wiped-log-bucket-waits-for-one-standby.md)
 
 ## Something changed while it was being read
 
@@ -370,6 +429,9 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [A sequencer that woke from a pause refused a commit as `damaged`](woken-sequencer-refuses-a-commit-as-damaged.md)
 - [A claim that was sent again forgot the new log buckets](second-claim-forgets-the-setting.md)
 - [A backup that stalled recovered a consumer whose history had expired](stalled-backup-expires-a-consumer.md)
+- [`import` missed the commits in a `-wal` that was beside another path](import-misses-a-wal-elsewhere.md)
+- [A rebuild in separate requests dropped sales, unless it used drizzle-kit's names (partly open)](rebuild-under-other-names-drops-sales.md)
+- [The shell lost sales after a copy through a view, a reset or a `DROP COLUMN`](shell-misses-a-copy-through-a-view.md)
 
 ## Memory or work without a bound
 
@@ -428,6 +490,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Feeds by prefix were counted too late, or never](volumes-of-prefix-feeds-pass-the-memory.md)
 - [Sessions in frames kept their largest answer's buffer](frames-keep-their-buffers.md)
 - [`fencepost consumers` could not show a consumer of a million volumes](large-consumers-cannot-be-listed.md)
+- [`verify` failed beside many large consumers](verify-fails-beside-large-consumers.md)
 
 ## One kind of work that starved another
 
@@ -484,7 +547,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A crowd of sales with old ids held up a cold writer](old-ids-hold-up-a-cold-writer.md)
 - [Seven stalls that were each seen once (not reproduced)](seven-stalls-seen-once.md)
 - [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)
-- [Lost listings stall all background reads of a node (open)](lost-listings-stall-background-reads.md)
+- [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)
 - [Small reads of feeds queued behind large ones](small-reads-queue-behind-large.md)
 - [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)
 
@@ -537,6 +600,8 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A slow start flooded a thin link, and the lane never settled](slow-start-floods-a-thin-link.md)
 - [A node that could not be dialled became a standby](standby-that-cannot-be-dialled.md)
 - [Live workers lost their volumes when their heartbeats went through several nodes](workers-starve.md)
+- [Behind a load balancer, a frozen node cost the driver 12 s](driver-waits-for-a-frozen-pod.md)
+- [A backup that follows exited after a lost answer at its start](following-backup-exits-at-its-start.md)
 
 ## Trust in a clock
 
@@ -557,6 +622,7 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 - [A sequencer whose clocks stood still gives an old head](stopped-clock-gives-an-old-head.md)
 - [On a lone node, a writer that takes turns is half as fast (a cost)](lone-node-halves-turns.md)
 - [A wrong clock held up erasing](wrong-clock-holds-up-erasing.md)
+- [A total at a time still to come was of no one moment](total-at-a-time-to-come.md)
 
 ## A cursor that did not match what was handled
 
@@ -620,6 +686,8 @@ SQLite allows more names, types and schema changes than any other format, so com
 - [A statement's statistics were 0](sql-statistics-are-zero.md)
 - [A key's collation that changed, or was replaced, lost rows in the feed](unknown-order-loses-rows.md)
 - [An update from -0.0 to 0.0 gave no row](zero-changes-sign.md)
+- [Two of Django's expressions gave other values](django-expressions-differ.md)
+- [A sink added a table of SQLite's own without its rows](sink-adds-sqlites-table-without-its-rows.md)
 
 ## Input and surroundings that nobody had tried
 
@@ -712,6 +780,13 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A node could panic as it stopped](panic-as-a-node-stops.md)
 - [`erase` failed in the chart's pods](chart-has-no-tmp.md)
 - [Sales got `OUTCOME_UNKNOWN` just after a node had restarted](closed-line-passes-for-open.md)
+- [A comment swallowed the rest of a script with CR line ends](comment-swallows-lines-that-end-in-cr.md)
+- [`executemany` got 413 from nginx](driver-passes-a-proxys-limit.md)
+- [An empty `--table` took every table](empty-table-option-takes-all.md)
+- [An empty variable made a dry salvage real, or changed every shop's transactions](empty-variable-makes-a-dry-run-real.md)
+- [A hook without its scheme was taken for a folder](hook-without-a-scheme-is-a-folder.md)
+- [A feed with an empty table name sent every table](python-takes-an-empty-table-name.md)
+- [Three slips in setting up log buckets went unnamed](slips-in-setting-up-log-buckets.md)
 
 ## A check that let things pass
 
@@ -728,6 +803,11 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [`verify` missed an upload that was cut short](verify-misses-a-short-upload.md)
 - [`log-buckets` called three buckets whole while every lane was damaged](log-buckets-whole-while-damaged.md)
 - [`log-buckets` exited with 0 while no bucket could be spared](log-buckets-succeeds-too-soon.md)
+- [`erase` passed over an index that a trigger on `UPDATE` fills](erase-skips-an-index-that-updates-fill.md)
+- [A log bucket that took no puts was called whole](log-bucket-without-puts-is-called-whole.md)
+- [Revoking a misspelt subject succeeded, and revoked nothing](misspelt-subject-revokes-nothing.md)
+- [A region's token passed for the whole chain's](regions-token-passes-for-the-chains.md)
+- [A till's token ended another client's transaction](tills-token-ends-a-transaction.md)
 
 ## A test that was wrong
 
@@ -738,5 +818,3 @@ A failing test is a bug in the product until the test itself is shown to be at f
 - [Load tests that were ignored or loosened (partly open)](load-tests-that-miss.md)
 - [The test of upgrades failed when its own tills stood still](paused-tills-fail-the-upgrade-test.md)
 - [The test of a closed pipe failed now and then](closed-pipe-test-races-bash.md)
-- [An open transaction got `SQLITE_BUSY` in a rolling upgrade (open)](busy-in-a-rolling-upgrade.md)
-- [`deserialize` inside a read gets past the check of attachments (open)](deserialize-passes-the-check-of-attachments.md)
