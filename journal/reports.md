@@ -58,7 +58,7 @@ On a shop of 12.8 GiB and a full machine, that report took 91 s against 18, and 
 
 ## What is left
 
-- One volume or token can take all of a node's places.
+- Two subjects together can take all of a node's places. [One cannot](bugs/one-token-blocks-all-reports.md).
 - A read inside an open transaction keeps the usual limits.
 - `fencepost sql` waits for a read for `--timeout`, which is 30 s unless it is given. Python's `dbapi` gives up after 12 s.
 - Once sales are 1,024 commits ahead of a report's snapshot, it gets pages from memory or the bucket, and no longer from the disk cache.

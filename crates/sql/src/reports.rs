@@ -7,23 +7,22 @@
 //! instruction, so it must hold no lock that a sale needs. It therefore has a connection of its own, and
 //! gets its pages from a second, ordinary thread.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, mpsc};
 use std::{cell::RefCell, path::PathBuf, thread, time::Duration};
 
 use fencepost_core::limits::REQUEST_TIME_MAX;
-use fencepost_core::{Error, Head, Page, PageNo, VolumeName};
+use fencepost_core::{Author, Error, Head, Page, PageNo, VolumeName};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::Failure;
 use crate::limits::{REPORTS_WAITING_MAX, cache_bytes_max, node_bytes_max};
 use crate::runner::threads::lower_priority_by;
 use crate::source::Remote;
 use crate::sqlite::{Watchdog, memory};
+use crate::{Failure, Request};
 
 const NICENESS: i32 = 19;
 
@@ -33,7 +32,11 @@ static PLACES: LazyLock<Semaphore> = LazyLock::new(|| {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     Semaphore::new((node_bytes_max() / 2 / (3 * cache_bytes_max())).clamp(1, cores))
 });
-static WAITING: AtomicUsize = AtomicUsize::new(0);
+/// One more, for the first report of a subject while others have all places. So one token's endless
+/// queries do not keep everybody else out.
+static SPARE_PLACE: Semaphore = Semaphore::const_new(1);
+/// The subject of each report that waits.
+static WAITING: Mutex<Vec<Option<Author>>> = Mutex::new(Vec::new());
 static RUNNING: Mutex<Vec<Arc<Running>>> = Mutex::new(Vec::new());
 
 /// Lets reports run for so long, with their files in `folder`.
@@ -75,6 +78,7 @@ pub enum AsReport {
 
 struct Running {
     volume: VolumeName,
+    subject: Option<Author>,
     watchdog: Watchdog,
     ended: CancellationToken,
 }
@@ -107,14 +111,18 @@ impl<F: FnMut()> Drop for Finally<F> {
 
 impl Report {
     /// Must come before its snapshot is taken, or an erasure could miss it.
-    pub async fn wait_for_place(volume: &VolumeName) -> Result<Self, Error> {
-        let _waiting = Finally(|| _ = WAITING.fetch_sub(1, Relaxed));
-        if WAITING.fetch_add(1, Relaxed) >= REPORTS_WAITING_MAX {
-            return Err(Error::Overloaded("too many long reads wait on this node".into()));
-        }
-        let _place = PLACES.acquire().await.expect("it is never closed");
-        let (volume, ended) = (volume.clone(), CancellationToken::new());
-        let running = Arc::new(Running { volume, watchdog: Watchdog::new(), ended });
+    pub async fn wait_for_place(request: &Request) -> Result<Self, Error> {
+        let (volume, subject) = (request.volume.clone(), &request.author);
+        let is_first = join_queue(subject)?;
+        let _waiting = Finally(|| leave_queue(subject));
+        let place = tokio::select! {
+            biased;
+            place = PLACES.acquire() => place,
+            place = SPARE_PLACE.acquire(), if is_first => place,
+        };
+        let (_place, ended) = (place.expect("it is never closed"), CancellationToken::new());
+        let (subject, watchdog) = (subject.clone(), Watchdog::new());
+        let running = Arc::new(Running { volume, subject, watchdog, ended });
         RUNNING.lock().push(running.clone());
         Ok(Self { running, _place })
     }
@@ -172,6 +180,24 @@ impl Drop for Report {
         RUNNING.lock().retain(|other| !Arc::ptr_eq(other, &self.running));
         self.running.ended.cancel();
     }
+}
+
+/// Says whether the subject has no other report here. One that has none waiting finds room even when
+/// others have filled the queue.
+fn join_queue(subject: &Option<Author>) -> Result<bool, Error> {
+    let mut waiting = WAITING.lock();
+    let waits = waiting.contains(subject);
+    if waiting.len() >= REPORTS_WAITING_MAX + usize::from(!waits) {
+        return Err(Error::Overloaded("too many long reads wait on this node".into()));
+    }
+    waiting.push(subject.clone());
+    Ok(!waits && RUNNING.lock().iter().all(|it| it.subject != *subject))
+}
+
+fn leave_queue(subject: &Option<Author>) {
+    let mut waiting = WAITING.lock();
+    let place = waiting.iter().position(|it| it == subject).expect("it has joined");
+    waiting.swap_remove(place);
 }
 
 fn no_thread() -> Error {

@@ -410,7 +410,7 @@ impl Runner {
 }
 
 async fn run_report(attempt: Attempt) -> Result<Ran, Failure> {
-    let report = Report::wait_for_place(&attempt.request.volume).await?;
+    let report = Report::wait_for_place(&attempt.request).await?;
     let source =
         timeout(ANSWER_TIME_MAX, attempt.snapshot()).await.map_err(|_| Failure::late())??;
     let run = move |report| {

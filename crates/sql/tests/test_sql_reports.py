@@ -3,7 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -114,3 +114,17 @@ def test_a_read_outlasts_a_requests_time_but_not_a_reports(start_cluster):
         assert time.monotonic() - began >= 11
         with pytest.raises(SqlError, match="may take 5 s"):
             writer.result()
+
+
+def test_one_tokens_endless_reports_do_not_keep_anothers_out(start_cluster):
+    cluster = start(start_cluster, "1h")
+    [node] = cluster.nodes
+    greedy, other = (cluster.run("token", "--all", "--subject", it).strip() for it in "ab")
+    body = json.dumps({"requests": [{"type": "execute", "stmt": {"sql": ENDLESS}}]})
+    headers = {"Authorization": f"Bearer {greedy}"}
+    with ExitStack() as stack:
+        for _ in range(8):
+            client = stack.enter_context(closing(HTTPConnection("127.0.0.1", node.port)))
+            client.request("POST", "/v1/volumes/shop/sql/v3/pipeline", body, headers)
+        wait_until(lambda: spills(cluster))
+        assert len(Stream(node.url, "shop", other).run(GROUPS)[0]) == 3
