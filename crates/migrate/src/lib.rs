@@ -84,8 +84,8 @@ pub struct Listing {
 pub struct Migrated {
     /// Whether it lacked a step.
     pub was_behind: bool,
-    /// In a dry run, the rows that changed, unless they could not be read.
-    pub counts: Option<Counts>,
+    /// In a dry run, the rows that changed, or why they could not be read.
+    pub counts: Option<Result<Counts>>,
 }
 
 impl Listing {
@@ -149,9 +149,16 @@ impl<'a> Migration<'a> {
             outcome
         };
         let rehearse = async |fork: VolumeName, start| {
-            let was_behind = migrate(fork.clone()).await?;
-            let counts = Counts::since(self.client, fork.as_str(), start).await.ok();
-            Ok(Migrated { was_behind, counts })
+            let count = async {
+                // A rival with the same scripts may have run them all.
+                let was_behind = migrate(fork.clone()).await?
+                    || self.client.latest(fork.as_str()).await?.lsn > start;
+                let counts = Counts::since(self.client, fork.as_str(), start).await;
+                Ok(Migrated { was_behind, counts: Some(counts) })
+            };
+            let outcome = count.await;
+            let is_own = |note: &str| steps.iter().any(|step| step.has_note(note));
+            rehearsal::refuse_rivals(self.client, &fork, start, is_own).await.and(outcome)
         };
         let migrate = async |volume: VolumeName| {
             let outcome = match self.settings.dry_run {

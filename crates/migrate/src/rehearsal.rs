@@ -1,9 +1,9 @@
 //! A dry run lets a fork stand in for each volume.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, fmt};
 
-use anyhow::{Context, Result, bail};
-use fencepost_client::{Client, ErrorKind, Lsn, VolumeName};
+use anyhow::{Context, Result, bail, ensure};
+use fencepost_client::{Client, ErrorKind, Event, Lsn, VolumeName};
 use fencepost_core::limits::NAME_CHARS_MAX;
 use fencepost_history::Periods;
 use tokio::time::{Duration, timeout};
@@ -16,6 +16,18 @@ pub const INTERRUPTED: &str = "the dry run was interrupted";
 const TRIES_MAX: usize = 3;
 const LOG_COMMITS: u32 = 1000;
 const LISTING_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The fork has commits of another dry run, which has gone on after this one replaced its fork.
+#[derive(Debug)]
+struct Rival;
+
+impl std::error::Error for Rival {}
+
+impl fmt::Display for Rival {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("another dry run has written to the fork")
+    }
+}
 
 /// Runs `work` on a fork of the volume, and deletes that, also once the command is to `stop`.
 /// It gets the fork's name and its first LSN.
@@ -38,22 +50,40 @@ pub async fn on_fork<T>(
                 () = &mut stop => bail!(INTERRUPTED),
             };
             // The scripts may have run on an empty volume, which says nothing of the real one.
-            if !was_deleted(client, &name, start).await? {
+            let was_deleted = has_commit(client, &name, start, |it| it.head.deleted).await?;
+            if !was_deleted && !outcome.as_ref().is_err_and(anyhow::Error::is::<Rival>) {
                 return outcome;
             }
         }
-        bail!("another command keeps deleting {name}; is a second dry run under way?")
+        bail!("another command keeps using {name}; is a second dry run under way?")
     };
     let outcome = rehearse.await;
     delete(client, &name).await.with_context(|| format!("cannot delete {name}")).and(outcome)
 }
 
-async fn was_deleted(client: &Client, name: &str, mut after: Lsn) -> Result<bool> {
+/// The last step of some work [on a fork](on_fork). It has that start again, unless each commit since
+/// `start` has a note of its own.
+pub async fn refuse_rivals(
+    client: &Client,
+    fork: &VolumeName,
+    start: Lsn,
+    is_own: impl Fn(&str) -> bool,
+) -> Result<()> {
+    ensure!(!has_commit(client, fork.as_str(), start, |it| !is_own(&it.note)).await?, Rival);
+    Ok(())
+}
+
+async fn has_commit(
+    client: &Client,
+    name: &str,
+    mut after: Lsn,
+    is_sought: impl Fn(&Event) -> bool,
+) -> Result<bool> {
     loop {
         let commits = client.log(name, after, LOG_COMMITS).await?;
         match commits.last() {
             None => return Ok(false),
-            Some(_) if commits.iter().any(|commit| commit.head.deleted) => return Ok(true),
+            Some(_) if commits.iter().any(&is_sought) => return Ok(true),
             Some(last) => after = last.head.lsn,
         }
     }

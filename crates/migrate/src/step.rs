@@ -1,6 +1,7 @@
 //! The steps of a script, and the row that records each in the volume.
 
-use fencepost_dbfile::{index::is_index, words::starts_with};
+use fencepost_dbfile::index::{self, is_index};
+use fencepost_dbfile::words::starts_with;
 
 use super::script::{Script, pragma};
 
@@ -59,6 +60,13 @@ impl<'a> Step<'a> {
             1 => self.script.name.clone(),
             number => format!("{}, step {number}", self.script.name),
         }
+    }
+
+    /// Whether a commit with this note can be its work. A build aside ends its notes in the start of
+    /// its index's name.
+    pub fn has_note(&self, note: &str) -> bool {
+        let of_build = |sql: &str| String::from_iter(index::name(sql).chars().take(100));
+        note == self.note() || self.index().is_some_and(|sql| note.ends_with(&of_build(sql)))
     }
 
     /// Its statement, if all that it does is to add an index.

@@ -45,8 +45,12 @@ pub fn run(Args { scripts, chain, builds, connect }: Args) -> Result<()> {
         let stop = chain.stop()?;
         progress.begin(migration.listing().volumes.len());
         let on_end = |volume: &VolumeName, outcome: Result<Migrated>| {
-            let rows = outcome.as_ref().ok().and_then(|it| it.counts);
-            let state = outcome.map(|it| if it.was_behind { "migrated" } else { "current" });
+            let (state, counts) = match outcome {
+                Ok(it) => (Ok(if it.was_behind { "migrated" } else { "current" }), it.counts),
+                Err(error) => (Err(error), None),
+            };
+            let rows =
+                counts.and_then(|it| it.map_err(|why| progress.miss_rows(volume, &why)).ok());
             progress.add(volume, state, rows);
         };
         migration.run(stop, on_end).await?;

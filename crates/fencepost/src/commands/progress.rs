@@ -61,6 +61,8 @@ pub struct Progress {
     states: &'static [(&'static str, &'static str)],
     volumes: BTreeMap<&'static str, usize>,
     rows: Option<Counts>,
+    /// The volumes whose rows could not be counted.
+    uncounted: usize,
     is_dry_run: bool,
 }
 
@@ -72,7 +74,7 @@ impl Progress {
         let bar = ProgressBar::hidden().with_style(style);
         let all = states.iter().map(|(state, _)| *state).chain(["failed", "unknown"]);
         let (out, volumes) = (Output::new(json), all.map(|state| (state, 0)).collect());
-        Ok(Self { out, bar, states, volumes, rows: None, is_dry_run: chain.dry_run })
+        Ok(Self { out, bar, states, volumes, rows: None, uncounted: 0, is_dry_run: chain.dry_run })
     }
 
     pub fn begin(&self, volumes: usize) {
@@ -110,6 +112,13 @@ impl Progress {
         self.print(line, text);
     }
 
+    /// Tells why a volume's rows could not be counted. There is then no total of rows.
+    pub fn miss_rows(&mut self, volume: &VolumeName, why: &anyhow::Error) {
+        self.uncounted += 1;
+        let why = format!("Warning: the rows that change in {volume} cannot be counted: {why:#}");
+        self.bar.suspend(|| remark(printable(&why)));
+    }
+
     pub fn count(&self, state: &str) -> usize {
         self.volumes[state]
     }
@@ -128,7 +137,10 @@ impl Progress {
             self.states.iter().map(|(state, words)| format!("{} {words}, ", self.count(state)));
         let mut text = format!("{}{failed} failed, {unknown} unknown.", String::from_iter(each));
         let mut line = json!(self.volumes);
-        if let Some(rows) = self.rows {
+        if self.uncounted > 0 {
+            text =
+                format!("{text} Rows: no total, as {} volumes were not counted.", self.uncounted);
+        } else if let Some(rows) = self.rows {
             (line["rows"], text) = (as_json(rows), format!("{text} Rows: {rows}."));
         }
         self.print(line, text);

@@ -43,7 +43,7 @@ use fencepost_sql_client::{Nodes, Stream};
 use futures::{FutureExt, StreamExt, stream};
 
 use self::change::{Commit, Past};
-use self::history::{History, Search};
+use self::history::{History, Place, Search};
 use self::{state::Link, undo::Undo};
 use crate::{Counts, Listing, Volumes, rehearsal};
 
@@ -181,8 +181,13 @@ impl<'a> Revert<'a> {
         let history = self.search(volume).await?;
         if self.settings.dry_run && !history.noted.is_empty() {
             // A fork's history includes its parent's.
-            let on_fork = async |fork, _| {
-                self.undo_all([volume, &fork], self.search(&fork).await?, done).await
+            let on_fork = async |fork, start| {
+                let history = self.search(&fork).await?;
+                let note = |place: &Place| place.note_of_undo(&fork, &self.settings.note);
+                let notes = Vec::from_iter(history.noted.iter().map(note));
+                let outcome = self.undo_all([volume, &fork], history, done).await;
+                let is_own = |note: &str| notes.iter().any(|own| own == note);
+                rehearsal::refuse_rivals(self.client, &fork, start, is_own).await.and(outcome)
             };
             return rehearsal::on_fork(self.client, volume, stop, on_fork).await;
         }
