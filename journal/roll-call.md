@@ -25,6 +25,7 @@ It asks the shard's sequencer for the segments under a fresh lease, cuts its rep
 A node stores its mark before it serves, so one that is not on the list started after the bucket was clean.
 
 The first draft sent the erased LSNs, for the node to remember. That needs a table that only grows, and is wrong after a bucket is put back. The ledger is the truth already, and nodes have code that follows it.
+Nodes have [since](bugs/node-serves-an-erased-state.md) got such a table after all, filled from the ledger, for what lies outside their replicas.
 
 `--gone` strikes a mark only after 15 s of silence. A crashed node and its successor often have one address, and the successor must still confirm.
 A node that finds its mark struck or missing stores it again.

@@ -45,7 +45,7 @@ pub struct Mark {
     pub reaches: Vec<String>,
 }
 
-/// Asks a node to forget all that the bucket no longer has of these volumes' shards.
+/// Asks a node to forget all that the bucket no longer has of these volumes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Request {
     nonce: u64,
@@ -248,10 +248,7 @@ impl RollCall {
         store: &Store,
         erased: impl IntoIterator<Item = &'a VolumeName>,
     ) -> Result<Self> {
-        // A node looks at a whole shard, so one name for each keeps the marks small.
-        let by_shard = BTreeMap::from_iter(erased.into_iter().map(|it| (it.shard(), it.clone())));
-        let volumes = by_shard.into_values().collect();
-        Self::of(store, volumes, BTreeMap::new()).await
+        Self::of(store, erased.into_iter().cloned().collect(), BTreeMap::new()).await
     }
 
     /// One that asks instead whether they can use the buckets at these locations.

@@ -141,10 +141,10 @@ impl Engine {
         }
     }
 
-    /// Drops from memory every state in these volumes' shards that the bucket has dropped.
+    /// Drops from memory and disk every state of these volumes that the bucket has dropped.
     pub async fn forget_erased(self: Arc<Self>, volumes: Vec<VolumeName>) -> Result<()> {
-        let each = volumes.iter().map(|volume| in_time(self.reads.forget_erased(volume)));
-        futures::future::try_join_all(each).await.map(drop)
+        self.reads.forget_erased(&volumes).await?;
+        self.pages.clear_disk_of(&volumes).await
     }
 
     fn lane_status(&self, lane: Lane) -> LaneStatus {
@@ -333,6 +333,10 @@ impl Service for Engine {
 
     async fn await_spare_time(&self, work: fencepost_service::Deferrable<'_>) {
         self.feeds.await_spare_time(work).await;
+    }
+
+    fn refuse_erased(&self, volume: &VolumeName, state: Lsn) -> Result<()> {
+        self.reads.refuse_erased(volume, state)
     }
 
     fn waiting(&self, volume: &VolumeName) -> usize {

@@ -242,6 +242,12 @@ pub trait Service: Send + Sync {
     /// that a sale may need.
     async fn await_spare_time(&self, _work: Deferrable<'_>) {}
 
+    /// Fails if this node has confirmed the erasure of that state. Whatever keeps a state's content
+    /// for a client, as an open transaction does, must ask before it passes any more of it on.
+    fn refuse_erased(&self, _volume: &VolumeName, _state: Lsn) -> Result<()> {
+        Ok(())
+    }
+
     /// How many transactions wait on this node for the volume's turn.
     fn waiting(&self, volume: &VolumeName) -> usize;
 

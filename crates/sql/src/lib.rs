@@ -34,6 +34,7 @@ mod concurrent;
 pub mod costs;
 mod deletions;
 mod disk;
+mod erased;
 mod exclusion;
 mod failure;
 mod ids;

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use fencepost_core::{PAGE_BYTES, Page, PageNo, VolumeName};
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Budget, Owner};
@@ -59,6 +60,8 @@ pub struct DiskCache {
     /// The hashes of scattered pages can fill their share of it before the disk is full.
     memory: Arc<Budget>,
     usage: Mutex<Usage>,
+    /// An erasure takes it alone. Each write shares it, from its last check until it is noted.
+    pub access: RwLock<()>,
 }
 
 impl DiskCache {
@@ -70,7 +73,8 @@ impl DiskCache {
         let volumes = BTreeMap::from_iter(disk.found());
         let bytes = volumes.values().map(|files| files.bytes).sum();
         let usage = Usage { volumes, bytes, rests_until: None, is_cramped: bytes > limit_bytes };
-        Some(Self { env: env.clone(), disk, limit_bytes, memory, usage: Mutex::new(usage) })
+        let (usage, access) = (Mutex::new(usage), RwLock::default());
+        Some(Self { env: env.clone(), disk, limit_bytes, memory, usage, access })
     }
 
     pub fn owner(&self, volume: &VolumeName) -> Owner {

@@ -249,6 +249,11 @@ impl Pages {
         let Some(disk) = self.disk.as_ref().filter(|_| !pages.is_empty()) else {
             return Vec::new();
         };
+        let (Ok(_access), Ok(())) =
+            (disk.access.try_read(), self.reads.refuse_erased(&replica.volume, at.lsn))
+        else {
+            return Vec::new();
+        };
         let new = replica.with_cache(|cache, _| {
             let new = pages.iter().filter(|(page, _)| !cache.stored.has_room_for(*page)).count();
             if disk.has_room(new) {

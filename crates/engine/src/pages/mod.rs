@@ -8,9 +8,11 @@
 //! | `loads` | Fetches what is wanted, a shard at a time. |
 //! | `eviction` | Moves pages from memory to disk, and off it. |
 //! | `recovery` | Lets a cache outlast a restart, or a gap in its commits. |
+//! | `erasing` | Takes erased volumes off the disk. |
 
 mod archived;
 mod disk;
+mod erasing;
 mod eviction;
 mod loads;
 mod misses;

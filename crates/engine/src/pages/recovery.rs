@@ -48,6 +48,12 @@ pub struct Recovery {
     checkpointed_at: Option<Instant>,
 }
 
+impl Recovery {
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
+    }
+}
+
 impl Pages {
     /// The recovery that is under way. It starts now if there is an older cache.
     pub(super) fn recover(self: &Arc<Self>, replica: &Arc<Replica>) -> Option<Flight> {
@@ -209,7 +215,11 @@ impl Pages {
         let (index, owner) = (Index { from, until, listing }, disk.owner(&replica.volume));
         let index = self.env.host.compute(move || index.encode(&owner)).await;
         pace += Duration::from_secs_f64(index.len() as f64 / REWRITE_RATE);
-        if disk.write_index(&replica.volume, index).await {
+        // An erasure may have come meanwhile, and the index has patches from before it.
+        if let Ok(_access) = disk.access.try_read()
+            && replica.head_unless_restarted(restarts).is_some()
+            && disk.write_index(&replica.volume, index).await
+        {
             tracing::debug!(volume = %replica.volume, "made a checkpoint");
         }
         self.volume(replica).recovery.lock().checkpointed_at = Some(Instant::now());

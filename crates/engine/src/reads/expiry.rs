@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lsn, Result, VolumeName};
 use fencepost_sequencer::Locate;
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::{Reads, between};
@@ -29,16 +30,36 @@ impl Reads {
         }
     }
 
-    /// Once this succeeds, no replica in the volume's shard has a state that had expired before the call.
-    pub async fn forget_erased(&self, volume: &VolumeName) -> Result<()> {
-        self.forget_in_shard(Locate { fresh: true, ..between(volume, Lsn::EMPTY, Lsn::EMPTY) })
-            .await
+    /// Once this succeeds, no replica in the volumes' shards has a state that had expired before the
+    /// call, and the volumes' own such states are [refused](Self::refuse_erased).
+    pub async fn forget_erased(&self, volumes: &[VolumeName]) -> Result<()> {
+        let by_shard = BTreeMap::from_iter(volumes.iter().map(|it| (it.shard(), it)));
+        let forget = async |one: &VolumeName| {
+            let locate = Locate { fresh: true, ..between(one, Lsn::EMPTY, Lsn::EMPTY) };
+            let oldest = in_time(self.forget_in_shard(locate)).await?;
+            let named = volumes.iter().filter_map(|it| Some((it.clone(), *oldest.get(it)?)));
+            self.erased.write().extend(named);
+            Ok(())
+        };
+        try_join_all(by_shard.into_values().map(forget)).await.map(drop)
     }
 
-    async fn forget_in_shard(&self, locate: Locate) -> Result<()> {
-        let mut outcome = Ok(());
-        for (volume, oldest) in self.oldest_in_shard(locate).await? {
-            let Some(replica) = self.replicas.get(&volume) else { continue };
+    pub fn refuse_erased(&self, volume: &VolumeName, state: Lsn) -> Result<()> {
+        let oldest = self.erased.read().get(volume).copied();
+        let Some(oldest) = oldest.filter(|oldest| state < *oldest) else { return Ok(()) };
+        // A head goes back only with the bucket, whose LSNs then name other states.
+        if self.replicas.get(volume).and_then(|it| it.head()).is_some_and(|it| it.lsn < oldest) {
+            self.erased.write().remove(volume);
+            return Ok(());
+        }
+        Err(Error::Expired { oldest })
+    }
+
+    /// Gives the oldest state of each volume that has lost some.
+    async fn forget_in_shard(&self, locate: Locate) -> Result<BTreeMap<VolumeName, Lsn>> {
+        let (all, mut outcome) = (self.oldest_in_shard(locate).await?, Ok(()));
+        for (volume, &oldest) in &all {
+            let Some(replica) = self.replicas.get(volume) else { continue };
             // A replica without a state will start at the sequencer's head.
             let Some(head) = replica.head() else { continue };
             replica.forget_through(oldest.min(head.lsn));
@@ -46,7 +67,7 @@ impl Reads {
                 outcome = Err(Error::Unavailable(format!("the replica of {volume} is behind")));
             }
         }
-        outcome
+        outcome.map(|()| all)
     }
 
     async fn oldest_in_shard(&self, locate: Locate) -> Result<BTreeMap<VolumeName, Lsn>> {

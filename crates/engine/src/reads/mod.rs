@@ -9,6 +9,8 @@ use std::{sync::Arc, time::Duration};
 use fencepost_core::{Commit, Error, Head, Lsn, Result, VolumeName};
 use fencepost_sequencer::{Answer, Question};
 use fencepost_service::At;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
 use crate::deadline::unexpected;
@@ -25,11 +27,19 @@ pub struct Reads {
     routes: Arc<Routes>,
     replicas: Arc<Replicas>,
     listings: listings::Listings,
+    /// The oldest state of each volume whose erasure this node has confirmed.
+    erased: RwLock<FxHashMap<VolumeName, Lsn>>,
 }
 
 impl Reads {
     pub fn new(env: Arc<Env>, routes: Arc<Routes>, replicas: Arc<Replicas>) -> Arc<Self> {
-        Arc::new(Self { env, routes, replicas, listings: Default::default() })
+        Arc::new(Self {
+            env,
+            routes,
+            replicas,
+            listings: Default::default(),
+            erased: RwLock::default(),
+        })
     }
 
     /// The volume's replica, and the latest state that it knows.

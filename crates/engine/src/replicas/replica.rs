@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{alerts::Alerts, predictor::ConflictPredictor, relay::Source};
-use crate::cache::{Ages, Behind, Budget, Cache, Listing, by_page};
+use crate::cache::{Ages, Behind, Budget, Cache, Listing, Stored, by_page};
 
 /// A commit can be undone for this long, which covers the transactions that began before it.
 const UNDO_MICROS: u64 = 1_000_000;
@@ -372,6 +372,13 @@ impl Replica {
         let state = self.state.lock();
         let is_large = state.window.as_ref().is_some_and(|it| it.end().page_count > small_pages);
         is_large || state.behind.is_some() || !state.cache.stored.is_unused()
+    }
+
+    /// Forgets what the disk has, and voids a checkpoint that is under way.
+    pub fn forget_stored(&self) {
+        let state = &mut *self.state.lock();
+        state.cache.stored = Stored::new(state.budget.clone(), Listing::default());
+        (state.behind, state.restarts, state.has_gaps) = (None, state.restarts + 1, true);
     }
 
     pub fn take_behind(&self) -> Option<Behind> {

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, iter, mem, pin::Pin, sync::Arc, time::Duration}
 
 use fencepost_consumers::Cursors;
 use fencepost_core::{
-    Changes, Commit, Error, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write,
+    Changes, Commit, Error, Lsn, PAGE_BYTES, PageNo, Patch, Result, VolumeName, Write,
 };
 use fencepost_history::upload_stretches;
 use fencepost_service::{At, Feed, FeedItem, Service};
@@ -156,8 +156,30 @@ impl Delivery {
         let mut step = ready!(self.poll_planned(cx));
         if let Some(Step::Part(part)) = &mut step {
             part.rows = self.rows.take();
+            if let Err(error) = self.refuse_erased(part) {
+                step = Some(self.fail(error));
+            }
         }
         Poll::Ready(step.inspect(|step| self.note(step)))
+    }
+
+    /// A part may have been read long before a slow client takes it. That client then resumes, and is
+    /// treated like any whose cursor has expired.
+    fn refuse_erased(&self, Part { volume, commit, .. }: &Part) -> Result<()> {
+        let (service, lsn) = (self.caller.service(), commit.lsn());
+        // A commit's rows tell of the state before it.
+        let state =
+            if commit.attributes.is_snapshot() { lsn } else { Lsn(lsn.0.saturating_sub(1)) };
+        service.refuse_erased(volume, state).map_err(|_| {
+            Error::Unavailable(format!("LSN {lsn} of {volume} was erased before it could be sent"))
+        })
+    }
+
+    /// Drops all that is left to deliver, and gives the last step.
+    fn fail(&mut self, error: Error) -> Step {
+        (self.feed, self.commits, self.planned) = (None, None, VecDeque::new());
+        self.unplanned = Box::new(iter::empty());
+        Step::Failed(error)
     }
 
     fn poll_planned(&mut self, cx: &mut Context<'_>) -> Poll<Option<Step>> {
@@ -200,11 +222,7 @@ impl Delivery {
                     .flat_map(split)
                     .rev()
                     .for_each(|part| self.planned.push_front(part)),
-                Err(error) => {
-                    (self.feed, self.planned) = (None, VecDeque::new());
-                    self.unplanned = Box::new(iter::empty());
-                    return Poll::Ready(Some(Step::Failed(error)));
-                }
+                Err(error) => return Poll::Ready(Some(self.fail(error))),
             }
         }
     }

@@ -256,8 +256,14 @@ impl Caller {
             Ok((head, rest.try_next().await?.unwrap_or_default(), rest, hold))
         };
         let (head, first, rest, hold) = in_time(start).await?;
-        let batches = streams::taken_by_client(stream::iter([Ok(first)]).chain(rest), hold)
-            .map_ok(|writes| writes.into_iter().map(|write| write.data).collect());
+        let (service, volume) = (self.service().clone(), volume.clone());
+        let pages = move |batch: Result<Vec<Write>>| {
+            // It may have been read long before a slow client takes it.
+            service.refuse_erased(&volume, head.lsn)?;
+            Ok(batch?.into_iter().map(|write| write.data).collect())
+        };
+        let batches =
+            streams::taken_by_client(stream::iter([Ok(first)]).chain(rest), hold).map(pages);
         Ok((head, self.while_allowed(batches, Err)))
     }
 

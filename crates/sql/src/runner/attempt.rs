@@ -10,6 +10,7 @@ use super::cores::{self, Claim};
 use super::{Attach, Request, settling::settle, threads::Kind};
 use crate::Failure;
 use crate::concurrent::Concurrent;
+use crate::erased;
 use crate::hrana::StreamResult;
 use crate::limits::{RUN_TIME_MAX, cache_bytes_max, connection_bytes_max};
 use crate::meters::METERS;
@@ -182,6 +183,7 @@ impl Attempt {
                 let rollback_tells = request.shows_unsaved && session.turn_ends_at().is_some();
                 let ran = session.start(source, deadline).and_then(|()| {
                     owed.into_iter().for_each(|transcript| session.take_over(transcript));
+                    erased::refuse(&mut session, &request)?;
                     let mut pipeline = Pipeline {
                         session: &mut session,
                         stream: &mut stream,
@@ -192,6 +194,7 @@ impl Attempt {
                         concurrent: concurrent.as_deref(),
                     };
                     let results = pipeline.run(&request.requests)?;
+                    erased::refuse(&mut session, &request)?;
                     concurrent.as_ref().map_or(Ok(()), |it| it.end_run(&mut session))?;
                     Ok((results, session.finish(&request.id)?))
                 });

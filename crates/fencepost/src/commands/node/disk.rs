@@ -179,7 +179,7 @@ impl Disk for Folder {
     }
 
     async fn remove(&self, volume: &VolumeName) -> io::Result<()> {
-        let files = [INDEX, PAGES].map(|kind| self.file(volume, kind));
+        let files = [DRAFT, INDEX, PAGES].map(|kind| self.file(volume, kind));
         let remove = move || files.iter().map(fs::remove_file).try_for_each(unless_absent);
         self.writers.run(remove).await
     }
