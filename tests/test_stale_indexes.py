@@ -8,8 +8,6 @@ from urllib.request import urlopen
 
 import pytest
 
-import fencepost
-
 CUSTOMERS = """CREATE TABLE customers(id INTEGER PRIMARY KEY, email TEXT UNIQUE, x, is_listed);"""
 ADD = "INSERT INTO {0}(rowid, email) VALUES (new.id, new.email)"
 DELETE = "DELETE FROM {0} WHERE rowid = old.id"
@@ -84,8 +82,8 @@ def test_it_names_each_index_that_has_outlived_a_replaced_row(cluster, tmp_path)
         elif "search it" in line:
             sql(f'DELETE FROM "{name}" WHERE rowid = 1')
         else:
-            sql(f"""DROP TABLE {name}; CREATE VIRTUAL TABLE {name} USING {INDEXES[name][0]};
-                INSERT INTO {name}(rowid, email) VALUES (2, 'bob')""")
+            sql(f"""BEGIN; DROP TABLE {name}; CREATE VIRTUAL TABLE {name} USING {INDEXES[name][0]};
+                INSERT INTO {name}(rowid, email) VALUES (2, 'bob'); COMMIT""")
     sql("VACUUM")
     assert named(cluster) == {}
     cluster.run("export", "shop", path)
@@ -168,64 +166,6 @@ def test_a_column_with_a_stamp_and_data_is_still_compared(cluster, value):
     cluster.run("sql", "shop", "INSERT INTO customers VALUES (1, 'ann', 1, 1)")
     advice = named(cluster)["search"]
     assert "what was to be erased, delete that" in advice and "--trust-index" in advice
-
-
-def asks_for_vacuum(cluster, *options):
-    try:
-        printed = cluster.run("erase", "shop", "--wait", "1s", *options)
-    except AssertionError as error:
-        printed = str(error)
-    assert re.search("no VACUUM has run|still has old states|has no state|Waiting", printed), (
-        printed
-    )
-    return "nothing was erased" in printed
-
-
-@pytest.mark.parametrize(
-    "shop",
-    [
-        "INSERT INTO customers VALUES (1, 'xyzzq', 1, 1), (2, 'bob', 2, 1)",
-        "INSERT INTO customers VALUES (1, 'ann', printf('%.30000c', 'x') || 'xyzzq', 1)",
-        indexed("search", *INDEXES["own5"]) + "INSERT INTO customers VALUES (1, 'xyzzq', 1, 1)",
-    ],
-    ids=["in a page", "in a free page", "in an index"],
-)
-def test_it_refuses_a_shop_whose_vacuum_was_left_out(cluster, tmp_path, shop):
-    with closing(sqlite3.connect(path := tmp_path / "shop.db")) as db:
-        db.executescript(f"PRAGMA secure_delete = OFF; {CUSTOMERS} {shop}")
-        db.executescript("DELETE FROM customers WHERE id = 1")
-    cluster.run("import", "shop", path)
-    cluster.run("sql", "shop", "CREATE TABLE sales(n)")
-    cluster.run("export", "shop", path)
-    assert b"xyzzq" in path.read_bytes()
-    assert asks_for_vacuum(cluster)
-
-    cluster.run("sql", "shop", "VACUUM")
-    # Later commits leave traces of their own.
-    for step in "INSERT INTO sales SELECT randomblob(9000)", "CREATE TABLE more(n)":
-        cluster.run("sql", "shop", step)
-    cluster.run("sql", "shop", "DELETE FROM sales")
-    assert asks_for_vacuum(cluster, "--lsn", "2")
-    assert not asks_for_vacuum(cluster)
-
-
-def test_a_restore_is_no_vacuum_and_that_of_a_till_is(cluster, extension):
-    uri = fencepost.sqlite_uri("shop", cluster.urls)
-    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
-        db.executescript("""PRAGMA secure_delete = OFF; CREATE TABLE t(email);
-            INSERT INTO t VALUES ('xyzzq'), ('bob'); DELETE FROM t WHERE rowid = 1; VACUUM""")
-        db.executemany("INSERT INTO t VALUES (?)", zip(range(5)))
-        cluster.run("restore", "shop", "--lsn", "3")
-        assert asks_for_vacuum(cluster)
-        db.executescript("VACUUM; INSERT INTO t VALUES ('eve'); DELETE FROM t WHERE email = 'bob'")
-    assert not asks_for_vacuum(cluster)
-
-
-def test_a_shop_without_traces_needs_no_vacuum(cluster):
-    rows = "(1, 'a', 1, 1), (2, 'b', 2, 1), (3, 'c', 3, 1)"
-    cluster.run("sql", "shop", f"{CUSTOMERS} INSERT INTO customers VALUES {rows}")
-    cluster.run("sql", "shop", "DELETE FROM customers WHERE id > 1")
-    assert not asks_for_vacuum(cluster)
 
 
 def test_it_names_a_stale_index_after_a_vacuum_and_without_any_option(cluster):

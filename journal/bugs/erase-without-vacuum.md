@@ -19,4 +19,4 @@
 
 ## What is left
 
-The command does not know which row is the customer's. So a `DELETE` after a recent `VACUUM` passes, as does a state whose whole history has expired. The command's last note reminds of the order.
+This fix could not know which row is the customer's. So a `DELETE` after a recent `VACUUM` passed, as did a state whose whole history had expired. [The search of the history has since been replaced](erase-guesses-at-a-vacuum.md), and the first test with it.

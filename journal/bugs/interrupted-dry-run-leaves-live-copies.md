@@ -8,7 +8,7 @@
 
 **Fix.** At Ctrl-C or SIGTERM a dry run deletes its forks, and exits with 1. For one that is killed, every later `migrate` of those volumes deletes them, and `sql --prefix` leaves them out meanwhile.
 
-**With no next run,** a killed dry run's forks stay, and `erase` names them. We built a sweep that deleted such a fork after a day without a commit, and undid it.
+**With no next run,** a killed dry run's forks stay, until [`erase` deletes them](killed-dry-run-holds-up-erase.md). We built a sweep that deleted such a fork after a day without a commit, and undid it.
 A review by a model showed it deleting a user's own volume of that name, and a running dry run's fork on a node whose clock was ahead. Nodes should not delete a volume by a guess.
 `the_fork_of_a_killed_dry_run_goes_in_the_end_and_no_other` is expected to fail.
 

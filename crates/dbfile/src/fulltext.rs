@@ -115,7 +115,12 @@ fn module<'a, 'b>(words: &'a [&'b str]) -> Option<(bool, &'a [&'b str])> {
 
 /// Whether a `CREATE VIRTUAL TABLE` makes a full-text index.
 pub fn is_full_text(sql: &str) -> bool {
-    module(&Vec::from_iter(tokens(sql).take_while(|word| *word != "("))).is_some()
+    is_fts5(sql).is_some()
+}
+
+/// Whether that index is of FTS5, and not of FTS3 or FTS4. `None` for any other table.
+pub fn is_fts5(sql: &str) -> Option<bool> {
+    module(&Vec::from_iter(tokens(sql).take_while(|word| *word != "("))).map(|(is_fts5, _)| is_fts5)
 }
 
 /// A statement for the same index of FTS3 or FTS4 that is good only for merging its segments. It names

@@ -13,6 +13,17 @@ pub enum Field {
     Expression,
 }
 
+impl Field {
+    /// From a row of `PRAGMA index_xinfo`.
+    pub fn new(column_number: i64, name: &str) -> Self {
+        match column_number {
+            -1 => Self::Rowid,
+            -2 => Self::Expression,
+            _ => Self::Column(name.into()),
+        }
+    }
+}
+
 /// A query that gives a row only if `table` still has one with the sample's values.
 pub fn query_of_row(
     table: &str,

@@ -1,29 +1,101 @@
 //! Where a database may keep bytes of deleted rows until its next `VACUUM`.
 
+use std::collections::HashMap;
+
 use fencepost_core::{Page, PageNo};
 
 use crate::btree::{Node, pointer};
+use crate::fulltext::is_fts5;
 use crate::header::{FIRST_FREE_TRUNK, HEADER_BYTES, SCHEMA_COOKIE, number};
 use crate::schema::Schema;
+use crate::words::quoted;
 
-/// Whether it has free pages, statistics with samples, or a virtual table. All keep deleted rows.
-pub fn has_leftovers(schema: &Schema, first: &[u8]) -> bool {
-    let samples = ["sqlite_stat2", "sqlite_stat3", "sqlite_stat4"];
-    let mut tables = schema.entries().into_iter().filter(|it| it.kind == "table");
+/// Whether the database with this first page has free pages. They may keep whole rows.
+pub fn has_free_pages(first: &[u8]) -> bool {
     pointer(first, FIRST_FREE_TRUNK).is_some()
-        || tables.any(|it| it.root.is_none() || samples.contains(&&*it.name))
+}
+
+/// If a `CREATE VIRTUAL TABLE` makes a full-text index, a query that gives a row unless that is one
+/// segment. A deleted row's words stay until its segment is merged with the one that cancels them.
+pub fn query_of_segments(name: &str, sql: &str) -> Option<String> {
+    let table = |suffix| quoted(&format!("{name}_{suffix}"));
+    Some(match is_fts5(sql)? {
+        // The top of a page's id names its segment, or the list of that segment's deleted rows.
+        true => format!(
+            "SELECT DISTINCT id >> 37 FROM {} WHERE id >> 37 LIMIT 1 OFFSET 1",
+            table("data")
+        ),
+        // Each language and each length of prefixes has 1,024 levels of its own.
+        false => {
+            format!("SELECT 1 FROM {} GROUP BY level / 1024 HAVING count(*) > 1", table("segdir"))
+        }
+    })
+}
+
+/// Where a database without free pages has *litter*: anything but zeros where it holds no row.
+pub struct Litter {
+    /// The pages that have any.
+    pub pages: Vec<PageNo>,
+    /// How much is used of each long row's last page.
+    ends: HashMap<PageNo, usize>,
+    usable: usize,
+}
+
+impl Litter {
+    /// `usable` is [`usable_bytes`](crate::header::usable_bytes).
+    pub fn find<E>(
+        page_count: u32,
+        usable: usize,
+        read: impl Fn(PageNo) -> Result<Page, E>,
+    ) -> Result<Self, E> {
+        let (mut pages, mut ends) = (Vec::new(), HashMap::new());
+        for page in 0..page_count {
+            let Some(node) = Node::parse(page, read(page)?, usable) else { continue };
+            pages.extend(is_between_cells(page, &node).then_some(page));
+            for cell in (0..node.cells).filter_map(|index| node.cell(index)) {
+                // Each page of a long row starts with the number of the next.
+                let (rest, room) = (cell.size - cell.local.len(), usable - 4);
+                let is_there = |page: &PageNo| *page < page_count;
+                let mut last = cell.overflow.filter(is_there);
+                for _ in 1..rest.div_ceil(room).min(page_count as usize) {
+                    let Some(page) = last else { break };
+                    last = pointer(&read(page)?, 0).filter(is_there);
+                }
+                if let Some(last) = last {
+                    let used = 4 + (rest - 1) % room + 1;
+                    pages.extend(
+                        read(last)?[used..usable].iter().any(|it| *it != 0).then_some(last),
+                    );
+                    ends.insert(last, used);
+                }
+            }
+        }
+        Ok(Self { pages, ends, usable })
+    }
+
+    /// Whether another version of one of its pages has the same rows in the same places.
+    pub fn is_only_difference(&self, page: PageNo, versions: [Page; 2]) -> bool {
+        let used = self.ends.get(&page).copied().unwrap_or(self.usable);
+        let is_same = versions[0][..used] == versions[1][..used];
+        match versions.map(|bytes| Node::parse(page, bytes, self.usable)) {
+            [Some(one), Some(other)] => {
+                (one.is_leaf, one.offsets()) == (other.is_leaf, other.offsets())
+                    && (0..one.cells).all(|index| one.cell(index) == other.cell(index))
+            }
+            _ => is_same,
+        }
+    }
 }
 
 /// Whether a page of a table or an index has anything but zeros between its cells.
-pub fn are_in_page(page: PageNo, bytes: Page, usable: usize) -> bool {
-    let Some(node) = Node::parse(page, bytes, usable) else { return false };
+fn is_between_cells(page: PageNo, node: &Node) -> bool {
     let (bytes, start) = (node.bytes(), if page == 0 { HEADER_BYTES } else { 0 });
     let short = |at| bytes.get(at..at + 2).map_or(0, |it| usize::from(it[0]) << 8 | it[1] as usize);
     let is_used = |from, to| bytes.get(from..to).is_none_or(|it: &[u8]| it.iter().any(|b| *b != 0));
     let (mut gap, content) = (start + if node.is_leaf { 8 } else { 12 }, short(start + 5));
     gap += 2 * node.cells;
     // The list of the cells' offsets leaves its old end behind.
-    while gap + 2 <= content && (1..usable).contains(&short(gap)) {
+    while gap + 2 <= content && (1..bytes.len()).contains(&short(gap)) {
         gap += 2;
     }
     // Each free block begins with the place of the next, and its own size.
@@ -32,16 +104,16 @@ pub fn are_in_page(page: PageNo, bytes: Page, usable: usize) -> bool {
     is_used(gap, content) || blocks.any(|block| is_used(block + 4, block + short(block + 2)))
 }
 
-/// Whether the step from one state to the next is a `VACUUM`. Each comes with its first page.
+/// Whether the step from one state to the next may be a `VACUUM`. Each comes with its first page.
 ///
-/// Nothing else tells connections of a new schema that is the same as before, and leaves no page free.
-pub fn is_vacuum((old, old_first): &(Schema, Page), (new, first): &(Schema, Page)) -> bool {
+/// It is no proof: a commit that makes a trigger again looks the same.
+pub fn resembles_vacuum((old, old_first): &(Schema, Page), (new, first): &(Schema, Page)) -> bool {
     let statements = |schema: &Schema| {
         let mut all = Vec::from_iter(schema.entries().into_iter().map(|it| it.sql));
         all.sort();
         all
     };
     number(first, SCHEMA_COOKIE) != number(old_first, SCHEMA_COOKIE)
-        && pointer(first, FIRST_FREE_TRUNK).is_none()
+        && !has_free_pages(first)
         && statements(old) == statements(new)
 }

@@ -1,18 +1,23 @@
 //! `fencepost erase`.
 
+mod nodes;
+
 use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use fencepost_bucket::{Mark, RollCall, Store, probe_versions};
 use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
-use fencepost_core::{Error, Lsn, VolumeName};
+use fencepost_core::{Error, Head, Lsn, VolumeName};
 use fencepost_history::Pin;
 use fencepost_log::{Holder, Remains, lasting_fork, read_states};
+use fencepost_sql::limits::CHANGED_PAGES_MAX;
 use tokio::time::{Instant, sleep};
 
+use self::nodes::Cluster;
+use super::connect::Connect;
 use super::migrate::dry_runs_fork;
 use super::output::{printable, remark, show_setting};
-use super::schemas::find_deleted_rows;
+use super::schemas::{Doubts, Traces, find_deleted_rows};
 use super::store_options::{self, StoreOptions};
 use super::upgrade::{Roll, addresses};
 use super::{signals::interruption, values};
@@ -21,6 +26,7 @@ const LOOK_GAP: Duration = Duration::from_secs(3);
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
+#[command(mut_arg("json", |json| json.hide(true)))]
 pub struct Args {
     #[command(flatten)]
     store: StoreOptions,
@@ -29,7 +35,7 @@ pub struct Args {
     #[arg(required = true, value_parser = values::item::<VolumeName>)]
     volumes: Vec<VolumeName>,
 
-    /// With one volume, the oldest state to keep [default: the head]
+    /// With one volume, the oldest state to keep [default: the head, after a VACUUM if it needs one]
     #[arg(long, env = "FENCEPOST_ERASE_LSN")]
     lsn: Option<u64>,
 
@@ -42,7 +48,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_ERASE_TRUST_INDEX", value_name = "NAME", value_delimiter = ',')]
     trust_index: Vec<String>,
 
-    /// Go on although no VACUUM has cleared the traces of deleted rows.
+    /// Neither look for traces of deleted rows, nor clear them. Only the history goes.
     #[arg(long, env = "FENCEPOST_ERASE_WITHOUT_VACUUM")]
     without_vacuum: bool,
 
@@ -52,6 +58,9 @@ pub struct Args {
 
     #[command(flatten)]
     roll: Roll,
+
+    #[command(flatten)]
+    connect: Connect,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -67,18 +76,18 @@ pub async fn run(args: Args) -> Result<()> {
          states in old versions of its objects; see that a lifecycle rule expires those, and pass \
          --trust-lifecycle"
     );
-    let states = states_to_keep(&store, &args, is_late).await?;
-    let mut remains =
-        Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
+    let mut states = states_to_keep(&store, &args, is_late).await?;
     let fork = patiently(is_late, async || lasting_fork(&store, &states).await).await?;
     if let Some(fork) = fork.map(Holder::Fork) {
         bail!("nothing was erased: {}", describe(&store, &states, &fork).await);
     }
     tokio::select! {
-        checked = refuse_deleted_rows(&store, &states, &args, is_late) => checked?,
+        cleared = clear_deleted_rows(&store, &mut states, &args, is_late) => cleared?,
         // The copies of the volumes are then removed.
         () = interruption()? => bail!("interrupted, and nothing was erased"),
     }
+    let mut remains =
+        Remains::new(&store, states.iter().map(|(of, it)| (of.clone(), it.lsn)).collect());
     let everywhere = async {
         erase_in_bucket(&store, &states, &mut remains, is_late).await?;
         erase_in_nodes(&store, &states, &args.roll, is_late).await
@@ -90,7 +99,7 @@ pub async fn run(args: Args) -> Result<()> {
              again to see it through"
         )),
     };
-    ended.inspect_err(|_| tell_how_to_resume(&args.volumes, &states))?;
+    ended.inspect_err(|_| tell_how_to_resume(&args, &states))?;
     let mut lines = Vec::new();
     for volume in &args.volumes {
         lines.push(format!(
@@ -107,43 +116,89 @@ pub async fn run(args: Args) -> Result<()> {
         lines
             .push("Old versions of its objects stay until the lifecycle rule expires them.".into());
     }
-    remark(format_args!(
-        "Note: the state that stays may have traces of a row that was deleted after its last \
-         VACUUM. If those steps came in that order, run VACUUM and this command again."
-    ));
+    if args.lsn.is_some() {
+        remark("Note: a row that was deleted after that LSN stays in the history.");
+    }
     show_setting(&lines.join("\n"), true)
 }
 
-fn tell_how_to_resume(volumes: &[VolumeName], states: &Erased) {
-    let each = |volume| format!("\n  fencepost erase {volume} --lsn {}", states[volume].lsn);
+fn tell_how_to_resume(args: &Args, states: &Erased) {
+    let option = if args.without_vacuum { " --without-vacuum" } else { "" };
+    let each = |it| format!("\n  fencepost erase {it} --lsn {}{option}", states[it].lsn);
     remark(format_args!(
         "Without --lsn, another run also erases all that is committed until then. To wait for only \
          this erasure, use:{}",
-        String::from_iter(volumes.iter().map(each))
+        String::from_iter(args.volumes.iter().map(each))
     ));
 }
 
-async fn refuse_deleted_rows(
+/// Sees to it that no state has a byte of a deleted row. It replaces one that may by that of a `VACUUM`.
+async fn clear_deleted_rows(
     store: &Store,
-    states: &Erased,
+    states: &mut Erased,
     args: &Args,
     is_late: impl Fn() -> bool,
 ) -> Result<()> {
-    // An erasure that has begun may have dropped its own VACUUM from the history.
-    let begun = patiently(&is_late, async || retention(store).await).await?.erased;
-    let is_new = |it: &&VolumeName| !args.without_vacuum && begun.get(*it) != states.get(*it);
-    let (trusted, need_vacuum) = (&args.trust_index, Vec::from_iter(states.keys().filter(is_new)));
+    let need_proof = Vec::from_iter(states.keys().filter(|_| !args.without_vacuum));
     // Only the bucket's errors may pass, and not those of this machine's disk.
-    let find = async || match find_deleted_rows(store, states, trusted, &need_vacuum).await {
+    let find = async || match find_deleted_rows(store, states, &args.trust_index, &need_proof).await
+    {
         Err(error) => error.downcast::<Error>().map_or_else(|other| Ok(Err(other)), Err),
         found => Ok(found),
     };
-    let mut lines = String::new();
-    for (volume, findings) in patiently(is_late, find).await?? {
-        lines.extend(findings.iter().map(|it| format!("\nIn {volume}, {}.", printable(it))));
+    let doubts = patiently(&is_late, find).await??;
+    let (mut lines, cluster) = (String::new(), Cluster { store, connect: &args.connect });
+    let line = |volume: &VolumeName, text: &str| format!("\nIn {volume}, {}.", printable(text));
+    for (volume, Doubts { indexes, .. }) in &doubts {
+        lines.extend(indexes.iter().map(|it| line(volume, it)));
+    }
+    // No shop is vacuumed for a command that will refuse anyway.
+    let has_stale_index = !lines.is_empty();
+    for (volume, doubts) in doubts.iter().filter(|_| !has_stale_index) {
+        let state = states[volume];
+        let cause = match args.lsn {
+            _ if is_clean(state, doubts, args.lsn.is_some()) => continue,
+            Some(_) => format!("LSN {} is not shown to be the work of a VACUUM", state.lsn),
+            None => match cluster.vacuum(volume, state, &is_late).await {
+                Ok(vacuumed) => {
+                    states.insert(volume.clone(), vacuumed);
+                    continue;
+                }
+                Err(error) => format!("no node has run a VACUUM for this command ({error:#})"),
+            },
+        };
+        let other = doubts.last_vacuum.or(is_clean(state, doubts, true).then_some(state));
+        let other = other.filter(|it| args.lsn != Some(it.lsn.0));
+        lines += &line(volume, &advice(volume, &cause, other));
     }
     ensure!(lines.is_empty(), "nothing was erased, as a deleted row may stay.{lines}");
     Ok(())
+}
+
+/// Another SQLite's `VACUUM` is known by both its result and its commit. That is a little weaker than
+/// a proof, so it counts only where no node can vacuum: in a large shop, or if the state `is_named`.
+fn is_clean(state: Head, doubts: &Doubts, is_named: bool) -> bool {
+    let is_vacuums = doubts.last_vacuum == Some(state);
+    match doubts.traces {
+        Traces::None => true,
+        // An erasure that has begun may have dropped that commit.
+        Traces::AsAfterVacuum if is_named => is_vacuums || doubts.is_oldest,
+        Traces::AsAfterVacuum => is_vacuums && state.page_count as usize > CHANGED_PAGES_MAX,
+        Traces::Possible => false,
+    }
+}
+
+fn advice(volume: &VolumeName, cause: &str, last_vacuum: Option<Head>) -> String {
+    let last = last_vacuum.map_or(String::new(), |Head { lsn, time, .. }| {
+        format!(
+            ". The last one seems to be LSN {lsn}, of {time}. If you deleted the rows before that, \
+             run `fencepost erase {volume} --lsn {lsn}`"
+        )
+    });
+    format!(
+        "deleted rows may have left traces, and {cause}; run one yourself after the deletion and \
+         pass its LSN with --lsn, or pass --without-vacuum if only the history is to go{last}"
+    )
 }
 
 async fn erase_in_bucket(
@@ -255,7 +310,8 @@ async fn states_to_keep(store: &Store, args: &Args, is_late: impl Fn() -> bool) 
         wanted.insert(dry_runs_fork(volume).parse()?, None);
         wanted.insert(volume.clone(), args.lsn.map(Lsn));
     }
-    let states = patiently(is_late, async || read_states(store, &wanted).await).await?;
+    let read = || patiently(&is_late, async || read_states(store, &wanted).await);
+    let mut states = read().await?;
     for volume in &args.volumes {
         ensure!(
             states.contains_key(volume),
@@ -272,13 +328,16 @@ async fn states_to_keep(store: &Store, args: &Args, is_late: impl Fn() -> bool) 
             lsn = begun.lsn
         );
     }
-    if let Some((fork, _)) =
-        states.iter().find(|(it, head)| head.exists() && !args.volumes.contains(it))
-    {
-        bail!(
-            "nothing was erased: {fork} is the fork of a dry run; wait for its end, or if it was \
-             killed, run `fencepost delete {fork}`"
-        );
+    let mut forks = states.clone();
+    forks.retain(|fork, head| head.exists() && !args.volumes.contains(fork));
+    for (fork, head) in &forks {
+        let deleted = Cluster { store, connect: &args.connect }.delete(fork, *head).await;
+        deleted.with_context(|| {
+            format!("nothing was erased: {fork} is the fork of a dry run, and cannot be deleted")
+        })?;
+    }
+    if !forks.is_empty() {
+        states = read().await?;
     }
     Ok(states)
 }

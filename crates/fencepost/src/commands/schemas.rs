@@ -1,12 +1,13 @@
 //! For `fencepost verify` and `erase`: what in the shops' databases needs an operator's attention.
 
+mod traces;
 mod vacuums;
 
 use std::collections::{BTreeMap, HashMap};
 use std::{io::Write, sync::Arc};
 
 use fencepost_bucket::Store;
-use fencepost_core::{Commit, Error, Fork, Head, Page, PageNo, Result, Shard, VolumeName};
+use fencepost_core::{Commit, Error, Fork, Head, Lsn, Page, PageNo, Result, Shard, VolumeName};
 use fencepost_dbfile::records::{self, Outline};
 use fencepost_dbfile::{Catalog, Schema, header, refill};
 use fencepost_history::{History, Parents, Priority, ShardHistory};
@@ -15,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tempfile::NamedTempFile;
 use tokio::sync::{OnceCell, Semaphore};
 
+pub use self::traces::Traces;
 use super::{client::foreign, stale_indexes};
 
 const CACHE_BYTES: usize = 256 << 20;
@@ -53,16 +55,28 @@ pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings
     Ok(findings)
 }
 
-/// What may keep a deleted row in these states: the indexes without a `trusted` name, and in the
-/// volumes that `need_vacuum`, the lack of one.
+/// What may keep a deleted row in one state.
+#[derive(Default)]
+pub struct Doubts {
+    /// What is wrong with each full-text index or R-tree that a `VACUUM` would not mend.
+    pub indexes: Vec<String>,
+    pub traces: Traces,
+    /// With traces, the last state up to this one that a `VACUUM` seems to have made.
+    pub last_vacuum: Option<Head>,
+    /// With traces, whether all earlier states are gone.
+    pub is_oldest: bool,
+}
+
+/// Examines these states: their indexes without a `trusted` name, and all else in those that
+/// `need_proof`.
 pub async fn find_deleted_rows(
     store: &Store,
     states: &BTreeMap<VolumeName, Head>,
     trusted: &[String],
-    need_vacuum: &[&VolumeName],
-) -> anyhow::Result<Findings> {
+    need_proof: &[&VolumeName],
+) -> anyhow::Result<BTreeMap<VolumeName, Doubts>> {
     let history = History::new(store.clone(), CACHE_BYTES, None);
-    let mut findings = Findings::new();
+    let mut findings = BTreeMap::new();
     let mut pass = 0;
     loop {
         pass += 1;
@@ -72,11 +86,8 @@ pub async fn find_deleted_rows(
             for (name, state) in states {
                 if !findings.contains_key(name) {
                     let volume = shards.state(&history, name, *state).await?;
-                    let mut found = volume.stale_indexes(trusted).await?;
-                    if need_vacuum.contains(&name) && volume.lacks_vacuum().await? {
-                        found.push(vacuums::ADVICE.into());
-                    }
-                    findings.insert(name.clone(), found);
+                    let doubts = volume.doubts(trusted, need_proof.contains(&name)).await?;
+                    findings.insert(name.clone(), doubts);
                 }
             }
             anyhow::Ok(())
@@ -122,9 +133,10 @@ impl Shards {
             let catalog = history.catalog(segments).await?.into_iter();
             let mut volumes =
                 Volumes::from_iter(catalog.map(|(it, head)| (it, (head, Vec::new()))));
-            for (_, (name, commit)) in logged {
+            for (_, (name, commit)) in history.quarantined(segments).await?.iter().chain(logged) {
                 let (compacted, later) = volumes.entry(name.clone()).or_default();
-                later.extend((commit.lsn() > compacted.lsn).then(|| commit.clone()));
+                let last = later.last().map_or(compacted.lsn, |last| last.lsn());
+                later.extend((commit.lsn() > last).then(|| commit.clone()));
             }
             Ok::<_, Error>(volumes)
         };
@@ -187,15 +199,25 @@ impl Volume<'_> {
         tokio::task::spawn_blocking(look).await?
     }
 
-    async fn stale_indexes(&self, trusted: &[String]) -> anyhow::Result<Vec<String>> {
-        let Some((schema, _)) = self.schema().await? else { return Ok(Vec::new()) };
+    async fn doubts(&self, trusted: &[String], needs_proof: bool) -> anyhow::Result<Doubts> {
+        let Some((schema, _)) = self.schema().await? else { return Ok(Doubts::default()) };
         let mut indexes = refill::indexes(&schema);
         indexes.retain(|index| !trusted.iter().any(|name| name.eq_ignore_ascii_case(&index.name)));
-        if indexes.is_empty() {
-            return Ok(Vec::new());
+        if indexes.is_empty() && !needs_proof {
+            return Ok(Doubts::default());
         }
         let copy = self.copy().await?;
-        tokio::task::spawn_blocking(move || stale_indexes::find(copy.path(), &indexes)).await?
+        let look = move || {
+            let traces = if needs_proof { traces::find(copy.path())? } else { Traces::None };
+            let indexes = stale_indexes::find(copy.path(), &indexes)?;
+            anyhow::Ok(Doubts { indexes, traces, ..Doubts::default() })
+        };
+        let mut doubts = tokio::task::spawn_blocking(look).await??;
+        if doubts.traces != Traces::None {
+            doubts.last_vacuum = self.last_vacuum().await?;
+            doubts.is_oldest = self.at(Lsn(self.head().lsn.0 - 1)).await?.is_none();
+        }
+        Ok(doubts)
     }
 
     fn head(&self) -> Head {

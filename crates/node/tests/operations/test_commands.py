@@ -38,6 +38,29 @@ def test_status_names_a_damaged_shard(start_cluster, eventually):
     eventually(lambda: f"Shard {segment.split('/')[1]} is damaged" in cluster.run("status"))
 
 
+def test_verify_reads_a_forks_parent_from_the_quarantine(start_cluster, eventually):
+    cluster = start_cluster(nodes=1)
+    [node] = cluster.nodes
+    cluster.run("sql", "shop", "CREATE TABLE sales(id)")
+    node.stop()
+    [segment] = cluster.keys("shards/")
+    content = cluster.s3("GET", segment)
+    node.start()
+    cluster.run("sql", "shop", "SELECT * FROM sales")
+    # The next commits stay in the log.
+    cluster.set_store_faults({"kind": "hang", "path": ".young"})
+    cluster.run("sql", "shop", "INSERT INTO sales VALUES (1)")
+    cluster.run("fork", "shop", "copy")
+    node.kill()
+    cluster.set_store_faults()
+    cluster.s3("DELETE", segment)
+    node.start()
+    eventually(lambda: any("quarantine" in key for key in cluster.keys("shards/")))
+    node.stop()
+    cluster.s3("PUT", segment, content)
+    cluster.run("verify")
+
+
 def test_status_moves_on_from_a_dead_node_and_says_what_is_wrong(guarded):
     guarded.nodes[0].kill()
     assert json.loads(guarded.run("status", "--json"))["address"] == guarded.urls[1]

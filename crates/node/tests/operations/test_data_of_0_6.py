@@ -39,5 +39,5 @@ def test_so_does_an_erasure_that_has_begun(start_cluster):
         cluster.run("retention", f"{version}000d")
         assert cluster.s3("GET", "retention")[4] == version
         with pytest.raises(AssertionError, match="already erasing all of erasing before LSN 2"):
-            cluster.run("erase", "erasing", "--lsn", "1")
+            cluster.run("erase", "erasing", "--lsn", "1", "--node", cluster.store.url)
         cluster.run("upgrade", "--finish")

@@ -75,9 +75,8 @@ impl Connection {
     ) -> Result<(), Stop> {
         let fields = self.rows(&format!("PRAGMA index_xinfo({})", quoted(index)))?;
         let layout = Vec::from_iter(fields.iter().map(|[_, number, name]| match number {
-            Value::Integer { value: -1 } => Field::Rowid,
-            Value::Integer { value: -2 } => Field::Expression,
-            _ => Field::Column(text(name).into()),
+            Value::Integer { value } => Field::new(*value, text(name)),
+            _ => Field::Expression,
         }));
         let samples =
             format!("SELECT rowid || '', sample FROM sqlite_stat4 WHERE rowid IN ({rowids})");
