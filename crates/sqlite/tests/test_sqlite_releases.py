@@ -79,3 +79,11 @@ def test_a_second_release_does_not_succeed_with_nothing_saved(db, shop, between,
     db.rollback()
     db.executescript("SAVEPOINT a; PRAGMA user_version = 7; RELEASE a")
     assert (tea(shop), shop.execute("PRAGMA user_version").fetchall()) == (10, [(7,)])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it replaces our authorizer")
+def test_a_commit_fails_after_a_failed_release_under_a_later_authorizer(connect, lose_a_release):
+    lose_a_release(db := connect(turn=0.2))
+    db.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+    with pytest.raises(sqlite3.Error):
+        db.execute("COMMIT")
