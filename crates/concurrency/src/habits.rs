@@ -81,6 +81,7 @@ impl Habits {
         let habit = self.0.entry(first);
         habit.was_exposed |= exposure != Exposure::None;
         habit.risk = match exposure {
+            Exposure::Held => RISK_MAX,
             Exposure::Waited => RISK_MAX.min(habit.risk + RISK_OF_WAIT),
             Exposure::Untried => habit.risk,
             _ if habit.was_exposed => habit.risk.saturating_sub(1),

@@ -7,6 +7,7 @@
 //! time before such a commit is *overtaken*, and must not commit that time after it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeFrom;
 
 use fencepost_core::{Head, Lsn, Tenure};
 
@@ -15,7 +16,7 @@ use crate::TransactionNo;
 /// A tip that falls back further than this many commits is taken for another writer's.
 const MADE_STATES_MAX: usize = 1024;
 
-/// A commit without a place gets no time that is older than this many milliseconds. No lock lasts longer either.
+/// A statement gets no time that is older than this many milliseconds. No lock lasts longer either.
 const BORROWED_AGE_MAX: i64 = 5000;
 
 /// A state that includes commits which are still on their way to the bucket.
@@ -36,6 +37,13 @@ impl Tip {
 /// A lower one commits first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place(u64);
+
+impl Place {
+    /// Whoever commits without a place is ahead of all.
+    fn behind(place: Option<Self>) -> RangeFrom<Self> {
+        Self(place.unwrap_or_default().0 + 1)..
+    }
+}
 
 #[derive(Default)]
 pub struct Order {
@@ -157,8 +165,9 @@ impl Order {
         self.open.values().find_map(Entry::told).is_some_and(|it| it.is_old(clock))
     }
 
-    pub fn overtake_old(&mut self, clock: i64) {
-        for entry in self.open.values_mut() {
+    /// Those behind `place` whose times are too old for it to take.
+    fn overtake_old(&mut self, place: Option<Place>, clock: i64) {
+        for (_, entry) in self.open.range_mut(Place::behind(place)) {
             entry.is_overtaken |= entry.told().is_some_and(|it| it.is_old(clock));
         }
     }
@@ -179,11 +188,11 @@ impl Order {
         self.open.get(&place).is_some_and(|entry| entry.is_overtaken)
     }
 
-    /// The clock's time, but none later than a place behind has been told. Whoever commits without a
-    /// place is ahead of all.
+    /// The clock's time, but none later than a place behind has been told.
     pub fn time(&mut self, place: Option<Place>, clock: i64, snapshot: Lsn) -> i64 {
         self.clock = self.clock.max(clock);
-        let behind = self.open.range(Place(place.unwrap_or_default().0 + 1)..).map(|it| it.1);
+        self.overtake_old(place, clock);
+        let behind = self.open.range(Place::behind(place)).map(|it| it.1);
         // Those that were sent after a commit which is made again are lost with it.
         let lost = place.into_iter().flat_map(|it| self.sent.range(it..)).map(|(_, it)| &it.0);
         let told = behind.filter_map(Entry::told).take(1).chain(lost.filter_map(Entry::told));

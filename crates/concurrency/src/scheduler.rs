@@ -1,7 +1,7 @@
 //! One volume's transactions, and the one graph of who waits for whom.
 //!
-//! A transaction waits for one [`Need`] at a time: for those whose locks clash with it, for those who
-//! asked for clashing locks earlier, or for those ahead of it in the order. Only a new wait can close
+//! A transaction waits for one [`Need`] at a time: for those whose locks clash with it, for older ones that
+//! wait for clashing locks, or for those ahead of it in the order. Only a new wait can close
 //! a cycle, so that is when deadlocks are broken.
 
 mod deadlocks;
@@ -21,7 +21,7 @@ use crate::ids::Ids;
 use crate::margins::Margins;
 use crate::order::{Order, Place};
 use crate::rivals::Rivals;
-use crate::{Claim, Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
+use crate::{Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
 
 /// A deadlock's victim is of the first kind that it has. Of those it is the youngest, unless that may have acted on a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,7 +90,7 @@ pub enum Standing {
 pub struct Scheduler {
     last: u64,
     transactions: FxHashMap<TransactionNo, Transaction>,
-    /// Those that wait for locks, as they asked.
+    /// Those that wait for locks, from the oldest. So one that must ask again keeps its place in the line.
     queue: Vec<TransactionNo>,
     /// Those that wait for blocks of ids.
     block_queue: Vec<TransactionNo>,
@@ -118,7 +118,7 @@ struct Transaction {
     /// The last of its locks, in the order in which they are best taken.
     last_lock: Option<Position>,
     need: Option<Need>,
-    /// Whether it may pass those who asked earlier, as one of them waits for it.
+    /// Whether it may pass older ones in the queue, as one of them waits for it.
     passes_queue: bool,
     exposure: Exposure,
     is_committing: bool,
@@ -197,7 +197,7 @@ impl Scheduler {
                 if wanted.is_empty() {
                     return true;
                 }
-                self.queue.push(asker);
+                self.queue.insert(self.queue.partition_point(|it| *it < asker), asker);
             }
             Need::Block(_) => self.block_queue.push(asker),
             Need::Front => {}
@@ -231,7 +231,12 @@ impl Scheduler {
         let Some(Need::Locks(wanted)) = &own.need else { return Exposure::None };
         let held =
             own.place.filter(|_| own.is_place_told).map(|_| exposure::LAST).or(own.last_lock);
-        let Some((first, last)) = self.lock_order.span(wanted) else {
+        let span = self.lock_order.span(wanted);
+        let first_hold = self.locks.of(asker).and_then(|it| self.lock_order.first_hold(wanted, it));
+        if own.kind == Kind::Immediate && first_hold.is_some() && held > first_hold {
+            own.exposure = Exposure::Held;
+        }
+        let Some((first, last)) = span else {
             let writes = wanted.iter().any(|(item, _)| item.is_stored());
             return if writes && held.is_some() { Exposure::Waited } else { Exposure::None };
         };
@@ -240,9 +245,7 @@ impl Scheduler {
             return Exposure::None;
         }
         let is_risk = |item: Item| matches!(item, Item::Schema | Item::Tree(_) | Item::Row(..));
-        let holds = wanted.holds_any();
-        let excludes = |it: Claim| it.exclusive != 0 || (holds && it.read != 0);
-        if wanted.iter().any(|(item, it)| excludes(it) && is_risk(item)) {
+        if wanted.iter().any(|(item, it)| it.exclusive != 0 && is_risk(item)) {
             // At the gate it meets nobody. Without that, as many would be open as have just committed.
             let exposure = match company {
                 0 => Exposure::Untried,
@@ -380,7 +383,6 @@ impl Scheduler {
     /// The time for a row that is committed at once, by a writer that can neither wait nor start again.
     pub fn time_at_front(&mut self, of: TransactionNo, clock: i64) -> i64 {
         self.order.overtake_doubtful();
-        self.order.overtake_old(clock);
         self.order.time(self.transactions[&of].place, clock, Lsn::EMPTY)
     }
 
@@ -579,7 +581,7 @@ impl Scheduler {
         })
     }
 
-    /// Those who asked earlier for locks that clash. Without this, readers could starve a writer.
+    /// Older ones that wait for locks which clash. Without this, readers could starve a writer.
     fn queued_before(&self, waiter: TransactionNo) -> impl Iterator<Item = TransactionNo> {
         let wanted = self.wanted_by(waiter).filter(|_| !self.transactions[&waiter].passes_queue);
         let earlier = self.queue.iter().copied().take_while(move |it| *it != waiter);

@@ -16,6 +16,7 @@
 //! out. See `journal/concurrent-transactions.md`.
 
 mod footprint;
+mod gate;
 mod membership;
 mod observing;
 mod pins;
@@ -112,6 +113,8 @@ struct State {
     has_written: bool,
     /// The same in the present run.
     is_writing: bool,
+    /// Whether it has begun by reading, and has locked nothing yet.
+    is_before_gate: bool,
     /// How long after `began` it was first answered under a lock.
     locked_after: Option<Duration>,
     /// Whether its running request ends with its COMMIT.
@@ -175,6 +178,7 @@ impl Concurrent {
             charged: 0,
             has_written: false,
             is_writing: false,
+            is_before_gate: false,
             locked_after: None,
             is_committing: false,
             only_commits: false,
@@ -188,7 +192,11 @@ impl Concurrent {
         };
         let reservation = volume.reservation.get_or_init(|| Reservation::new(remote.clone()));
         let (volume, reservation) = (volume.clone(), reservation.clone());
-        Some(Self { volume, reservation, member, kind, state: state.into() }.into())
+        let this = Arc::new(Self { volume, reservation, member, kind, state: state.into() });
+        if kind == Kind::Immediate && run_no_query(&request.requests) {
+            Box::pin(this.await_line()).await;
+        }
+        Some(this)
     }
 
     /// The transaction that a request goes on with, unless that is an ordinary one. If it must start

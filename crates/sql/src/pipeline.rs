@@ -423,7 +423,13 @@ impl Pipeline<'_> {
             let Failure { code, message, .. } = Failure::unknown(number.commit_id());
             return Err(Stop::statement(&code, message));
         }
-        self.session.transaction.is_read_only |= statement.begins_read_only;
+        let Session { transaction, connection, .. } = self.session;
+        transaction.is_read_only |= statement.begins_read_only;
+        transaction.is_immediate |= !was_open && connection.is_writing();
+        transaction.has_given_held_rows |= transaction.is_immediate
+            && wants_rows
+            && statement.column_count() > 0
+            && statement.shape().is_some();
         let (changes, total) = self.session.connection.changes();
         // The total also counts what foreign keys have changed.
         if let Some(table) = &statement.cascades_from

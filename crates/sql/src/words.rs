@@ -257,11 +257,10 @@ pub fn run_no_query(requests: &[StreamRequest]) -> bool {
 
 /// The same for one statement.
 pub fn only_frames(sql: &str) -> bool {
-    let words = ["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"];
-    starts_with_any(sql, &words)
-        || ["fencepost_id", "fencepost_new_id", "fencepost_note"]
-            .iter()
-            .any(|name| starts_with(sql, &["SELECT", name]))
+    let functions = ["fencepost_id", "fencepost_new_id", "fencepost_note"];
+    starts_with_any(sql, &["BEGIN", "SAVEPOINT", "COMMIT", "END", "RELEASE", "ROLLBACK"])
+        || (functions.iter().any(|name| starts_with(sql, &["SELECT", name]))
+            && !words(sql).any(|word| word.eq_ignore_ascii_case("FROM")))
 }
 
 /// The same for all statements that differ only in their values, and in the lengths of their lists.

@@ -93,6 +93,22 @@ def test_an_interactive_transaction_finds_the_likely_pages(cold, stream):
     assert store_count(cold, "faulted") == 0
 
 
+def test_a_concurrent_transaction_that_waits_for_the_bucket_holds_up_no_batch(cold, stream, volume):
+    stream(on=cold).run(SELL)
+    cold.make_busy(volume)
+    till = stream(on=cold)
+    till.run("BEGIN IMMEDIATE")
+    cold.set_store_faults(HOLD_PAGES)
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(till.run, OLD_SALE.format(SALES // 2))
+        wait_until(lambda: store_count(cold, "faulted") > 0)
+        assert stream(on=cold).one(f"{SELL} RETURNING count") == 8
+        assert not waiting.done()
+        cold.set_store_faults()
+    assert waiting.result() == [[(1,)]]
+    assert till.run("COMMIT", "SELECT returns FROM sales WHERE id = 30000")[1] == [(1,)]
+
+
 def test_sql_whose_time_went_into_waiting_for_pages_is_not_called_too_long(cold, stream):
     stream(on=cold).run(SELL)
     cold.set_store_faults(HOLD_PAGES)

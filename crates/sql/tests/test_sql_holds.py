@@ -40,6 +40,7 @@ SEARCHES = [
 ]
 # So does this, among more rows than a transaction can lock one by one.
 WIDE_SEARCHES = ["customer <= {0}", f"id IN ({COUNT_TO} SELECT i FROM n)".replace("{}", "{0}")]
+OTHER_ROW = "SELECT 1 FROM tills WHERE id = 1"
 COLUMNS = ["1", "id", "state", "note", "count(*)", "*"]
 
 
@@ -51,6 +52,7 @@ def schema(dice):
         {option};
     {";".join(index for index in INDEXES if dice.random() < 0.75)};
     CREATE TABLE log(line); CREATE TABLE tills(id INTEGER PRIMARY KEY);
+    CREATE TABLE copies(key PRIMARY KEY) WITHOUT ROWID;
     CREATE VIEW shown AS SELECT * FROM orders;
     CREATE TRIGGER through INSTEAD OF UPDATE ON shown
         BEGIN UPDATE orders SET note = new.note, n = new.n WHERE id = old.id; END"""
@@ -66,6 +68,8 @@ def search(dice):
 
 def query(dice):
     table, columns = dice.choice(["orders", "shown"]), dice.choice(COLUMNS)
+    if dice.random() < 0.15:
+        return f"INSERT INTO copies SELECT random() FROM {table} WHERE {search(dice)} RETURNING 1"
     if dice.random() < 0.1:
         columns = f"fencepost_note('sale'), {columns}"
     return f"SELECT {columns} FROM {table} WHERE {search(dice)}"
@@ -98,13 +102,12 @@ def holder(dice):
 
 def rival(dice):
     """Its requests. The last must wait."""
-    other_row = "SELECT 1 FROM tills WHERE id = 1"
     return dice.choice(
         [
             *[[["BEGIN IMMEDIATE"], [query(dice)]]] * 3,
             [["BEGIN IMMEDIATE", query(dice), "COMMIT"]],
-            [["BEGIN IMMEDIATE"], [other_row], [query(dice), "COMMIT"]],
-            [["BEGIN IMMEDIATE"], [other_row], [write(dice)]],
+            [["BEGIN IMMEDIATE"], [OTHER_ROW], [query(dice), "COMMIT"]],
+            [["BEGIN IMMEDIATE"], [OTHER_ROW], [write(dice)]],
             [["BEGIN"], [write(dice)]],
             [[write(dice)]],
         ]
@@ -127,6 +130,9 @@ def test_a_row_is_one_tills_alone_however_it_and_its_rival_come_to_it(
 ):
     dice = random.Random(seed)
     first, second = stream().script(schema(dice)), stream()
+    cluster.make_busy(volume)
+    # A shop orders its tables as they are first locked. Out of that order, a rival keeps the gate.
+    send(second, [["BEGIN IMMEDIATE", OTHER_ROW], ["ROLLBACK"]], 0)
     for _ in range(ROUNDS):
         cluster.make_busy(volume)
         takes, tries, order = holder(dice), rival(dice), dice.randint(2200, ROWS)

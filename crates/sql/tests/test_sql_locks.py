@@ -176,7 +176,7 @@ def test_polls_of_an_empty_queue_do_not_make_its_lock_shared(shop):
 COUNTING = """CREATE TRIGGER counting AFTER INSERT ON payments
               BEGIN UPDATE orders SET paid = paid + 1 WHERE id = 1; END"""
 PASSING = {
-    "ample_stock": ("UPDATE orders SET n = 999", [PAY, "UPDATE orders SET n = n - 1 WHERE id = 1"]),
+    "ample_stock": ("UPDATE orders SET n = 99", [PAY, "UPDATE orders SET n = n - 1 WHERE id = 99"]),
     "copied_price": ("", ["INSERT INTO tags(name) SELECT n + {0} FROM orders WHERE id = {0}"]),
     "counting_trigger": (COUNTING, [f"{RECORD} RETURNING id"]),
     "full_text": ("CREATE VIRTUAL TABLE f USING fts5(a)", ["INSERT INTO f VALUES ('w{}')"]),
@@ -282,7 +282,7 @@ def test_a_row_that_is_given_a_high_id_waits_for_lower_ones(shop):
 def test_a_time_that_a_query_has_told_keeps_its_place(shop):
     till = shop()
     first, second, stamp = till(), till(), "UPDATE orders SET at = {} WHERE id = {}"
-    make_known(first, [f"SELECT {NOW}", PAY])
+    make_known(first, [f"SELECT {NOW}"])
     times = [begin(it, [f"SELECT {NOW}"], 0)[0][0] for it in (first, second)]
     with ThreadPoolExecutor(1) as pool:
         later = pool.submit(second.run, stamp.format(times[1], 2), "COMMIT")

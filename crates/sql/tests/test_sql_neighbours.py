@@ -3,7 +3,7 @@
 import json
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 from urllib.parse import urlsplit
 
@@ -121,3 +121,24 @@ def test_metrics_count_what_clients_did(start_cluster):
     till.run("BEGIN IMMEDIATE")
     await_metric(url, "expired_total", 1)
     assert metrics(url)["open_transactions"] == 0
+
+
+def test_metrics_count_what_concurrent_clients_did(start_cluster):
+    cluster = start_cluster(nodes=1)
+    [url] = cluster.urls
+    till, rival = Stream(url, "shop").script(SHOP), Stream(url, "shop")
+    cluster.make_busy("shop")
+    till.run("BEGIN IMMEDIATE", TEA)
+    with ThreadPoolExecutor(1) as pool:
+        sale = pool.submit(rival.run, SELL)
+        assert not wait([sale], 0.3).done
+        till.run(SELL, "COMMIT")
+    till.run("BEGIN", "SELECT count FROM stock")
+    rival.run(SELL)
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        till.run(SELL)
+    seen = metrics(url)
+    assert seen['requests_total{kind="held",outcome="ok"}'] == 1
+    assert seen['requests_total{kind="held",outcome="sqlite_busy"}'] == 1
+    assert seen['replays_total{outcome="same"}'] >= seen['replays_total{outcome="changed"}'] == 1
+    assert seen["reservations_total"] >= 1

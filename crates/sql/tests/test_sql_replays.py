@@ -136,6 +136,15 @@ def test_silence_alone_changes_nothing_and_gains_no_time(till, mode):
             till.run(SELL)
 
 
+@pytest.mark.parametrize("mode", ["concurrent"])
+def test_a_concurrent_transaction_for_which_nobody_waits_may_outlast_its_time(till, mode):
+    [_, [(drawn,)]] = till.run(
+        "BEGIN IMMEDIATE", "UPDATE stock SET count = random() RETURNING count"
+    )
+    time.sleep(5.1)
+    assert till.run("COMMIT", TEA)[1] == [(drawn,)]
+
+
 def test_a_slow_client_finishes_on_a_busy_row(till, stream):
     def sell():
         [_, [(count,)]] = till.run("BEGIN IMMEDIATE", TEA)

@@ -159,6 +159,15 @@ def test_a_write_that_ends_past_its_limit_is_not_saved(till, stream, mode):
     assert stream().one("SELECT count(*) FROM stock") == 1
 
 
+@pytest.mark.parametrize("mode", ["concurrent"])
+def test_nor_is_a_concurrent_one_whose_last_request_ends_past_its_limit(till, stream, mode):
+    endless = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n"
+    till.run("BEGIN IMMEDIATE", "INSERT INTO stock VALUES ('late', 1)")
+    with pytest.raises(SqlError, match="SQLITE_INTERRUPT"):
+        till.run(endless, "COMMIT")
+    assert stream().one("SELECT count(*) FROM stock") == 1
+
+
 def test_an_id_outlasts_a_takeover_a_compaction_and_every_cache(own_cluster, stream):
     stream(on=own_cluster).script(SHOP).run(*sale("a"))
     home = own_cluster.nodes.index(sequencer(own_cluster))

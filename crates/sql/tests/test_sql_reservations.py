@@ -178,8 +178,11 @@ def test_a_transaction_that_has_made_no_change_of_schema_keeps_nobody_waiting(sh
         transact(shop, TEA, SELL)
     shop.run("BEGIN", TEA)
     shop.run("CREATE TABLE IF NOT EXISTS log(id)")
-    transact(stream(), LOG)
-    shop.run(SELL, "COMMIT")
+    with ThreadPoolExecutor(1) as pool:
+        other = pool.submit(transact, stream(), LOG)
+        time.sleep(0.05)
+        shop.run(SELL, "COMMIT")
+    other.result()
     assert shop.one(TEA) == 996
 
 

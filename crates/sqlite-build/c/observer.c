@@ -310,8 +310,11 @@ static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, in
   }
 }
 
-static void observeRowidSeek(sqlite3 *db, VdbeCursor *pC, i64 iRowid, int bFound){
-  if( isObserved(db, pC) ) db->pObserver->xProbe(db->pObserver, siteOf(pC), iRowid, bFound);
+/* A query searches by OP_SeekRowid, and a constraint by OP_NotExists. */
+static void observeRowidSeek(sqlite3 *db, VdbeCursor *pC, VdbeOp *pOp, i64 iRowid, int bFound){
+  if( !isObserved(db, pC) ) return;
+  db->pObserver->xProbe(db->pObserver, siteOf(pC), iRowid, bFound);
+  if( bFound && pOp->opcode==OP_SeekRowid ) db->pObserver->xVisit(db->pObserver, siteOf(pC), iRowid);
 }
 
 /* An UPDATE overwrites the row under its cursor, unless it has deleted that first. */

@@ -36,7 +36,7 @@ static int observeColumn(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*);
 static int observeVisit(struct sqlite3*, struct VdbeCursor*, const struct VdbeOp*);
 static void observeScan(struct sqlite3*, struct VdbeCursor*);
 static void observeSeek(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int, int);
-static void observeRowidSeek(struct sqlite3*, struct VdbeCursor*, long long, int);
+static void observeRowidSeek(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*, long long, int);
 static int observeInsert(struct sqlite3*, struct VdbeCursor*, long long, struct sqlite3_value*, int);
 static int observeIndexInsert(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int);
 static int observeDelete(struct sqlite3*, struct VdbeCursor*);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, TransactionNo, Verdict,
+    Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, Standing, Tip, TransactionNo,
+    Verdict,
 };
 use fencepost_core::Lsn;
 
@@ -233,6 +234,34 @@ fn those_who_wait_for_a_row_get_it_in_their_order() {
 }
 
 #[test]
+fn one_that_must_ask_again_keeps_its_place_in_the_line() {
+    let mut scheduler = Scheduler::default();
+    let [holder, older, younger] = [(); 3].map(|()| scheduler.begin(Kind::Immediate));
+    assert!(scheduler.ask(holder, hold(1)) && !scheduler.ask(younger, hold(1)));
+    assert!(!scheduler.ask(older, hold(1)));
+    scheduler.end(holder, None);
+    assert_eq!((scheduler.poll(), scheduler.poll()), (Some((older, Verdict::Granted)), None));
+}
+
+#[test]
+fn a_hold_out_of_the_order_is_a_risk_though_nobody_else_is_there() {
+    let take = |row| {
+        locks(|it| {
+            it.read(Item::Row(STOCK, row), 1, false);
+            it.hold(Item::Row(STOCK, row));
+        })
+    };
+    let cases = [(take(3), false), (take(1), true), (heed(2), false), (heed(1), true)];
+    for (at, (next, is_risk)) in cases.into_iter().enumerate() {
+        let mut scheduler = Scheduler::default();
+        let sale = scheduler.begin(Kind::Immediate);
+        let gate = scheduler.gate(sale, 0, true);
+        assert!([gate, take(2), next].into_iter().all(|need| scheduler.ask(sale, need)));
+        assert_eq!(scheduler.exposure(sale) == Exposure::Held, is_risk, "case {at}");
+    }
+}
+
+#[test]
 fn one_whose_time_is_over_loses_what_others_wait_for_though_it_is_never_silent() {
     for needs_row in [false, true] {
         let mut scheduler = Scheduler::default();
@@ -257,6 +286,16 @@ fn a_commit_waits_in_the_order_rather_than_take_an_old_time() {
         assert_eq!(scheduler.stamp(stamper, 0, clock, Lsn(0)), time);
         assert_eq!(scheduler.ask(stamper, Need::Front), time < clock);
     }
+}
+
+#[test]
+fn one_that_is_ahead_takes_no_old_time_from_one_behind_it() {
+    let mut scheduler = Scheduler::default();
+    let [ahead, behind] = in_order(&mut scheduler);
+    assert_eq!([5005, 5006].map(|clock| scheduler.draw_time(ahead, 0, clock, Lsn(0))), [5, 5006]);
+    let tip = Tip { tenure: None, state: Default::default() };
+    let standings = [ahead, behind].map(|it| scheduler.standing_on(it, tip));
+    assert_eq!(standings, [Standing::Next, Standing::Overtaken]);
 }
 
 #[test]

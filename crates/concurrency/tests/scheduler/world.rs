@@ -227,7 +227,7 @@ impl World {
         let is_granted = self.scheduler.ask(open.number, need);
         open.waits_since = (!is_granted).then_some(self.now);
         self.tally.waits_out_of_order +=
-            usize::from(self.scheduler.exposure(open.number) == Exposure::Waited);
+            usize::from(self.scheduler.exposure(open.number) >= Exposure::Waited);
         if is_granted {
             // It may have the locks of a deadlock's victim.
             self.take_verdicts();

@@ -171,7 +171,7 @@ impl Footprint {
     /// Gives the statement's shape, if it is the first that tells its client anything on a snapshot.
     pub fn start_statement(&mut self, statement: &Statement, role: Role) -> Option<Shape> {
         let (shape, writes) = (statement.shape(), statement.writes());
-        // A query that begins with one of Fencepost's functions has no shape, but may read tables too.
+        // A query of one of Fencepost's functions has no shape, but may read a table even without a FROM.
         let tells = (shape.is_some() || statement.column_count() > 0)
             && !matches!(role, Role::Replayed | Role::Free);
         let touches = tells.then(|| Touches::of(statement, role != Role::Locked));
@@ -263,8 +263,12 @@ impl Footprint {
             |item| matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item);
         let asked = || told.iter().filter(|it| !is_own_key(it.0)).map(|it| (it.0, it.1.read));
         if self.running.role == Role::Held {
-            asked().for_each(|(item, _)| self.fresh.hold(item));
-            self.has_held |= asked().next().is_some();
+            // Nobody else can come to a row or a key that it has added itself.
+            let is_new = |item| matches!(item, Item::Row(tree, key) | Item::Key(tree, key) if self.writes.has(Item::Key(tree, key)));
+            for (item, _) in told.iter().filter(|it| !is_new(it.0)) {
+                self.fresh.hold(item);
+                self.has_held = true;
+            }
         }
         if self.lessons.len() < LESSONS_MAX || self.lessons.contains_key(&shape) {
             let lesson = self.lessons.entry(shape).or_default();

@@ -114,6 +114,11 @@ impl Concurrent {
         }
     }
 
+    /// Another transaction of its request goes on under its lock on the volume, and has its own 5 s.
+    pub fn restart_time(&self) {
+        self.state.lock().began = Instant::now();
+    }
+
     /// Has it wait for all that are open, and says whether it must start again for that. It waits as another
     /// writer, unless it needs its locks for what its client was told.
     pub(super) fn go_alone(&self, state: &mut State) -> bool {

@@ -29,15 +29,13 @@ impl Concurrent {
         }
         state.pins.start_statement(statement.shape());
         let first = state.footprint.start_statement(statement, role);
+        if is_writing && role.is_on_snapshot() && first.is_none() {
+            self.enter_gate_late(state)?;
+        }
         if is_writing && !state.stage.is_unordered() {
             self.order_times(state)?;
         }
-        let Some(first) = first else { return Ok(()) };
-        let gate = self.volume.concurrency.with(|it| {
-            state.footprint.is_reader = !it.habits.begins_writers(first);
-            is_writing.then(|| it.scheduler.gate(state.number, first, it.habits.takes_gate(first)))
-        });
-        gate.map_or(Ok(()), |gate| self.ask(state, gate))
+        first.map_or(Ok(()), |first| self.enter_gate(state, first))
     }
 
     fn role(&self, stage: Stage, session: &Session) -> Role {
@@ -129,6 +127,7 @@ impl Concurrent {
     ) -> Result<(), Failure> {
         if let Some(reads) = state.footprint.reads_to_lock(is_writing) {
             self.admit_on(state, snapshot)?;
+            self.enter_gate_late(state)?;
             self.ask(state, Need::Locks(reads.clone()))?;
             if self.volume.concurrency.with(|it| it.scheduler.is_outdated(&reads, snapshot)) {
                 state.snapshot = None;

@@ -24,6 +24,8 @@ pub struct Shared {
     pub scheduler: Scheduler,
     pub habits: Habits,
     waiters: FxHashMap<TransactionNo, Waiter>,
+    /// Those who wait for the gate in a lone `BEGIN IMMEDIATE`, and since when.
+    pub early: FxHashMap<TransactionNo, Instant>,
     /// The transactions that are not batches.
     interactive: usize,
     /// The scheduler's times count from this.
@@ -50,8 +52,15 @@ impl Concurrency {
             let has_locks = !cfg!(debug_assertions) || var_os("FENCEPOST_TEST_NO_LOCKS").is_none();
             let scheduler =
                 if has_locks { Scheduler::default() } else { Scheduler::without_locks() };
-            let (habits, waiters, interactive) = Default::default();
-            Mutex::new(Shared { scheduler, habits, waiters, interactive, origin: Instant::now() })
+            let (habits, waiters, early, interactive) = Default::default();
+            Mutex::new(Shared {
+                scheduler,
+                habits,
+                waiters,
+                early,
+                interactive,
+                origin: Instant::now(),
+            })
         };
         let shared = &mut *self.0.get_or_init(|| new().into()).lock();
         let result = work(shared);
@@ -96,6 +105,18 @@ impl Concurrency {
         }
     }
 
+    /// How many are ahead of it in the line at the gate, and the longest of their waits.
+    pub(super) fn line_before(&self, later: TransactionNo) -> (usize, Duration) {
+        self.with(|it| {
+            let at_gate = || it.waiters.iter().filter(|(_, waiter)| waiter.need == "gate");
+            // Those who wait early must not keep each other waiting at a gate that is open.
+            let early = at_gate().take(1).flat_map(|_| &it.early);
+            let line = at_gate().map(|(number, waiter)| (number, &waiter.since)).chain(early);
+            let ahead = line.filter(|(number, _)| **number < later).map(|it| it.1.elapsed());
+            ahead.fold((0, Duration::ZERO), |(count, longest), it| (count + 1, longest.max(it)))
+        })
+    }
+
     /// Those who need its locks or its place wait for its client `until` then.
     pub(super) fn note_silent(&self, transaction: TransactionNo, until: Instant) {
         self.with(|it| it.scheduler.note_silent(transaction, until - it.origin));
@@ -118,6 +139,7 @@ impl Concurrency {
             first.inspect(|first| it.habits.note_end(*first, exposure));
             it.scheduler.end(transaction, saved);
             it.waiters.remove(&transaction);
+            it.early.remove(&transaction);
             it.interactive -= usize::from(kind != Kind::Batch);
         });
     }

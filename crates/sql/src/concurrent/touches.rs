@@ -35,7 +35,7 @@ pub struct Touches {
     updated: [Claims; 2],
     /// Whether it has written anything itself, which a statement on a view has not.
     has_written: bool,
-    /// The keys of the rows that it has come to in an index. `None` unless its rows are held or heeded.
+    /// The keys of the rows that it has come to, perhaps only in an index. `None` unless its rows are held or heeded.
     visited: Option<Claims>,
     /// Blind if their rows are updated.
     undecided: Claims,

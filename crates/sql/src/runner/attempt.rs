@@ -196,7 +196,9 @@ impl Attempt {
                     let results = pipeline.run(&request.requests)?;
                     erased::refuse(&mut session, &request)?;
                     concurrent.as_ref().map_or(Ok(()), |it| it.end_run(&mut session))?;
-                    Ok((results, session.finish(&request.id)?))
+                    let ending = session.finish(&request.id)?;
+                    keep_locks(&mut session, &ending, concurrent.as_ref())?;
+                    Ok((results, ending))
                 });
                 session.connection.observe(None);
                 waits = session.connection.disk().waits.take();
@@ -304,6 +306,27 @@ impl Attempt {
         let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
         Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
     }
+}
+
+/// For a request that has ended one transaction and begun another, which needs the locks that it has run under.
+fn keep_locks(
+    session: &mut Session,
+    ending: &Ending,
+    concurrent: Option<&Arc<Concurrent>>,
+) -> Result<(), Failure> {
+    if matches!(ending, Ending::Commit(..)) && session.transaction.has_given_held_rows {
+        let message = "this request commits, which gives up the write lock, and then reads under \
+                       BEGIN IMMEDIATE; nothing was saved, so start a new request at that BEGIN";
+        return Err(Error::Invalid(message.into()).into());
+    }
+    if let Some(concurrent) = concurrent.filter(|it| !it.is_batch() && it.is_member())
+        && session.turn_ends_at().is_some()
+        && session.transaction.concurrent.is_none()
+    {
+        concurrent.restart_time();
+        session.transaction.concurrent = Some(concurrent.clone());
+    }
+    Ok(())
 }
 
 /// [`memory::metered`], on spare CPU if the work is a report's.

@@ -394,6 +394,7 @@ impl Connection {
         self.check_stored_values(statement)?;
         self.guard.is_stepping.set(true);
         self.disk().is_dropping = statement.traits.drops;
+        vfs::COMMITTED_AT.set(self.disk().shown().time);
         self.limit_values(statement.value_bytes_max);
         let code = unsafe { sys::sqlite3_step(statement.raw) };
         self.limit_values(VALUE_BYTES_MAX);

@@ -69,7 +69,7 @@ pub enum What {
     Read { row: u64, column: u32, steers: bool },
     /// A search for a rowid, a whole unique key or an index's first fields, by a query or by a constraint.
     Probed { key: u64, found: bool },
-    /// A table's row, to whose entry in an index a search or a pass has come.
+    /// A table's row that a query has come to, by its rowid or through an index. A constraint's search is none.
     Visited { row: u64 },
     /// Any other search, or a pass over the tree.
     Scanned,

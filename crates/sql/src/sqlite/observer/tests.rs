@@ -95,7 +95,7 @@ fn a_column_steers_only_in_a_condition() {
     let blind =
         shop.accesses("stock", "UPDATE stock SET count = count - 1, price = 3 WHERE id = 7");
     assert!(blind.contains(&count(false)) && !blind.contains(&count(true)), "{blind:?}");
-    assert_eq!(blind[0], Probed { key: 7, found: true });
+    assert_eq!(blind[..2], [Probed { key: 7, found: true }, Visited { row: 7 }]);
     let checked = Checked { row: 7, columns: 1 << 3, left: [10.0, 9.0] };
     assert!(blind.ends_with(&[Changed { row: 7, columns: 1 << 3 }, checked]), "{blind:?}");
     for guarded in [

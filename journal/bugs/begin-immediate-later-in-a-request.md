@@ -1,0 +1,8 @@
+# A `BEGIN IMMEDIATE` that came later in its request held nothing
+
+- **Found by:** an independent test of the new locks, by a model, before their release.
+- **How it showed:** After a request such as `ROLLBACK; BEGIN IMMEDIATE; SELECT ...`, a second till was told the same row. So it was with a `COMMIT` or a write in the place of the `ROLLBACK`, also on a serial shop.
+- **Cause:** The second transaction ran under the first one's lock on the volume, which ended with the request. And a commit gives up the turn, which the open transaction had read under.
+- **Fix:** The second transaction takes the lock over. A request that commits and then gives rows under `BEGIN IMMEDIATE` is refused, with nothing saved. To take a turn again would not do, as the rows may have changed by then, and half the request is saved.
+- **Test:** `test_a_transaction_that_begins_after_a_rollback_in_its_request_holds_its_rows` and `test_one_that_begins_after_a_commit_in_its_request_is_told_no_row`.
+- **Cost:** Such a program must start a new request at its `BEGIN`. An `UPDATE` in that place is not refused, and is no mutex until the next request.
