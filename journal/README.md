@@ -61,6 +61,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A damaged shard must not hold its lane](quarantine.md)
 - [Upgrades node by node](upgrades.md), and [retention for a prefix](retention-by-prefix.md)
 - [An erasure ends with a roll call](roll-call.md)
+- [`erase` proves that deleted rows are gone](proof-of-erasure.md), and [the gaps in erasing and access that stay open](limits-of-erasing-and-access.md)
 - [A dead pod leaves the list on its supervisor's word](dead-pods.md)
 - [Packaging, and narrower tokens](packaging.md)
 - [Format 6, and who may write it](format-6.md), and [the code for old programs that went, and that stayed](old-programs.md)

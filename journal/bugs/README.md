@@ -137,6 +137,8 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [`deserialize` inside a read gets past the check of attachments (open under a program's own authorizer)](deserialize-passes-the-check-of-attachments.md)
 - [A pooled connection kept parts of its last transaction](connection-keeps-its-last-transaction.md)
 - [A reader was told an LSN, and then read at a later one](reader-told-an-lsn-that-it-leaves.md)
+- [A node confirmed an erasure, and went on serving the customer](node-serves-an-erased-state.md)
+- [An erased customer stayed in a running node's cache folder](erased-customer-stays-on-a-disk.md)
 
 ## A transaction that ended elsewhere than its program thought
 
@@ -390,6 +392,8 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A mended log bucket never counted again](mended-log-bucket-never-counts-again.md)
 - [A node that could not write to the log buckets was given lanes again and again](node-that-cannot-write-log-buckets.md)
 - [A wiped log bucket waited for one standby](wiped-log-bucket-waits-for-one-standby.md)
+- [The fork of a killed dry run held `erase` up](killed-dry-run-holds-up-erase.md)
+- [`verify` failed on a mended shard that had a fork](verify-overlooks-the-quarantine.md)
 
 ## Something changed while it was being read
 
@@ -432,6 +436,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [`import` missed the commits in a `-wal` that was beside another path](import-misses-a-wal-elsewhere.md)
 - [A rebuild in separate requests dropped sales, unless it used drizzle-kit's names (partly open)](rebuild-under-other-names-drops-sales.md)
 - [The shell lost sales after a copy through a view, a reset or a `DROP COLUMN`](shell-misses-a-copy-through-a-view.md)
+- [A dry run reported another dry run's changes](dry-run-counts-a-rivals-changes.md)
 
 ## Memory or work without a bound
 
@@ -550,6 +555,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)
 - [Small reads of feeds queued behind large ones](small-reads-queue-behind-large.md)
 - [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)
+- [One token could keep all reports out of a node](one-token-blocks-all-reports.md)
 
 ## Slow taken for dead, or dead for slow
 
@@ -808,6 +814,8 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [Revoking a misspelt subject succeeded, and revoked nothing](misspelt-subject-revokes-nothing.md)
 - [A region's token passed for the whole chain's](regions-token-passes-for-the-chains.md)
 - [A till's token ended another client's transaction](tills-token-ends-a-transaction.md)
+- [`erase` succeeded, and the customer stayed in the shop](erase-guesses-at-a-vacuum.md)
+- [A dry run's total left a shop out](dry-runs-total-leaves-out-a-shop.md)
 
 ## A test that was wrong
 
