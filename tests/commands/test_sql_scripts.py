@@ -213,6 +213,15 @@ def test_nor_if_the_statements_do_not_name_the_same_table_or_delete(commands, co
     assert code == 1 and "no rows are deleted or overwritten" in errors
 
 
+def test_nor_if_a_copy_of_another_table_fires_the_trigger_that_makes_it(commands):
+    link(commands)
+    commands.values("""CREATE TRIGGER saving AFTER INSERT ON days
+        BEGIN INSERT INTO kept SELECT cents FROM prices; END""")
+    copy = "INSERT INTO days SELECT max(day) + 1 FROM days;"
+    sell_during_a_pause(commands, copy, "DELETE FROM prices;")
+    assert commands.values(CENTS) == [101]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the statement reads no table")
 def test_nor_if_a_trigger_has_made_the_copy(commands):
     link(commands)
@@ -232,9 +241,11 @@ def test_nor_if_a_trigger_has_made_the_copy(commands):
         ),
         ("UPDATE prices SET other = 'cents' WHERE day = 1;", "UPDATE prices SET day = NULL;"),
         ("UPDATE prices SET other = day;", "DELETE FROM prices WHERE day = 2;"),
+        ("UPDATE prices SET other = 1 WHERE day = (SELECT min(day) FROM prices);",) * 2,
+        ("INSERT INTO kept SELECT day FROM days;", "DELETE FROM kept;"),
         ("UPDATE kept SET cents = (SELECT max(cents) FROM prices WHERE day = kept.rowid);",) * 2,
     ],
-    ids=["relative", "the copy", "condition", "whole rows", "repeated"],
+    ids=["relative", "the copy", "condition", "whole rows", "lookup", "another table", "repeated"],
 )
 def test_a_write_that_clears_nothing_that_was_copied_may_follow_a_pause(commands, first, second):
     link(commands)

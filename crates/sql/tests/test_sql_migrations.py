@@ -255,6 +255,29 @@ def test_a_table_is_dropped_if_no_copy_lacks_its_changes(sales, steps):
     assert sales.one("SELECT count(*) FROM sqlite_schema WHERE name = 'sales'") == 0
 
 
+BACKUP = "CREATE TABLE backup AS SELECT * FROM sales"
+
+
+def test_a_backup_does_not_stand_in_for_the_copy_that_lacks_a_sale(sales):
+    sales.run("CREATE TABLE n(id, pence)")
+    sales.run("INSERT INTO n SELECT id, pence FROM sales")
+    sales.run("UPDATE sales SET pence = 7")
+    sales.run(BACKUP)
+    with pytest.raises(SqlError, match='has changed since it was copied to "n"'):
+        sales.run(PUSH[2])
+
+
+def test_nor_does_it_stop_a_rebuild_in_one_request_or_the_drop_of_a_later_table(sales):
+    sales.run(BACKUP)
+    sales.run("UPDATE sales SET pence = 7")
+    sales.script(f"""CREATE TABLE n(id, pence); INSERT INTO n SELECT id, pence FROM sales WHERE id;
+        {PUSH[2]}; ALTER TABLE n RENAME TO sales""")
+    sales.run("BEGIN", PUSH[2], "COMMIT")
+    sales.run("CREATE TABLE sales(id, pence)")
+    sales.run(PUSH[2])
+    assert sales.one("SELECT count(*) FROM sqlite_schema WHERE name = 'sales'") == 0
+
+
 UNKNOWN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one node knows it")
 
 

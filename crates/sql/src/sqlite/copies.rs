@@ -35,6 +35,9 @@ struct Copy {
     /// The columns that it may have read, or `None` for all.
     columns: Option<Vec<String>>,
     digest: Digest,
+    /// Whether `CREATE TABLE AS` has made it. That gives no keys, so it is more often a backup than a
+    /// rebuild's copy.
+    is_bare: bool,
     made_at: Instant,
 }
 
@@ -53,6 +56,13 @@ impl Connection {
     /// Takes a statement that has just run outside a transaction, and remembers it if it has copied
     /// all rows of a table.
     pub fn note_copy(&mut self, sql: &str) -> Result<(), Failure> {
+        if starts_with(sql, &["CREATE", "TABLE"])
+            && !starts_with(sql, &["CREATE", "TABLE", "IF"])
+            && let Some(new) = table_after("TABLE", sql)
+        {
+            // Any copy is of an earlier table with that name.
+            copies().remove(&(self.disk().remote.volume.clone(), new));
+        }
         match whole_copy(sql).map(|(name, table)| self.remember(sql, name, table)) {
             Some(Err(Stop::Request(failure))) => Err(failure),
             // The statement has committed, so it must not seem to have failed.
@@ -64,7 +74,11 @@ impl Connection {
         if name.len() + table.len() > NAMES_BYTES_MAX || !self.has_both(&table, &name)? {
             return Ok(());
         }
-        let rows = match starts_with(sql, &["CREATE"]) {
+        let is_bare = starts_with(sql, &["CREATE"]);
+        if is_bare && self.known_copy(&table)?.is_some_and(|copy| !copy.is_bare) {
+            return Ok(());
+        }
+        let rows = match is_bare {
             true => self.digest(&format!("SELECT NULL FROM main.{}", quoted(&name)))?.rows,
             false => self.changes().0,
         };
@@ -82,8 +96,17 @@ impl Connection {
             let median = *times.select_nth_unstable(KEPT_MAX / 2).1;
             copies.retain(|_, copy| copy.made_at > median);
         }
-        copies.insert(key, Copy { name, columns, digest, made_at: Instant::now() });
+        copies.insert(key, Copy { name, columns, digest, is_bare, made_at: Instant::now() });
         Ok(())
+    }
+
+    /// The table's recent copy, if both still exist.
+    fn known_copy(&mut self, table: &str) -> Result<Option<Copy>, Stop> {
+        let known = copies().get(&(self.disk().remote.volume.clone(), table.into())).cloned();
+        match known.filter(|copy| copy.made_at.elapsed() < KEPT_TIME) {
+            Some(copy) if self.has_both(table, &copy.name)? => Ok(Some(copy)),
+            _ => Ok(None),
+        }
     }
 
     /// Fails if the table has a copy that lacks some of its changes.
@@ -92,16 +115,15 @@ impl Connection {
         if self.has_both(table, &usual)? && self.differs(table, &usual)? {
             return Err(Failure::copy_differs(table, &usual).into());
         }
-        let known = copies().get(&(self.disk().remote.volume.clone(), table.into())).cloned();
-        let known = known.filter(|copy| copy.made_at.elapsed() < KEPT_TIME);
-        if let Some(Copy { name, columns, digest, .. }) = &known
-            && self.has_both(table, name)?
+        // A request that has written may have made a copy of its own, and converted its values.
+        let (known, has_written) = (self.known_copy(table)?, !self.disk().is_draft_blank());
+        if let Some(Copy { name, columns, digest, is_bare, .. }) = &known
+            && !(*is_bare && has_written)
             && self.digest_of(table, columns.as_deref(), digest.rows)? != Some(*digest)
         {
             return Err(refusal(table, "has changed since it was copied to", name));
         }
-        // A request that has written may have made the copy itself, and converted its values.
-        if self.disk().is_draft_blank()
+        if !has_written
             && let Some(name) = self.named_like_a_copy(table)?
             && known.is_none_or(|copy| copy.name != name)
             && self.differs(table, &name)?

@@ -72,6 +72,12 @@ impl Definitions {
         all
     }
 
+    /// The names after the first `FROM` of each trigger on the table that the statement writes.
+    pub fn read_by_triggers(&self, sql: &str) -> Vec<String> {
+        let triggers = target(sql).and_then(|(_, table)| self.triggers.get(&table));
+        triggers.into_iter().flatten().flat_map(|trigger| names_after_from(trigger)).collect()
+    }
+
     /// What the statement clears of each table, also by triggers and by cascades.
     pub fn clearings(&self, sql: &str) -> Vec<(String, Clearing)> {
         let (mut all, mut next, mut seen) = (Vec::new(), vec![sql.to_owned()], BTreeSet::new());
@@ -110,6 +116,11 @@ pub fn names(sql: &str) -> impl Iterator<Item = String> {
         };
         is_name.then(|| name_of(word))
     })
+}
+
+pub fn names_after_from(sql: &str) -> impl Iterator<Item = String> {
+    let from = tokens(sql).find(|word| is(word, "FROM"));
+    names(from.map_or("", |it| from_token(sql, it)))
 }
 
 /// The verb and the table of a statement that changes rows.

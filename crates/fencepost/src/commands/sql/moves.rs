@@ -7,7 +7,9 @@ use std::collections::{HashMap, HashSet};
 
 use fencepost_dbfile::words::{from_token, tokens};
 
-use super::effects::{ALL, Clearing, Definitions, assignments, is_word, name_of, names};
+use super::effects::{
+    ALL, Clearing, Definitions, assignments, is_word, name_of, names, names_after_from, target,
+};
 
 #[derive(Default)]
 pub struct Moves {
@@ -19,8 +21,6 @@ pub struct Moves {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Source {
-    /// Every copy of rows is also listed under this, for a `DELETE` that empties its table.
-    Any,
     Table(String),
     /// A table and its column, from which an `UPDATE` has computed another column.
     Values(String, String),
@@ -37,10 +37,10 @@ struct Copy {
 impl Moves {
     /// Takes a statement that writes what it reads after `FROM`.
     pub fn note_copy(&mut self, sql: &str, statement: usize) {
-        let from = tokens(sql).find(|word| word.eq_ignore_ascii_case("FROM"));
-        let tables = self.definitions.expand(names(from.map_or("", |it| from_token(sql, it))));
-        self.columns.extend(names(sql).chain(tables.iter().cloned()));
-        self.note(tables.into_iter().map(Source::Table).chain([Source::Any]), statement);
+        let read = names_after_from(sql).chain(self.definitions.read_by_triggers(sql));
+        let tables = self.definitions.expand(read);
+        self.columns.extend(names_read(sql).into_iter().chain(tables.iter().cloned()));
+        self.note(tables.into_iter().map(Source::Table), statement);
     }
 
     /// Takes an `UPDATE`, which may copy from one column of its table to another.
@@ -103,4 +103,19 @@ impl Moves {
     pub fn note_rollback(&mut self) {
         self.copies.values_mut().for_each(|copy| copy.is_complete = false);
     }
+}
+
+/// A statement's names, without those that only say where it writes.
+fn names_read(sql: &str) -> Vec<String> {
+    if !matches!(target(sql), Some(("UPDATE", _))) {
+        let select = tokens(sql).find(|word| word.eq_ignore_ascii_case("SELECT"));
+        return names(select.map_or(sql, |it| from_token(sql, it))).collect();
+    }
+    let mut read = Vec::from_iter(names(sql));
+    for (column, _) in assignments(sql) {
+        if let Some(at) = read.iter().position(|name| *name == column) {
+            read.swap_remove(at);
+        }
+    }
+    read
 }

@@ -11,7 +11,7 @@ use fencepost_dbfile::words::{changes_rows, starts_with, tokens};
 use fencepost_sql::{Nesting, alters, table_after};
 
 use super::effects::{has, target};
-use super::moves::{Moves, Source};
+use super::moves::Moves;
 
 /// Follows the statements of a script as they are read. They are numbered from 1.
 #[derive(Default)]
@@ -87,10 +87,6 @@ impl Rebuilds {
                 if is_in_use(&table) {
                     sources.extend(self.moves.sources(table, clearing));
                 }
-            }
-            if matches!(&target, Some(("DELETE", table)) if is_in_use(table)) && !has("WHERE", sql)
-            {
-                sources.push(Source::Any);
             }
         }
         let first = self.moves.note_cleared(&sources);
