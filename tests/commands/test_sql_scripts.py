@@ -241,7 +241,7 @@ def test_nor_if_a_trigger_has_made_the_copy(commands):
         ),
         ("UPDATE prices SET other = 'cents' WHERE day = 1;", "UPDATE prices SET day = NULL;"),
         ("UPDATE prices SET other = day;", "DELETE FROM prices WHERE day = 2;"),
-        ("UPDATE prices SET other = 1 WHERE day = (SELECT min(day) FROM prices);",) * 2,
+        ("UPDATE kept SET cents = 1 WHERE rowid = (SELECT min(rowid) FROM kept);",) * 2,
         ("INSERT INTO kept SELECT day FROM days;", "DELETE FROM kept;"),
         ("UPDATE kept SET cents = (SELECT max(cents) FROM prices WHERE day = kept.rowid);",) * 2,
     ],
