@@ -437,6 +437,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [A rebuild in separate requests dropped sales, unless it used drizzle-kit's names (partly open)](rebuild-under-other-names-drops-sales.md)
 - [The shell lost sales after a copy through a view, a reset or a `DROP COLUMN`](shell-misses-a-copy-through-a-view.md)
 - [A dry run reported another dry run's changes](dry-run-counts-a-rivals-changes.md)
+- [The new guards of copies stopped sound scripts, and a backup blinded one](guards-of-copies-misjudge.md)
 
 ## Memory or work without a bound
 
