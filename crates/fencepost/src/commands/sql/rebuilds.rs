@@ -121,7 +121,8 @@ impl Rebuilds {
 
     /// Whether a statement that starts so belongs with those that are not sent yet.
     pub fn would_tie(&self, start: &str) -> bool {
-        self.may_go_on() && (alters(start) || changes_rows(start))
+        (self.may_go_on() && alters(start))
+            || (self.moves.has_begun_after(self.sent) && changes_rows(start))
     }
 
     /// The statements so far are sent.
