@@ -48,7 +48,7 @@ These are the shares of prompt clients' transactions that failed, one figure for
 | load | 0.7 | holds alone | with the remedies below | serial |
 |---|---|---|---|---|
 | `BEGIN IMMEDIATE`, all prompt | 1.8% | 0, 0, 0, 1.5% | 0, 0 | 0 |
-| `BEGIN IMMEDIATE`, with pauses | 0, 2.4% | 0.7, 3.7% | 0, 0, 0, 2.0% | 0, 0, 0, 0, 0, 3.8, 4.0, 11.7% |
+| `BEGIN IMMEDIATE`, with pauses | 0, 2.4% | 0.7, 3.7% | 0 in eight runs, 2.0% in one | 0 in five runs; 3.8, 4.0, 11.7% |
 | Plain `BEGIN`, all prompt | 13.5, 14.3% | 13.5, 14.3% | 0.8, 2.1% | 5.5, 6.7% |
 
 - **A program that takes a hold out of order stays at the gate,** for the next 256 of its transactions. Before, it left once it had seldom waited, and all its waiters then ran into each other at once. This makes such programs serial, as this shop mostly was.
@@ -56,6 +56,6 @@ These are the shares of prompt clients' transactions that failed, one figure for
 - **A plain `BEGIN` that reads first takes the gate at its first lock,** if its program is likely to deadlock. It does not share the gate otherwise, so a till that pauses there does not stop plain sales.
 - **A lone `BEGIN IMMEDIATE` does some of the waiting** when the line is over 1 s long, as it does on a serial shop. Our first version let all such clients go once the line was empty. They then came as a herd, and 4.2% failed.
 
-We did not let a silent holder lose the gate early. It would come back among transactions that it may deadlock with, and one of them would fail.
+At first a silent client kept the gate for its whole 5 s. A tester then had three tills pause for 4 s on orders of their own, and an unrelated sale got `UNAVAILABLE`, only because their program was new. So a pause of 0.5 s frees the gate, and nothing else, unless the program is known to take locks out of order. Such a one would come back among transactions that it may deadlock with.
 
 **The 5 s have a price that no order removes.** A request is answered within 8.5 s, so a few long pauses in a row fail those who wait behind them, on a serial shop too.

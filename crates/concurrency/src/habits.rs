@@ -66,6 +66,12 @@ impl Habits {
         self.get(first).is_gated
     }
 
+    /// Whether it does that for what such transactions have done, and not only as they are new.
+    pub fn is_risky(&self, first: Shape) -> bool {
+        let habit = self.get(first);
+        habit.is_gated && habit.was_exposed
+    }
+
     /// Whether a transaction that began with this statement has ever committed a write.
     pub fn begins_writers(&self, first: Shape) -> bool {
         self.get(first).begins_writers

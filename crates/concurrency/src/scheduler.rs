@@ -126,11 +126,17 @@ struct Transaction {
     has_sent: bool,
     /// While its client has not sent its next request: until when others wait for that.
     awaited_until: Option<Duration>,
+    /// The same for those who wait only at the gate, if that is sooner.
+    gate_until: Option<Duration>,
 }
 
 impl Transaction {
     fn is_overdue(&self, now: Duration) -> bool {
         self.awaited_until.is_some_and(|until| now >= until)
+    }
+
+    fn loses_gate(&self, now: Duration) -> bool {
+        self.is_overdue(now) || self.gate_until.is_some_and(|it| it <= now)
     }
 }
 
@@ -157,6 +163,7 @@ impl Scheduler {
             is_committing: false,
             has_sent: false,
             awaited_until: None,
+            gate_until: None,
         };
         self.transactions.insert(TransactionNo(self.last), transaction);
         TransactionNo(self.last)
@@ -458,6 +465,12 @@ impl Scheduler {
         own.is_place_told |= own.place.is_some();
     }
 
+    /// It keeps the gate only `until` then if its client stays silent, unless it has come near a deadlock.
+    pub fn limit_gate(&mut self, transaction: TransactionNo, until: Duration) {
+        let own = self.get(transaction);
+        own.gate_until = (own.exposure == Exposure::None).then_some(until);
+    }
+
     /// Its client has sent its next request. Says whether it may go on, which it may not once it has been
     /// evicted from a place or from `BEGIN IMMEDIATE`.
     pub fn resume(&mut self, transaction: TransactionNo, now: Duration) -> bool {
@@ -466,7 +479,7 @@ impl Scheduler {
             self.evict_silent(now);
         }
         let own = self.get(transaction);
-        own.awaited_until = None;
+        (own.awaited_until, own.gate_until) = (None, None);
         !own.is_ousted
     }
 
@@ -474,11 +487,11 @@ impl Scheduler {
     /// how many those were. It must be called now and then while any waits.
     pub fn evict_silent(&mut self, now: Duration) -> usize {
         let is_silent = |it: &Transaction| it.is_overdue(now);
-        if !self.transactions.values().any(is_silent) {
+        if !self.transactions.values().any(|it| it.loses_gate(now)) {
             return 0;
         }
         // The gate promises nothing, so one that keeps others only from that goes on without it.
-        for (number, _) in self.transactions.iter().filter(|(_, it)| is_silent(it)) {
+        for (number, _) in self.transactions.iter().filter(|(_, it)| it.loses_gate(now)) {
             self.locks.release_some(*number, |item, _| item.is_of_gate());
         }
         self.grant_all();

@@ -410,6 +410,7 @@ impl Concurrent {
         }
         let until = state.reads_until().map_or(until, |it| it.min(until));
         self.volume.concurrency.note_silent(state.number, until);
+        self.limit_gate(state);
         self.note_silent(state, until);
     }
 

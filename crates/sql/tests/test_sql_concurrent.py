@@ -123,8 +123,9 @@ def test_a_time_is_never_saved_after_a_later_one_of_a_serial_writer(tills, strea
 def test_a_batch_waits_its_place_and_a_client_loses_its_own_after_five_seconds(tills, stream):
     silent, began = tills()(), time.monotonic()
     silent.run("BEGIN IMMEDIATE", SALE)
+    answered = time.monotonic()
     [[row]] = stream().run(SALE)
-    assert time.monotonic() - began >= 5
+    assert began + 5 <= time.monotonic() < answered + 7
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
         silent.run("COMMIT")
     assert stream().run(SALES) == [[row]]

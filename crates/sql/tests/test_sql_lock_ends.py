@@ -181,6 +181,47 @@ def test_a_row_that_an_insert_copies_by_its_id_is_held(shop):
     assert told.result()[1] == [(3000,)]
 
 
+def test_a_new_program_that_pauses_keeps_only_its_own_rows_from_others(shop):
+    till = shop()
+    payer, began = till(), time.monotonic()
+    payer.run("BEGIN IMMEDIATE", IS_PAID)
+    transact(till(), DELIVER)
+    assert time.monotonic() - began < 4.9, "the sale has waited until the payer's time was over"
+    with ThreadPoolExecutor(1) as pool:
+        told = pool.submit(till().run, "BEGIN IMMEDIATE", IS_PAID)
+        wait([told], 0.2)
+        payer.run(PAY, "COMMIT")
+    assert told.result()[1] == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM tags",
+        "INSERT INTO stock SELECT 3, 'tea' IN (SELECT name FROM tags) RETURNING n",
+        "INSERT INTO stock SELECT 3, 0 WHERE 'tea' IN (SELECT name FROM tags)",
+    ],
+)
+def test_a_row_that_is_only_counted_or_found_in_an_index_is_held(shop, query):
+    till = shop()
+    holder = till().script("CREATE TABLE tags(name UNIQUE, n); INSERT INTO tags VALUES ('tea', 0)")
+    holder.run("BEGIN IMMEDIATE", query)
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(till().run, "UPDATE tags SET n = 1 WHERE rowid = 1")
+        assert not wait([writer], 0.2).done
+        holder.run("COMMIT")
+    writer.result()
+
+
+def test_a_foreign_key_does_not_hold_its_parent(shop):
+    till = shop()
+    sale = till().script("""CREATE TABLE tags(name UNIQUE, n); INSERT INTO tags VALUES ('tea', 0);
+        CREATE TABLE uses(name REFERENCES tags(name))""")
+    sale.run("BEGIN IMMEDIATE", "INSERT INTO uses VALUES ('tea')")
+    till().run("UPDATE tags SET n = 1 WHERE rowid = 1")
+    sale.run("COMMIT")
+
+
 def test_requests_gain_a_holder_no_time(shop):
     till = shop()
     holder, began = till(), time.monotonic()
@@ -228,9 +269,11 @@ def test_a_program_that_has_once_taken_rows_out_of_order_does_not_deadlock(shop)
     overlap(till, [(count(1), count(2)), (count(2), count(1))])
 
 
-def test_a_new_program_that_reads_before_it_writes_takes_the_gate_too(shop):
+def test_a_program_that_reads_before_it_writes_takes_the_gate_too(shop):
     till = shop()
     first, second = till(), till()
+    # Otherwise a pause of this test would free the gate.
+    transact(first, IS_PAID, count(1)[0])
     for it, item in [(first, 1), (second, 2)]:
         it.run("BEGIN", IS_PAID, count(item)[0])
     first.run(count(1)[1])
@@ -250,6 +293,8 @@ def test_a_lone_begin_immediate_does_some_of_the_waiting_in_a_long_line(shop):
     till = shop()
     holder = till()
     holder.run("BEGIN IMMEDIATE", IS_PAID)
+    # With this it is out of order, and keeps the gate.
+    holder.run(*count(1))
     with ThreadPoolExecutor(7) as pool:
         line = [pool.submit(transact, till(), DELIVER) for _ in range(6)]
         time.sleep(2)

@@ -110,15 +110,31 @@ def test_a_transaction_that_has_only_begun_keeps_nobody_waiting(till, stream):
     assert [each.run(TAKE, "COMMIT")[0] for each in tills] == [[(n,)] for n in range(8, 2, -1)]
 
 
-@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
-def test_a_silent_writer_keeps_its_locks_for_five_seconds_and_no_longer(till, stream, mode, begin):
+@pytest.mark.parametrize(
+    ("begin", "work", "ending"),
+    [
+        ("BEGIN", SELL, "COMMIT"),
+        ("BEGIN", TAKE, "COMMIT"),
+        ("BEGIN IMMEDIATE", TAKE, "COMMIT"),
+        ("BEGIN IMMEDIATE", TAKE, "ROLLBACK"),
+    ],
+)
+def test_a_silent_writer_keeps_its_locks_for_five_seconds_and_no_longer(
+    till, stream, mode, begin, work, ending
+):
     began = time.monotonic()
-    till.run(begin, TAKE)
+    till.run(begin, work)
+    answered = time.monotonic()
     assert stream(1).one(TAKE) == 9
-    assert time.monotonic() - began >= 4.9
-    with pytest.raises(SqlError, match="STREAM_EXPIRED" if mode == "serial" else "SQLITE_BUSY"):
-        till.run("COMMIT")
-    assert stream(2).one(TEA) == 9
+    assert began + 4.9 <= time.monotonic() < answered + 7
+    # Its replay gives the same results, and it has counted on no lock.
+    is_saved = (mode, begin, work) == ("concurrent", "BEGIN", SELL)
+    if is_saved or ending == "ROLLBACK":
+        till.run(ending)
+    else:
+        with pytest.raises(SqlError, match="STREAM_EXPIRED" if mode == "serial" else "SQLITE_BUSY"):
+            till.run(ending)
+    assert stream(2).one(TEA) == 9 - is_saved
 
 
 @pytest.mark.parametrize("mode", ["serial"])
@@ -223,10 +239,14 @@ def test_the_count_of_changes_is_that_of_the_run_that_commits(till, stream, mode
     assert till.one("SELECT changes()") == 0
 
 
-def test_no_replay_crosses_a_deletion(cluster, volume, till, stream, mode):
-    till.run("BEGIN", TEA)
+@pytest.mark.parametrize(
+    ("mode", "first", "last"), [("serial", [], [SELL]), ("concurrent", [SELL], [])]
+)
+def test_no_replay_crosses_a_deletion(cluster, volume, till, stream, mode, first, last):
+    """A serial writer would expire before the deletion got its turn, so it writes later."""
+    till.run("BEGIN IMMEDIATE" if first else "BEGIN", TEA, *first)
     cluster.run("delete", volume)
     successor = stream().script(SHOP)
-    with pytest.raises(SqlError, match="SQLITE_BUSY"):
-        till.run(SELL, "COMMIT")
+    with pytest.raises(SqlError, match="another commit changed"):
+        till.run(*last, "COMMIT")
     assert successor.one(TEA) == 10

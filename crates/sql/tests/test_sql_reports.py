@@ -75,6 +75,15 @@ def test_a_sort_past_a_requests_memory_finishes_through_any_node_and_on_a_past_s
             Stream(cluster.urls[0], "shop").run(*statements)
 
 
+def test_a_large_request_that_turns_out_to_write_is_saved(start_cluster):
+    cluster = start_cluster(nodes=1, node_args=["--memory", "16GiB", "--report-time", "5m"])
+    till = Stream(cluster.urls[0], "shop").script(SHOP)
+    # That is enough memory to become a report, and within a writer's limit.
+    till.run(GROUPS.replace("%.1000c", "%.1500c"), "PRAGMA user_version = 5")
+    assert metrics(cluster.urls[0])['reruns_total{cause="report"}'] == 1
+    assert till.one("PRAGMA user_version") == 5
+
+
 def test_a_report_has_the_lowest_priority_and_ends_with_its_client(start_cluster):
     cluster = start(start_cluster, "1h")
     [node] = cluster.nodes

@@ -279,6 +279,22 @@ static void observeScan(sqlite3 *db, VdbeCursor *pC){
   if( isObserved(db, pC) ) db->pObserver->xScan(db->pObserver, siteOf(pC));
 }
 
+/* SQLite counts a table's rows in its smallest index, and visits none of them. */
+static void observeCount(sqlite3 *db, VdbeCursor *pC){
+  Index *pIndex = isObserved(db, pC) ? indexOf(db, pC) : 0;
+  if( pIndex ){
+    db->pObserver->xScan(db->pObserver, (Site){ pIndex->pTable->tnum, pC->eVia });
+  }else{
+    observeScan(db, pC);
+  }
+}
+
+/* Whether an OP_Found or its like is no constraint's search. That of a foreign key is followed by its failure. */
+static int isOfQuery(const VdbeOp *pOp){
+  return pOp->opcode==OP_NotFound
+      || (pOp->opcode==OP_Found && pOp[1].opcode!=OP_Halt && pOp[1].opcode!=OP_FkCounter);
+}
+
 /* A virtual table may answer from memory, so a search of it counts as a pass over its own tables. */
 static void observeModule(sqlite3 *db, VdbeCursor *pC, sqlite3_vtab *pVtab){
   Hash *pTables = &db->aDb[0].pSchema->tblHash;

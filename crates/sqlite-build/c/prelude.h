@@ -34,6 +34,8 @@ static long long observeNewRowid(struct sqlite3*, struct VdbeCursor*, long long,
 static void observeCursor(struct Vdbe*, struct VdbeCursor*);
 static int observeColumn(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*);
 static int observeVisit(struct sqlite3*, struct VdbeCursor*, const struct VdbeOp*);
+static int isOfQuery(const struct VdbeOp*);
+static void observeCount(struct sqlite3*, struct VdbeCursor*);
 static void observeScan(struct sqlite3*, struct VdbeCursor*);
 static void observeSeek(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int, int);
 static void observeRowidSeek(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*, long long, int);

@@ -210,7 +210,7 @@ fn two_programs_that_have_deadlocked_are_kept_apart() {
     };
     for seed in 0..10 {
         let tally = World::run(seed, script, false, 20_000);
-        assert!(tally.deadlocks > 0 && tally.later_deadlocks == 0, "{tally:?}");
+        assert!((1..=4).contains(&tally.deadlocks) && tally.later_deadlocks == 0, "{tally:?}");
         assert!(tally.commits > 2000, "{tally:?}");
     }
 }

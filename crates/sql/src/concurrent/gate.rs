@@ -7,6 +7,8 @@ use super::{Concurrent, State};
 use crate::Failure;
 use crate::limits::RUN_TIME_MAX;
 
+/// A pause that is longer frees the gate, unless its program is known to need that.
+const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A line at the gate is long once somebody has been in it for this time.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A lone `BEGIN IMMEDIATE` is answered once fewer are ahead of it. Those keep the gate busy meanwhile.
@@ -35,6 +37,16 @@ impl Concurrent {
             it.habits.takes_gate(first).then(|| it.scheduler.gate(state.number, first, true))
         });
         gate.map_or(Ok(()), |gate| self.ask(state, gate))
+    }
+
+    /// Its client is about to be answered. If that pauses, as for a card terminal, only its rows need stay locked.
+    pub(super) fn limit_gate(&self, state: &State) {
+        let Some(first) = state.footprint.first() else { return };
+        self.volume.concurrency.with(|it| {
+            if !it.habits.is_risky(first) {
+                it.scheduler.limit_gate(state.number, it.origin.elapsed() + PAUSE_MAX);
+            }
+        });
     }
 
     /// For a lone `BEGIN IMMEDIATE`. If the line is long, it does some of its next request's waiting, which could

@@ -29,7 +29,7 @@ pub struct Shared {
     /// The transactions that are not batches.
     interactive: usize,
     /// The scheduler's times count from this.
-    origin: Instant,
+    pub origin: Instant,
 }
 
 struct Waiter {

@@ -55,9 +55,7 @@ impl Runs<'_> {
         let (request, replayable) = (self.request, self.replayable());
         if request.as_report == AsReport::Now {
             let attempt = Attempt { may_inherit: false, ..self.attempt(None, Misses::Wait) };
-            // It has turned out to write.
-            let explain = |it: Failure| if it.is_lost() { Failure::too_slow() } else { it };
-            return Box::pin(self.runner.attempt(attempt, false)).await.map_err(explain);
+            return Box::pin(self.runner.attempt(attempt, false)).await;
         }
         if open.is_some() && replayable.is_none() {
             // Its client has seen some results already, and must decide afresh if it is lost.

@@ -289,7 +289,7 @@ impl Sql {
         let again = may_be_report.then(|| Box::new(call.clone()));
         let answered = match (self.route(call, admitted, arrived_at).await, again) {
             (Err(Refused::Ended(failure)), Some(call)) if failure.needs_report() => {
-                Box::pin(self.run_report(&caller, *call, arrived_at)).await.map_err(Refused::Ended)
+                Box::pin(self.run_past_limits(&caller, *call, arrived_at)).await
             }
             (answered, _) => answered,
         };
@@ -308,6 +308,24 @@ impl Sql {
                     .into_response()
             }
         })
+    }
+
+    /// Runs it as a report. If it then turns out to write, it runs once more within the usual limits.
+    async fn run_past_limits(
+        self: &Arc<Self>,
+        caller: &Caller,
+        call: Call,
+        began: Instant,
+    ) -> Result<Answered, Refused> {
+        match self.run_report(caller, call.clone(), began).await {
+            Err(Failure { error: Error::Conflict { .. }, .. }) => {
+                let call = Call { as_report: AsReport::Never, ..call };
+                let admitted = self.admit(&call, None, Priority::PassedOn).await;
+                let admitted = Admitted::Undecoded(admitted.map_err(Refused::Ended)?);
+                self.route(call, admitted, Instant::now()).await
+            }
+            answered => answered.map_err(Refused::Ended),
+        }
     }
 
     /// It runs here, and not at the volume's home, so that it ends with its client or its token.
