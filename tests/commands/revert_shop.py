@@ -26,7 +26,8 @@ class Shop:
         lines = [json.loads(line) for line in printed.splitlines()]
         left = [it for it in lines if "left" in it]
         left = [(it["table"], *it["key"].values(), it["left"], *it["columns"]) for it in left]
-        assert code == (1 if lines[0]["state"] == "failed" else 5 if left else 0), printed
+        codes = {"failed": 1, "unknown": 3}
+        assert code == codes.get(lines[0]["state"], 5 if left else 0), printed
         return code, lines[0], left
 
     def refusal(self, *options: str, note: str = "push") -> Any:

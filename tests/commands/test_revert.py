@@ -170,7 +170,7 @@ def test_no_reference_comes_back_to_a_key_that_another_row_has_taken(shop):
     shop.push("DELETE FROM guest")
     shop.sql("INSERT INTO guest(who) VALUES ('Bob')")
     assert shop.revert()[2] == [("bill", 1, "parent", "guest"), ("guest", 1, "changed")]
-    assert shop.sql("SELECT guest FROM bill") == [None]
+    assert shop.sql("SELECT guest FROM bill; SELECT id || who FROM guest") == [None, "1Bob"]
 
 
 def test_two_changes_of_one_column_are_undone_in_turn(shop):
@@ -260,7 +260,8 @@ def test_a_line_does_not_go_into_a_later_bill_with_its_bills_id(shop, slip):
     shop.sql("DELETE FROM bill")
     shop.sql("INSERT INTO bill(name) VALUES ('Cy')")
     assert [it[:3] for it in shop.revert()[2]] == [("line", 1, "parent")]
-    assert shop.sql("SELECT count(bill) FROM line") == [0]
+    assert shop.sql("SELECT bill FROM line") == ([] if "DELETE" in slip else [None])
+    assert shop.sql("SELECT * FROM bill") == [1, "Cy"]
 
 
 def test_nor_to_the_customer_who_has_been_given_its_card(shop):
@@ -273,6 +274,7 @@ def test_nor_to_the_customer_who_has_been_given_its_card(shop):
     shop.sql("UPDATE guest SET card = 'C' WHERE id = 1; UPDATE guest SET card = 'A' WHERE id = 2")
     assert shop.revert()[2] == [("line", 1, "parent")]
     assert shop.sql("SELECT * FROM line") == []
+    assert shop.sql("SELECT id || card FROM guest ORDER BY id") == ["1C", "2A"]
 
 
 def test_a_sale_does_not_move_to_the_item_that_had_the_id_before_a_reload(shop):

@@ -2,10 +2,11 @@
 
 import re
 import socket
+import sqlite3
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
@@ -22,61 +23,128 @@ def shop(commands):
     return shop
 
 
-@pytest.fixture
-def intercept(cluster, commands):
-    """Puts a proxy before a node. It calls a function as the first undo's commit is on its way, and
-    loses the answer if that returns true. Gives the option that leads through the proxy."""
-    listener, seen = socket.create_server(("127.0.0.1", 0)), []
+class Proxy:
+    """Stands before a node. It calls `on_undo` as the first undo's commit is on its way, and loses
+    the answer if that returns true. It tells `on_answer` how many bytes the node has sent."""
 
-    def copy(source, sink, hook, is_doomed):
+    def __init__(self, url):
+        host, port = url.removeprefix("http://").split(":")
+        self.node, self.listener = (host, int(port)), socket.create_server(("127.0.0.1", 0))
+        self.option = f"--node=http://127.0.0.1:{self.listener.getsockname()[1]}"
+        self.on_undo, self.on_answer = lambda: False, lambda _: None
+        self.has_seen_undo, self.is_down, self.answered = False, False, 0
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
         with suppress(OSError):
-            while (data := source.recv(1 << 16)) and (hook or not is_doomed):
-                if hook and b"revert of LSN" in data and not seen:
-                    seen.append(data)
-                    is_doomed.extend([True] if hook() else [])
+            while True:
+                client, is_doomed = self.listener.accept()[0], threading.Event()
+                node = socket.create_connection(self.node)
+                for way in (client, node, self.passes_request), (node, client, self.passes_answer):
+                    threading.Thread(target=self.copy, args=(*way, is_doomed), daemon=True).start()
+
+    def copy(self, source, sink, passes, is_doomed):
+        with suppress(OSError):
+            while (data := source.recv(1 << 16)) and passes(data, is_doomed):
                 sink.sendall(data)
         for end in source, sink:
             with suppress(OSError), end:
                 end.shutdown(socket.SHUT_RDWR)
 
-    def accept(hook):
-        host, port = cluster.urls[0].removeprefix("http://").split(":")
-        with suppress(OSError):
-            while True:
-                client, is_doomed = listener.accept()[0], []
-                node = socket.create_connection((host, int(port)))
-                for way in (client, node, hook), (node, client, None):
-                    threading.Thread(target=copy, args=(*way, is_doomed), daemon=True).start()
+    def passes_request(self, data, is_doomed):
+        if b"revert of LSN" in data and not self.has_seen_undo:
+            self.has_seen_undo = True
+            if self.on_undo():
+                is_doomed.set()
+        return is_doomed.is_set() or not self.is_down
 
-    def start(hook):
-        threading.Thread(target=accept, args=[hook], daemon=True).start()
-        return f"--node=http://127.0.0.1:{listener.getsockname()[1]}"
-
-    with listener:
-        yield start
-        listener.shutdown(socket.SHUT_RDWR)
-    assert seen, "no undo was sent"
+    def passes_answer(self, data, is_doomed):
+        self.answered += len(data)
+        self.on_answer(self.answered)
+        return not is_doomed.is_set()
 
 
-def test_an_undo_that_is_overtaken_on_its_way_starts_again(shop, intercept):
+@pytest.fixture
+def proxy(cluster):
+    proxy = Proxy(cluster.urls[0])
+    with proxy.listener:
+        yield proxy
+        proxy.listener.shutdown(socket.SHUT_RDWR)
+    assert proxy.has_seen_undo
+
+
+def test_an_undo_that_is_overtaken_on_its_way_starts_again(shop, proxy):
     shop.push("INSERT INTO item(price) VALUES (1); UPDATE item SET price = 0 WHERE sku = 1")
 
     def sell_an_equal_row():
         shop.sql("DELETE FROM item WHERE sku = 5")
         shop.sql("INSERT INTO item(price) VALUES (1)")
 
-    assert shop.revert(intercept(sell_an_equal_row))[2] == [("item", 5, "changed")]
+    proxy.on_undo = sell_an_equal_row
+    assert shop.revert(proxy.option)[2] == [("item", 5, "changed")]
     assert shop.sql(PRICES) == [*FIRST_PRICES, 1]
 
 
-def test_what_is_left_is_listed_after_a_lost_answer_and_by_every_later_run(shop, intercept):
+@pytest.mark.parametrize("stays_down", [False, True])
+def test_what_is_left_is_listed_after_a_lost_answer_and_by_every_later_run(shop, proxy, stays_down):
     shop.sql("CREATE TABLE sale(sku REFERENCES item)")
     shop.push("INSERT INTO item VALUES (5, 1, 1); UPDATE item SET price = 0 WHERE sku = 1")
     shop.sql("INSERT INTO sale VALUES (5)")
-    _, line, left = shop.revert(intercept(lambda: True))
-    assert line["rows"] == {"inserted": 0, "updated": 1, "deleted": 0}
-    _, line, again = shop.revert()
-    assert (line["state"], again) == ("done", left) == ("done", [("item", 5, "referred")])
+    sold = [("item", 5, "referred")]
+
+    def lose_the_answer():
+        proxy.is_down = stays_down
+        return True
+
+    proxy.on_undo = lose_the_answer
+    code, line, left = shop.revert(proxy.option, *["--timeout=8"] * stays_down)
+    if stays_down:
+        assert (code, line["state"]) == (3, "unknown")
+    else:
+        assert (line["rows"], left) == ({"inserted": 0, "updated": 1, "deleted": 0}, sold)
+    code, line, left = shop.revert()
+    assert (code, line["state"], left) == (5, "done", sold)
+    assert shop.sql(PRICES) == [*FIRST_PRICES, 1]
+    assert shop.sql("SELECT sku FROM sale") == [5]
+
+
+def test_a_large_table_without_an_index_is_read_once_and_a_sale_meanwhile_counts(
+    commands, cluster, proxy, tmp_path
+):
+    """The table is larger than the command's cache."""
+    shop, file = Shop(commands), tmp_path / "shop.db"
+    with closing(sqlite3.connect(file)) as db:
+        db.executescript(
+            f"{ITEMS} CREATE TABLE sale(sku REFERENCES item, receipt);"
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 17500)"
+            "INSERT INTO sale SELECT 1, randomblob(4000) FROM n"
+        )
+    cluster.run("import", commands.volume, file)
+    shop.push("INSERT INTO item(sku) VALUES (5), (6), (7)")
+    shop.sql("INSERT INTO sale(sku) VALUES (7)")
+    size, sales = file.stat().st_size, ["INSERT INTO sale(sku) VALUES (5)"]
+    proxy.on_answer = lambda answered: answered > size / 2 and sales and shop.sql(sales.pop())
+    assert shop.revert(proxy.option)[2] == [("item", 5, "referred"), ("item", 7, "referred")]
+    assert shop.sql("SELECT sku FROM item") == [1, 2, 3, 4, 5, 7]
+    assert proxy.answered < 1.5 * size
+
+
+def test_a_change_is_undone_again_after_its_undo_was_undone(shop, cluster):
+    state = "SELECT * FROM item; PRAGMA user_version"
+    first = shop.sql(state)
+    shop.push("UPDATE item SET price = 1 WHERE sku = 1; DELETE FROM item WHERE sku = 2")
+    shop.push(
+        "UPDATE item SET price = 2; INSERT INTO item(sku) VALUES (9); PRAGMA user_version = 1"
+    )
+    pushed = shop.sql(state)
+    assert shop.revert()[0] == 0
+    for lsn in 2, 3:
+        assert shop.revert(note=f"revert of LSN {lsn}: push")[0] == 0
+    assert shop.sql(state) == pushed
+    code, line, _ = shop.revert()
+    assert (code, line["state"], shop.sql(state)) == (0, "reverted", first)
+    code, line, _ = shop.revert()
+    assert (code, line["state"]) == (0, "done")
 
 
 def test_tills_go_on_selling(shop):

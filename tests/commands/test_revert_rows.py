@@ -1,5 +1,8 @@
 """`fencepost revert` tells rows, columns and tables apart, and undoes ordinary changes whole."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from .revert_shop import ITEMS, Shop
@@ -50,6 +53,95 @@ def test_no_old_value_goes_into_a_column_that_a_rebuild_has_converted(shop):
     shop.push("DELETE FROM stock WHERE item = 'tea'")
     shop.sql(rebuild("item TEXT PRIMARY KEY, cents, count", "item, cents * 100, count"))
     assert shop.revert()[2] == [("stock", "tea", "changed")]
+
+
+def load(shop, cluster, folder, sql):
+    with closing(sqlite3.connect(folder / "shop.db")) as db:
+        db.executescript(sql)
+    cluster.run("import", shop.commands.volume, folder / "shop.db")
+
+
+def remake(columns, values):
+    return (
+        f"CREATE TABLE n({columns}); INSERT INTO n SELECT {values} FROM p;"
+        "DROP TABLE p; ALTER TABLE n RENAME TO p;"
+    )
+
+
+@pytest.mark.parametrize("key", ["INTEGER PRIMARY KEY", ""])
+@pytest.mark.parametrize("way", ["auto_vacuum", "twice", "copied back", "by a column"])
+def test_a_conversion_counts_although_the_table_keeps_its_first_page(
+    shop, cluster, tmp_path, way, key
+):
+    columns = f"id {key}, price"
+    later = {
+        "auto_vacuum": remake(columns, "id, price * 100"),
+        "twice": remake(columns, "id, price * 100") + remake(columns, "*"),
+        "copied back": "CREATE TABLE b AS SELECT * FROM p; DROP TABLE p;"
+        f"CREATE TABLE p({columns});"
+        "INSERT INTO p SELECT id, price * 100 FROM b; DROP TABLE b;",
+        "by a column": "ALTER TABLE p ADD t; UPDATE p SET t = price * 100;"
+        "ALTER TABLE p DROP price; ALTER TABLE p RENAME t TO price;",
+    }[way]
+    first = f"PRAGMA auto_vacuum = {int(way == 'auto_vacuum')}; CREATE TABLE p({columns});"
+    load(shop, cluster, tmp_path, first + "INSERT INTO p VALUES (1, 2), (2, 3)")
+    shop.push("DELETE FROM p WHERE id = 2")
+    shop.sql(f"BEGIN; {later} COMMIT")
+    assert shop.revert()[2] == [("p", 2, "changed")]
+    assert shop.sql("SELECT price FROM p") == [200]
+
+
+def test_a_correction_beside_additions_to_the_schema_is_no_conversion(shop):
+    shop.sql(ITEMS)
+    shop.push("UPDATE item SET price = 1")
+    shop.sql(
+        "BEGIN; CREATE TABLE t(a UNIQUE); CREATE INDEX i ON item(price); ALTER TABLE item ADD size;"
+        "UPDATE item SET price = 7 WHERE sku = 1; COMMIT"
+    )
+    assert shop.revert()[2] == [("item", 1, "changed", "price")]
+
+
+WIDER = remake("id INTEGER PRIMARY KEY, unit, price", "id, NULL, price")
+
+
+@pytest.mark.parametrize(
+    ("auto_vacuum", "slip", "later"),
+    [
+        (1, "UPDATE p SET price = 0", WIDER),
+        (0, "UPDATE p SET price = 0", WIDER + 'CREATE TABLE "old"(id, price, until);'),
+        (0, "DELETE FROM p", WIDER + "CREATE TABLE old(id, price);"),
+        (0, "DELETE FROM p", WIDER + 'CREATE TABLE "staff"(id, name);'),
+        (
+            0,
+            "UPDATE p SET price = 0",
+            "ALTER TABLE p RENAME TO backup; CREATE TABLE p(id INTEGER PRIMARY KEY, price);"
+            "INSERT INTO p SELECT * FROM backup;",
+        ),
+    ],
+)
+def test_a_rebuild_is_not_taken_for_a_rename(shop, cluster, tmp_path, auto_vacuum, slip, later):
+    first = f"PRAGMA auto_vacuum = {auto_vacuum}; CREATE TABLE p(id INTEGER PRIMARY KEY, price);"
+    load(shop, cluster, tmp_path, first + "INSERT INTO p VALUES (1, 250), (2, 310)")
+    shop.push(slip)
+    shop.sql(f"BEGIN; {later} COMMIT")
+    shop.sql("CREATE TABLE last(a)")
+    assert shop.revert()[0] == 0
+    assert shop.sql("SELECT price FROM p") == [250, 310]
+
+
+@pytest.mark.parametrize("slip", ["UPDATE p SET price = 0", "DELETE FROM p"])
+@pytest.mark.parametrize(
+    "later",
+    [
+        "ALTER TABLE p RENAME price TO old; ALTER TABLE p ADD price DEFAULT 0",
+        "ALTER TABLE p RENAME TO old; CREATE TABLE p(id INTEGER PRIMARY KEY, price)",
+    ],
+)
+def test_nor_is_a_rename_taken_for_a_rebuild_where_no_value_shows_it(shop, slip, later):
+    shop.sql("CREATE TABLE p(id INTEGER PRIMARY KEY, price); INSERT INTO p VALUES (1, 250)")
+    shop.push(slip)
+    shop.sql(f"BEGIN; {later}; COMMIT")
+    assert "renamed" in shop.refusal()
 
 
 @pytest.mark.parametrize(
@@ -222,6 +314,46 @@ def test_parents_come_back_before_the_triggers_of_their_children_run(shop, index
     assert shop.sql("SELECT rowid FROM f WHERE f MATCH 'acme'") == [7]
 
 
+REFILL = "DELETE FROM f; INSERT INTO f(rowid, name) VALUES (1, 'jam'), (2, 'tea')"
+
+
+@pytest.mark.parametrize(
+    ("index", "slip"),
+    [
+        ("fts5(name)", REFILL),
+        ("fts4(name)", REFILL),
+        ("fts4(name, content=item)", REFILL),
+        ("fts5(name)", f"{REFILL}; INSERT INTO item VALUES (3, 'oil')"),
+        ("fts5(name)", "INSERT INTO f(f, rank) VALUES ('rank', 'bm25(0)')"),
+    ],
+)
+def test_a_direct_change_of_the_rowids_or_settings_of_an_index_is_refused(shop, index, slip):
+    shop.sql(
+        f"CREATE TABLE item(id INTEGER PRIMARY KEY, name); CREATE VIRTUAL TABLE f USING {index};"
+        "CREATE TRIGGER i AFTER INSERT ON item BEGIN "
+        "INSERT INTO f(rowid, name) VALUES (new.id, new.name); END;"
+        "CREATE TRIGGER d BEFORE DELETE ON item BEGIN DELETE FROM f WHERE rowid = old.id; END;"
+        "INSERT INTO item VALUES (1, 'tea'), (2, 'jam')"
+    )
+    shop.push(slip)
+    assert "virtual table f" in shop.refusal()
+    shop.push("INSERT INTO item VALUES (9, 'tea')", note="by triggers")
+    assert shop.revert(note="by triggers")[0] == 0
+
+
+@pytest.mark.parametrize("rowid", [("", ""), ("rowid, ", "new.rowid, ")])
+def test_triggers_may_give_a_text_another_rowid(shop, rowid):
+    shop.sql(
+        "CREATE TABLE item(name TEXT PRIMARY KEY, price); CREATE VIRTUAL TABLE f USING fts5(name);"
+        "CREATE TRIGGER i AFTER INSERT ON item BEGIN DELETE FROM f WHERE name = new.name;"
+        "INSERT INTO f({}name) VALUES ({}new.name); END;".format(*rowid)
+    )
+    shop.sql("INSERT INTO item VALUES ('tea', 1), ('jam', 2), ('oil', 3)")
+    shop.push("REPLACE INTO item VALUES ('tea', 0), ('jam', 2)")
+    assert shop.revert()[0] == 0
+    assert shop.sql("SELECT price FROM f('tea') JOIN item USING (name)") == [1]
+
+
 def test_an_r_tree_that_only_triggers_changed_goes_back(shop):
     shop.sql(
         "CREATE TABLE shelf(id INTEGER PRIMARY KEY);"
@@ -307,3 +439,33 @@ def test_a_key_that_one_commit_gave_to_another_row_on_purpose_is_not_trusted(sho
     shop.sql("BEGIN; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'Bob', 'paid'); COMMIT")
     shop.revert()
     assert shop.sql("SELECT state FROM t WHERE who = 'Bob'") == ["paid"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the pages show no conversion")
+@pytest.mark.parametrize(
+    ("slip", "later"),
+    [
+        ("DELETE FROM stock WHERE item = 'tea'", "UPDATE stock SET cents = cents * 100"),
+        (
+            "UPDATE stock SET cents = 0",
+            rebuild("item TEXT PRIMARY KEY, cents, count", "item, cents * 100, count"),
+        ),
+    ],
+)
+def test_a_conversion_that_looks_like_a_price_rise_or_changes_no_value_counts(shop, slip, later):
+    shop.sql(STOCK)
+    shop.push(slip)
+    shop.sql(later)
+    shop.revert()
+    assert 100 not in shop.sql(PRICES)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="pages do not show who moved a text")
+def test_a_refill_by_hand_is_told_from_the_moves_of_triggers(shop):
+    shop.sql(
+        "CREATE TABLE item(name TEXT PRIMARY KEY, price); CREATE VIRTUAL TABLE f USING fts5(name);"
+        "CREATE TRIGGER i AFTER INSERT ON item BEGIN INSERT INTO f VALUES (new.name); END;"
+        "INSERT INTO item VALUES ('tea', 1), ('jam', 2)"
+    )
+    shop.push(f"UPDATE item SET price = 0; {REFILL}")
+    assert shop.revert()[0] != 0 or shop.sql("SELECT rowid FROM f('tea')") == [1]

@@ -57,6 +57,8 @@ pub struct Changes {
     pub places: HashMap<RowId, usize>,
     /// Which entries of virtual tables may have changed.
     pub touched: Touched,
+    /// By table, how many rows were inserted or updated, also by their equals.
+    pub written: HashMap<Arc<str>, usize>,
 }
 
 impl Changes {
@@ -66,6 +68,7 @@ impl Changes {
             return Ok(());
         }
         let (table, id) = (schema.table(&row.table)?.clone(), RowId::of(&row));
+        *self.written.entry(table.name.clone()).or_default() += usize::from(row.after.is_some());
         let [before, after] = [&row.before, &row.after]
             .map(|side| side.as_ref().map(|it| table.arrange(it).cloned().collect()));
         let at = *self.places.entry(id.clone()).or_insert(self.all.len());

@@ -135,18 +135,50 @@ impl<'a> Virtual<'a> {
         balance
     }
 
+    /// How many entries the commit's triggers may have given other rowids. They do so only where the
+    /// virtual table chooses those, or where they follow a hidden rowid, which `REPLACE` changes.
+    fn moves_max(&self, commit: &Commit) -> usize {
+        let written = commit.changes.written.iter().filter(|(table, _)| {
+            let is_hidden = self.schema.find(table).is_some_and(|it| it.hidden_rowid.is_some());
+            self.schema.triggers_on(table).any(|it| {
+                it.leaves_rowid_to(self.name)
+                    || is_hidden && it.writes.iter().any(|it| it == self.name)
+            })
+        });
+        written.map(|(_, rows)| rows).sum()
+    }
+
+    /// Those of an FTS5 table, such as its rank. SQLite itself sets the version.
+    fn settings(&self, db: &Connection) -> Result<Option<Vec<Value>>> {
+        if self.schema.owner_of(&format!("{}_config", self.name)).is_none() {
+            return Ok(None);
+        }
+        let all = "group_concat(quote(k) || quote(v) ORDER BY k)";
+        first_row(
+            db,
+            &format!("SELECT {all} FROM {} WHERE k != 'version'", self.stored("config")),
+            &[],
+        )
+    }
+
     /// A sum over all that a full-text index knows of its words. It reads the whole index.
     fn words(&self, db: &Connection) -> Result<u64> {
         let (name, sql) = (quoted(self.name), &self.schema.virtual_tables[self.name]);
-        let reader = match tokens(sql).any(|it| it.eq_ignore_ascii_case("fts5")) {
-            true => format!("fts5vocab(main, {name}, instance)"),
-            false => format!("fts4aux(main, {name})"),
+        // FTS4 lists its words without their rowids.
+        let (reader, rowids) = match tokens(sql).any(|it| it.eq_ignore_ascii_case("fts5")) {
+            true => (format!("fts5vocab(main, {name}, instance)"), "NULL".into()),
+            false => {
+                let word = r#"'"' || replace(w.term, '"', ' ') || '"'"#;
+                let rowids =
+                    format!("SELECT group_concat(docid) FROM {name} WHERE {name} MATCH {word}");
+                (format!("fts4aux(main, {name})"), rowids)
+            }
         };
         let (table, mut sum) = (quoted(&format!("fencepost words of {}", self.name)), 0u64);
         db.execute_batch(&format!(
             "CREATE VIRTUAL TABLE IF NOT EXISTS temp.{table} USING {reader}"
         ))?;
-        each_row(db, &format!("SELECT * FROM temp.{table}"), &[], |row| {
+        each_row(db, &format!("SELECT *, ({rowids}) FROM temp.{table} w"), &[], |row| {
             let mix = |all: u64, value| digest(&Value::Integer((all ^ digest(value)) as i64));
             sum = sum.wrapping_add(row.iter().fold(0, mix));
             Ok(true)
@@ -166,8 +198,14 @@ pub fn check_is_back(
     for name in commit.virtual_tables() {
         let (table, before) = (Virtual::new(name, &past.after.schema), &past.before.db);
         let differences = table.compare(&[&commit.changes.touched, touched], [before, undone])?;
+        let by_undo = table.compare(&[touched], [&past.after.db, undone])?;
+        let still_moved = differences
+            .iter()
+            .filter(|(rowid, [_, now])| now.is_some() && !by_undo.contains_key(rowid));
         ensure!(
             table.balance(differences.values()).is_empty()
+                && still_moved.count() <= table.moves_max(commit)
+                && table.settings(before)? == table.settings(undone)?
                 && (table.kind != Kind::Index || table.words(before)? == table.words(undone)?),
             "it changed the virtual table {name}, and no trigger puts that back; name the other \
              tables with --table"

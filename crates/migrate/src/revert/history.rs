@@ -106,8 +106,15 @@ impl History {
         [first].into_iter().chain(self.spans[..at].iter().rev().cloned()).collect()
     }
 
+    /// The last of its undos, of their undos, and so on.
     pub fn last_undo_of(&self, commit: &Place) -> Option<Place> {
-        self.undos.iter().find(|(undone, _)| undone == commit).map(|(_, undo)| undo.clone())
+        let mut chain = vec![commit];
+        for (undone, undo) in self.undos.iter().rev() {
+            if chain.contains(&undone) {
+                chain.push(undo);
+            }
+        }
+        chain[1..].last().copied().cloned()
     }
 }
 

@@ -65,15 +65,15 @@ struct Watched {
     /// If it reuses keys, the highest of them. SQLite gives a new row one more than the highest, so
     /// a commit cannot have reused an id below that of a row which it left alone.
     top_ids: BTreeSet<i64>,
-    /// The places of the columns in which a rebuild has changed values, as from pounds to pence.
+    /// The places of the columns in which a change of schema has changed values, as from pounds to pence.
     converted: BTreeSet<usize>,
 }
 
 /// One table's rows in the later commit that is being read.
 #[derive(Default)]
 struct Seen {
-    /// Digests of the values before and after. A `REPLACE` comes as two rows, which are joined here.
-    rows: HashMap<RowId, [Option<Vec<u64>>; 2]>,
+    /// A `REPLACE` comes as two rows, which are joined here.
+    rows: redefinition::Rows,
     /// The highest ids of those that it wrote.
     written_ids: BTreeSet<i64>,
     has_inserts: bool,
@@ -87,7 +87,10 @@ pub struct Later<'a> {
     unread: VecDeque<Span>,
     tables: BTreeMap<Arc<str>, Watched>,
     rows: HashMap<RowId, Touches>,
-    /// The last commit that has undone some of it.
+    /// For each undo, the commit at the start of its chain of undos, and whether it takes that back.
+    /// The undo of an undo does not.
+    chains: BTreeMap<Place, (Place, bool)>,
+    /// The last commit that has undone some of it, or some of such an undo.
     pub last_undo: Option<Place>,
 }
 
@@ -111,7 +114,7 @@ impl<'a> Later<'a> {
             tables.insert(name, Watched { table, top_ids, converted: BTreeSet::new() });
         }
         let (commit, unread) = (made.place.clone(), spans.into());
-        Ok(Self { link, commit, unread, tables, rows, last_undo: None })
+        Ok(Self { link, commit, unread, tables, rows, chains: BTreeMap::new(), last_undo: None })
     }
 
     /// The row must be one that it watches.
@@ -119,7 +122,7 @@ impl<'a> Later<'a> {
         &self.rows[row]
     }
 
-    /// Whether a rebuild has changed values of this column, so that an old one may not fit it.
+    /// Whether a change of schema has changed values of this column, so that an old one may not fit it.
     pub fn is_converted(&self, table: &str, place: usize) -> bool {
         self.tables[table].converted.contains(&place)
     }
@@ -204,15 +207,9 @@ impl<'a> Later<'a> {
         let before = State::open(self.link, &commit.previous())?;
         let after = State::open(self.link, commit)?;
         for (name, Watched { table, converted, .. }) in &mut self.tables {
-            let rows = || seen.get(name).into_iter().flat_map(|it| &it.rows);
-            // A row that only got another rowid is still there.
-            let renumbered = rows().filter(|(id, [old, _])| old.is_none() && table.is_loose(id));
-            let deleted = rows().filter(|(_, [_, new])| new.is_none()).count();
-            let deleted = deleted.saturating_sub(renumbered.count());
-            if redefinition::check(table, [&before, &after], deleted)? {
-                let updates = rows().filter_map(|(_, [old, new])| old.as_ref().zip(new.as_ref()));
-                converted.extend(updates.flat_map(|(old, new)| differing(old, new)));
-            }
+            let none = redefinition::Rows::new();
+            let rows = seen.get(name).map_or(&none, |it| &it.rows);
+            converted.extend(redefinition::check(table, [&before, &after], rows)?);
         }
         Ok(())
     }
@@ -220,15 +217,23 @@ impl<'a> Later<'a> {
     fn note(&mut self, commit: &Event, redefines: bool, seen: BTreeMap<Arc<str>, Seen>) {
         let place = Place { volume: commit.volume.clone(), lsn: commit.head.lsn };
         let undone = Place::undone_by(commit);
-        let is_own_undo = undone.as_ref() == Some(&self.commit);
-        if is_own_undo {
+        let chain = undone.clone().map(|undone| match self.chains.get(&undone) {
+            Some((first, takes_back)) => (first.clone(), !takes_back),
+            None => (undone, true),
+        });
+        self.chains.extend(chain.clone().map(|chain| (place.clone(), chain)));
+        let (first, takes_back) = (chain.clone().map(|it| it.0), chain.is_some_and(|it| it.1));
+        let is_own = first.as_ref() == Some(&self.commit);
+        if is_own {
             self.last_undo = Some(place.clone());
         }
         let this = Some(place).filter(|_| !commit.note.is_empty());
-        // A commit and its undo cancel each other.
+        // A commit and its undo cancel each other, and the undo of that stands for the commit again.
         let count = |commits: &mut Commits| {
-            if !(undone.is_some() && commits.remove(&undone)) {
+            if undone.is_none() {
                 commits.insert(this.clone());
+            } else if !(commits.remove(&undone) || takes_back && commits.remove(&first)) {
+                commits.insert(if takes_back { this.clone() } else { first.clone() });
             }
         };
         for (name, Seen { rows, written_ids, has_inserts }) in seen {
@@ -242,8 +247,9 @@ impl<'a> Later<'a> {
                     || (0..table.columns.len()).collect(),
                     |(old, new)| differing(old, new),
                 );
-                if is_own_undo {
-                    touches.put_back.extend(columns);
+                if is_own {
+                    touches.put_back.retain(|at| !columns.contains(at));
+                    touches.put_back.extend(columns.into_iter().filter(|_| takes_back));
                     continue;
                 }
                 // An earlier release's undo changed the schema, but no rowid.

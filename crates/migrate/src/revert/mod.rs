@@ -14,13 +14,14 @@
 //! | `state`, `schema`, `table` | SQLite on one state of a volume, and what is defined there. |
 //! | `change`, `ties`, `numbers` | What one commit did, and which of its rows belong together. |
 //! | `later`, `redefinition` | What later commits have done to those rows, and to their tables. |
-//! | `plan`, `references` | Which changes go back, and which are left. |
+//! | `plan`, `references`, `children` | Which changes go back, and which are left. |
 //! | `apply` | The statements. |
 //! | `proof`, `entries` | The checks of what they did, in ordinary and in virtual tables. |
 //! | `undo` | The order of those steps, and the commit. |
 
 mod apply;
 mod change;
+mod children;
 mod entries;
 mod history;
 mod later;

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use fencepost_client::Op;
 
 use super::change::{Change, Changes, Past};
+use super::children::Children;
 use super::later::Later;
 use super::references::{has_changed, places};
 use super::schema::{ForeignKey, Schema};
@@ -39,10 +40,10 @@ impl<'a> Plan<'a> {
         Self { changes, fates: fates.collect(), needed_by: HashMap::new() }
     }
 
-    /// `later` must have reached `head`.
+    /// `later` and `children` must have reached `head`.
     pub fn new(
         (changes, past, ties): (&'a Changes, &Past, &Ties),
-        later: &Later,
+        (later, children): (&Later, &mut Children),
         head: &State,
     ) -> Result<Self> {
         let deletes = changes.all.iter().filter(|it| it.op() == Op::Delete);
@@ -61,8 +62,8 @@ impl<'a> Plan<'a> {
         for reference in &ties.references {
             this.keep_with_parent(reference, past, later)?;
         }
-        for key in &head.schema.keys {
-            this.keep_for_children(key, past, head)?;
+        for key in 0..head.schema.keys.len() {
+            this.keep_for_children((key, children), past, head)?;
         }
         this.check_taken_keys(later, &head.schema)?;
         Ok(this)
@@ -177,8 +178,13 @@ impl<'a> Plan<'a> {
 
     /// A row keeps its key while another refers to it, unless that reference is as old as the key
     /// that comes back, or goes back too.
-    fn keep_for_children(&mut self, key: &ForeignKey, past: &Past, head: &State) -> Result<()> {
-        let mut parents = HashMap::new();
+    fn keep_for_children(
+        &mut self,
+        (place, children): (usize, &mut Children),
+        past: &Past,
+        head: &State,
+    ) -> Result<()> {
+        let (key, mut parents) = (&head.schema.keys[place], HashMap::new());
         for (at, change, due) in self.due().filter(|it| it.1.table.name == key.parent.name) {
             let is_set = places(&change.table, &key.parent_columns)
                 .is_none_or(|places| places.iter().any(|at| due.contains(at)));
@@ -190,8 +196,8 @@ impl<'a> Plan<'a> {
             (&it.child.name, &it.child_columns) == (&key.child.name, &key.child_columns)
         };
         let then = past.before.schema.keys.iter().find(is_same);
-        key.each_child(&head.db, &Vec::from_iter(parents.keys().copied()), |parent, child| {
-            let at = parents.get(&parent).filter(|at| !self.fates[**at].due.is_empty());
+        children.each(head, (place, &Vec::from_iter(parents.keys().copied())), |parent, child| {
+            let at = parents.get(parent).filter(|at| !self.fates[**at].due.is_empty());
             let Some(&at) = at else { return Ok(false) };
             let mut needed = self.change_of(&child, past, &key.child_columns)?;
             needed = needed.filter(|(child, _)| !self.fates[*child].due.is_empty());
@@ -210,7 +216,7 @@ impl<'a> Plan<'a> {
                 Some(other) => self.needs_columns(at, other, Cause::Referred),
                 None => self.leave(at, Cause::Referred),
             }
-            Ok(true)
+            Ok(!self.fates[at].due.is_empty())
         })
     }
 

@@ -26,30 +26,46 @@ impl ForeignKey {
         Ok(values.filter(|values| !values.contains(&Value::Null)))
     }
 
-    /// Gives `take` the rows that refer to these `parents`, each after its parent. It may give other
-    /// parents' children too. If `take` returns false, it needs no more of that parent's.
+    /// Whether [`Self::each_child`] can do without reading a whole table.
+    pub fn is_indexed(&self, db: &Connection, parent: &RowId) -> Result<bool> {
+        let (sql, key) = self.children_of(parent)?;
+        Ok(!scans(db, &sql, key)?)
+    }
+
+    /// Gives `take` the rows that refer to the parent, for as long as it returns true.
     pub fn each_child(
         &self,
         db: &Connection,
-        parents: &[&RowId],
+        parent: &RowId,
+        mut take: impl FnMut(RowId) -> Result<bool>,
+    ) -> Result<()> {
+        let (sql, key) = self.children_of(parent)?;
+        each_row(db, &sql, key, |values| take(self.child.row_id(values)))
+    }
+
+    /// The same for all parents, each of which comes with its child.
+    pub fn each_reference(
+        &self,
+        db: &Connection,
         mut take: impl FnMut(RowId, RowId) -> Result<bool>,
     ) -> Result<()> {
         let (of_parent, of_child) = (self.parent.key_terms("p"), self.child.key_terms("c"));
         let terms = [&of_parent[..], &of_child[..]].concat().join(", ");
-        let mut take = |mut values: Vec<Value>| {
-            let child = self.child.row_id(values.split_off(of_parent.len()));
-            take(self.parent.row_id(values), child)
-        };
-        for (at, parent) in parents.iter().enumerate() {
-            let (matches, key) = self.parent.matches("p", parent)?;
-            let sql = format!("SELECT {terms} FROM {} AND {matches}", self.join_from_parent());
-            if at == 0 && parents.len() > 1 && scans(db, &sql, key)? {
-                let sql = format!("SELECT {terms} FROM {}", self.join_from_child());
-                return each_row(db, &sql, &[], |values| take(values).map(|_| true));
-            }
-            each_row(db, &sql, key, &mut take)?;
-        }
-        Ok(())
+        each_row(
+            db,
+            &format!("SELECT {terms} FROM {}", self.join_from_child()),
+            &[],
+            |mut values| {
+                let child = self.child.row_id(values.split_off(of_parent.len()));
+                take(self.parent.row_id(values), child)
+            },
+        )
+    }
+
+    fn children_of<'a>(&self, parent: &'a RowId) -> Result<(String, &'a [Value])> {
+        let (matches, key) = self.parent.matches("p", parent)?;
+        let terms = self.child.key_terms("c").join(", ");
+        Ok((format!("SELECT {terms} FROM {} AND {matches}", self.join_from_parent()), key))
     }
 
     /// A foreign key compares by the parent's affinity and collation.

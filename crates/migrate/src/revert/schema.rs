@@ -41,6 +41,20 @@ impl Trigger {
         event.is_some_and(|it| is(it, "UPDATE"))
     }
 
+    /// Whether it inserts into the table, which is named in lower case, without giving a rowid.
+    pub fn leaves_rowid_to(&self, table: &str) -> bool {
+        let words = Vec::from_iter(tokens(&self.sql).map(|it| unquoted(it).to_ascii_lowercase()));
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        (0..words.len()).any(|at| match &words[at..] {
+            ["into", name, "(", rest @ ..] if *name == table => {
+                let mut columns = rest.iter().take_while(|it| **it != ")");
+                !columns.any(|it| ["rowid", "_rowid_", "oid", "docid"].contains(it))
+            }
+            ["into", name, ..] => *name == table,
+            _ => false,
+        })
+    }
+
     /// The statement that makes a temporary copy of it.
     pub fn temporary(&self) -> String {
         let second = tokens(&self.sql).nth(1).expect("it starts with CREATE TRIGGER");
@@ -61,7 +75,10 @@ pub struct ForeignKey {
     pub child_columns: Vec<String>,
 }
 
+#[derive(Default)]
 pub struct Schema {
+    /// The number that each change of the schema raises.
+    pub version: u32,
     /// The names and statements of all that the user has declared.
     pub declared: BTreeSet<(String, String)>,
     /// All but the virtual ones, in the order in which they were made.
@@ -81,10 +98,8 @@ pub struct Schema {
 
 impl Schema {
     pub fn read(db: &Connection) -> Result<Self> {
-        let (declared, tables, virtual_tables, shadows, triggers, keys, owners, places) =
-            Default::default();
-        let mut this =
-            Self { declared, tables, virtual_tables, shadows, triggers, keys, owners, places };
+        let version: i32 = db.pragma_query_value(None, "schema_version", |row| row.get(0))?;
+        let mut this = Self { version: version.cast_unsigned(), ..Self::default() };
         let all = "SELECT type, name, tbl_name, coalesce(sql, ''), rootpage FROM sqlite_schema
             WHERE name NOT LIKE 'sqlite\\_%' ESCAPE '\\' ORDER BY rowid";
         for (kind, name, table, sql, root) in

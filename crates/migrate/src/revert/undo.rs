@@ -5,7 +5,7 @@
 //! committed by the time that it has the lock, it reads that and makes the undo again.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use fencepost_client::{Attempt, VolumeName, Write};
@@ -18,7 +18,7 @@ use super::history::{History, Place};
 use super::schema::Schema;
 use super::state::{Link, Sketch, State};
 use super::{Cause, Left, apply::apply, entries, later::Later, numbers::Numbers, plan::Plan};
-use super::{proof, ties::Ties};
+use super::{children::Children, proof, ties::Ties};
 use crate::{Counts, shop::integer, step::literal};
 
 /// The longest that writers wait for an undo.
@@ -47,6 +47,7 @@ pub struct Undo<'a> {
     ties: Ties,
     numbers: Numbers,
     later: Later<'a>,
+    children: Children,
     /// What earlier undos have left besides rows.
     left_earlier: Vec<Left>,
 }
@@ -57,7 +58,8 @@ impl<'a> Undo<'a> {
         let parents = ties.references.iter().map(|it| &it.parent);
         let rows = commit.changes.places.keys().chain(parents).cloned();
         let later = Later::new(link, &past.after, history.spans_after(&commit.place), rows)?;
-        let mut this = Self { link, commit, past, ties, numbers, later, left_earlier: Vec::new() };
+        let (children, left_earlier) = Default::default();
+        let mut this = Self { link, commit, past, ties, numbers, later, children, left_earlier };
         if let Some(undo) = history.last_undo_of(&commit.place) {
             this.reach(&undo)?;
         }
@@ -96,25 +98,41 @@ impl<'a> Undo<'a> {
         self.reach(&place)?;
         let mut head = State::open(link, &place)?;
         self.check_sqlite(&head.schema, stream)?;
+        self.children.reach(link, &head)?;
         let mut checked = self.make(&head)?;
         if !checked.writes.is_empty() {
             // Few commits should remain to be read while writers wait.
-            self.reach(&latest()?)?;
+            let made_on = *head.head();
+            self.move_on(&mut head, &latest()?)?;
             let turn = link.wait(link.client.begin(name, &[], Some(TURN)))?;
-            if !turn.head().is_same(head.head()) {
-                let place = place.at(turn.head().lsn);
-                self.reach(&place)?;
-                head = head.move_to(&place)?;
+            let began = Instant::now();
+            if !turn.head().is_same(&made_on) {
+                self.move_on(&mut head, &place.at(turn.head().lsn))?;
                 ensure!(
                     turn.head().is_same(head.head()),
                     "the volume's history has been put back meanwhile"
                 );
                 checked = self.make(&head)?;
             }
-            self.save(turn, name, &checked, note)?;
+            let is_late = began.elapsed() > TURN;
+            self.save(turn, name, &checked, note).map_err(|error| match error_code(&error) {
+                "conflict" if is_late => error.context(
+                    "the undo takes longer than writers may wait; run the command nearer to the \
+                     nodes, or while nobody writes",
+                ),
+                _ => error,
+            })?;
         }
         let is_new = !checked.writes.is_empty() || self.later.last_undo.is_none();
         Ok(Undone { counts: is_new.then_some(checked.counts), left: checked.left })
+    }
+
+    fn move_on(&mut self, head: &mut State, place: &Place) -> Result<()> {
+        if head.place != *place {
+            self.reach(place)?;
+            *head = head.move_to(place)?;
+        }
+        self.children.reach(self.link, head)
     }
 
     fn save(&self, turn: Attempt, volume: &str, checked: &Checked, note: &str) -> Result<()> {
@@ -135,6 +153,7 @@ impl<'a> Undo<'a> {
         self.later.reach(place)?;
         if let Some(undo) = self.later.last_undo.as_ref().filter(|it| Some(*it) != known.as_ref()) {
             let undone = State::open(self.link, undo)?;
+            self.numbers = Numbers::new(self.commit, &self.past)?;
             self.numbers.forget_those_in(&undone.db)?;
             let back = self
                 .commit
@@ -168,10 +187,11 @@ impl<'a> Undo<'a> {
         written.iter().map(|table| Left::all_of(table, Cause::NewTrigger)).collect()
     }
 
-    fn make(&self, head: &State) -> Result<Checked> {
-        let Self { commit, past, ties, .. } = self;
+    fn make(&mut self, head: &State) -> Result<Checked> {
+        let (commit, past, ties) = (self.commit, &self.past, &self.ties);
         entries::check_triggers(commit, &past.after.schema, &head.schema)?;
-        let mut plan = Plan::new((&commit.changes, past, ties), &self.later, head)?;
+        let mut plan =
+            Plan::new((&commit.changes, past, ties), (&self.later, &mut self.children), head)?;
         let (sketch, mut left) = loop {
             let sketch = head.sketch()?;
             sketch.db.execute_batch("BEGIN")?;
