@@ -8,4 +8,4 @@
 - **Attempt, undone:** The driver listed the commits between its two answers' LSNs. But an answer inside a transaction that writes has no LSN.
 - **Limits:** A transaction that is ended during its very first request has no baton yet, and gets no mark. Its client is told, unless that answer or the next is lost too. A node of 0.7 neither leaves marks nor looks for them.
 - **Test:** `test_what_an_operator_has_ended_stays_ended_after_a_fault`, `test_nothing_is_replayed_across_a_deletion`.
-- **Cost:** A request and a read of the bucket for each replay, except one that a rival has caused and that differs anyway. `--end` needs the bucket. Each leaves a small object.
+- **Cost:** A request and a read of the bucket for each replay. `--end` needs the bucket. Each leaves a small object.

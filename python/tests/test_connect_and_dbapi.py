@@ -4,7 +4,7 @@ import asyncio
 import functools
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 from interrupts import end_what_is_open, interrupts
@@ -206,9 +206,55 @@ def test_a_wrapper_is_part_of_the_statement_that_uses_it(db, saved):
     assert saved() == ["tea", "rice"]
 
 
+def begin(stack, db):
+    stack.enter_context(db)
+
+
+@contextmanager
+def wrapped(db):
+    with ExitStack() as stack:
+        begin(stack, db)
+        yield
+
+
+@at_once
+@pytest.mark.parametrize("manager", [lambda db: db, wrapped])
+def test_a_helper_may_put_a_block_on_its_callers_stack(db, saved, manager):
+    with ExitStack() as stack:
+        begin(stack, manager(db))
+        write(db, "tea")
+        with ThreadPoolExecutor() as pool, pytest.raises(MISUSE, match="thread or task"):
+            pool.submit(write, db, "salt").result()
+        with stack.pop_all():
+            write(db, "rice")
+            assert saved() == []
+    assert saved() == ["tea", "rice"]
+
+
+@at_once
+def test_no_lone_write_joins_a_stack_that_waits_in_a_generator(db, saved):
+    def items():
+        with ExitStack() as stack:
+            begin(stack, db)
+            write(db, "tea")
+            yield "rice"
+
+    for item in items():
+        with pytest.raises(MISUSE, match="outside the `with` block"):
+            write(db, item)
+    assert saved() == ["tea"]
+
+
+@at_once
+def test_nor_one_that_was_dropped(db):
+    begin(ExitStack(), db)
+    with pytest.raises(MISUSE + FAILURE, match=r"outside the `with` block|left unfinished"):
+        write(db, "tea")
+
+
 @at_once
 def test_close_says_that_an_open_block_has_kept_its_writes_unsaved(db, saved):
-    with suppress(*MISUSE, *FAILURE), db:
+    with pytest.raises(MISUSE, match="closed"), db:
         write(db, "tea")
         with pytest.raises(FAILURE, match="left unfinished"):
             db.close()
@@ -232,6 +278,13 @@ def test_foreign_keys_can_be_turned_off_as_a_block_begins(db, saved, way):
         db.execute("INSERT INTO orders VALUES ('tea', 1)")
     way(db, reload)
     assert saved() == ["tea"]
+    if isinstance(db, sqlite3.Connection) and db.isolation_level is not None:
+        # There a change of rows begins a transaction on a file too, so SQLite ignores that pragma.
+        assert db.execute("PRAGMA foreign_keys").fetchall() == [(0,)]
+        db.execute("PRAGMA foreign_keys = ON")
+    assert db.execute("PRAGMA foreign_keys").fetchall() == [(1,)]
+    with pytest.raises((sqlite3.IntegrityError, dbapi.IntegrityError)), db:
+        db.execute("INSERT INTO orders VALUES ('rice', 2)")
 
 
 def alone(db, work):

@@ -186,6 +186,28 @@ def test_a_read_outside_any_check_loses_no_update(
             db.execute("UPDATE stock SET count = ?", [count - 1])
 
 
+@pytest.mark.parametrize("way", ["execute", "executescript"])
+@pytest.mark.parametrize("begin", ["BEGIN IMMEDIATE", "begin", "SAVEPOINT sale"])
+def test_with_no_isolation_level_a_transaction_starts_afresh(connect, sell_elsewhere, way, begin):
+    db = connect(isolation_level=None)
+    oil(db)
+    sell_elsewhere()
+    getattr(db, way)(begin)
+    db.execute("UPDATE stock SET count = ?", [oil(db) - 1])
+    db.execute("COMMIT")
+    assert oil(connect()) == 8
+
+
+def test_but_not_in_the_middle_of_a_block(connect, sell_elsewhere):
+    with refused(), connect(isolation_level=None) as db:
+        count = oil(db)
+        db.commit()
+        sell_elsewhere()
+        db.execute("BEGIN IMMEDIATE")
+        db.execute("UPDATE stock SET count = ?", [count - 1])
+    assert oil(connect()) == 9
+
+
 def test_a_function_may_query_while_its_own_cursor_is_fetching(connect, sell_elsewhere):
     db = connect()
     db.create_function("oil", 1, lambda _: oil(db))

@@ -114,6 +114,28 @@ def test_no_write_passes_foreign_keys_that_are_due_to_go_on(db, saved):
     assert (db.execute("PRAGMA foreign_keys").fetchall(), saved()) == ([(1,)], ["tea"])
 
 
+def test_nor_after_only_a_query(db, saved):
+    db.execute("PRAGMA foreign_keys = OFF")
+    db.autocommit = False
+    db.execute("SELECT * FROM line")
+    db.execute("PRAGMA foreign_keys = ON")
+    with pytest.raises(dbapi.ProgrammingError, match="when the transaction ends"):
+        db.execute(ADD, ["tea"])
+    db.commit()
+    assert (db.execute("PRAGMA foreign_keys").fetchall(), saved()) == ([(1,)], [])
+
+
+@pytest.mark.parametrize("first", ["SELECT 1", "BEGIN", "SAVEPOINT one", "DELETE FROM line"])
+def test_foreign_keys_that_are_off_may_be_turned_off_again(db, saved, first):
+    db.execute("PRAGMA foreign_keys = OFF")
+    db.autocommit = False
+    db.execute(first)
+    db.execute("PRAGMA foreign_keys = OFF")
+    db.execute(ADD, ["tea"])
+    db.commit()
+    assert (db.execute("PRAGMA foreign_keys").fetchall(), saved()) == ([(0,)], ["tea"])
+
+
 @pytest.mark.parametrize("value", ["= of", "= OFF; DELETE FROM line"])
 def test_nor_is_a_slip_in_that_pragma_taken_for_off(db, value):
     with pytest.raises(dbapi.ProgrammingError, match="ON or OFF"):
@@ -173,6 +195,29 @@ def test_nothing_is_replayed_across_a_deletion(db, saved, cluster, volume, mode,
         [db.execute(ADD, ["more"]) for _ in range(rest)]
         db.commit()
     assert (saved(), type(caught.value)) == ([], dbapi.OperationalError)
+
+
+@pytest.mark.parametrize("mode", ["IMMEDIATE", "DEFERRED"])
+@pytest.mark.parametrize("step", ["read", "write", "large"])
+def test_nor_run_again_if_the_new_volume_gives_other_results(
+    db, saved, cluster, volume, mode, step
+):
+    def sell(db):
+        runs.append(db.execute("SELECT count(*) FROM line").fetchall())
+        if step == "large":
+            db.execute("SELECT zeroblob(4000000)")
+        if step != "read":
+            db.execute(ADD, ["tea"])
+        if len(runs) == 1:
+            cluster.run("delete", volume)
+            cluster.run("sql", volume, "CREATE TABLE line AS SELECT 'new' item")
+        if step == "read":
+            db.execute(ADD, ["tea"])
+
+    db.mode, runs = mode, []
+    with pytest.raises(dbapi.OperationalError, match="deleted") as caught:
+        db.transact(sell)
+    assert (saved(), len(runs), type(caught.value)) == (["new"], 1, dbapi.OperationalError)
 
 
 def test_a_mode_that_is_set_later_is_read_as_that_of_connect_is(db, saved):

@@ -25,6 +25,7 @@ class Relay(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.port, self.url = port, f"http://127.0.0.1:{self.server_port}"
         self.faults, self.seen, self.held, self.is_down = [], [], [], False
+        self.is_for_sql_alone = False
 
     def forward(self, path, body):
         with closing(HTTPConnection("127.0.0.1", self.port)) as node:
@@ -35,7 +36,9 @@ class Relay(ThreadingHTTPServer):
 
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
-        if not self.server.is_down:
+        if self.server.is_for_sql_alone:
+            self.answer(404, None, b"<h1>Not Found</h1>")
+        elif not self.server.is_down:
             self.answer(*self.server.forward(self.path, None))
 
     def do_POST(self):
@@ -131,6 +134,79 @@ def test_a_sale_is_saved_once_whatever_is_lost(db, relay, saved, fault, word, mo
     for late in relay.held:
         relay.forward(*late)
     assert (saved(), db.lsn) == ((9, 0), 2)
+
+
+@pytest.fixture
+def open_transactions(cluster, volume, saved):
+    """The ids of all but those that keep the volume busy."""
+
+    def ids():
+        status = json.loads(cluster.run("status", volume, "--json"))
+        return {it["id"] for it in status["transactions"]}
+
+    before = ids()
+    return lambda: list(ids() - before)
+
+
+@pytest.mark.parametrize("faults", [[], [("request", "ROLLBACK")]])
+@pytest.mark.parametrize("fault", ["request", "answer", "page"])
+def test_a_lost_transaction_is_ended_before_its_replay(
+    db, relay, saved, monkeypatch, fault, faults
+):
+    monkeypatch.setattr("fencepost.dbapi._transaction._BRIEF_S", 60)
+    db.execute(SELL)
+    relay.seen, relay.faults = [], [(fault, SALE), *faults]
+    db.execute(SALE)
+    db.commit()
+    firsts = [request[0] for request in relay.seen]
+    assert firsts[: len(faults) + 3] == [SALE, *["ROLLBACK"] * (len(faults) + 1), "BEGIN IMMEDIATE"]
+    assert saved() == (9, 1)
+
+
+def test_so_is_one_that_is_not_replayed(relay, volume, open_transactions):
+    with impatient(relay, volume) as db:
+        db.execute(SELL)
+        assert open_transactions()
+        relay.faults = [("answer", SALE)]
+        with pytest.raises(dbapi.RolledBack):
+            db.execute(SALE)
+        assert open_transactions() == []
+
+
+def test_and_one_whose_rollback_is_lost(db, relay, open_transactions, monkeypatch):
+    monkeypatch.setattr("fencepost.dbapi._transaction._BRIEF_S", 60)
+    db.execute(SELL)
+    relay.faults = [("request", "ROLLBACK")]
+    db.rollback()
+    assert (open_transactions(), relay.faults) == ([], [])
+
+
+def test_behind_a_gateway_for_sql_alone_a_lost_transaction_is_run_again(db, relay, saved):
+    def sell(db):
+        db.execute(SELL), db.execute(SALE)
+
+    relay.is_for_sql_alone, relay.faults = True, [("request", SALE)]
+    with pytest.raises(dbapi.RolledBack, match="/replay"), db:
+        sell(db)
+    relay.faults = [("request", SALE)]
+    db.transact(sell)
+    assert (saved(), relay.faults) == ((9, 1), [])
+
+
+def test_but_not_one_that_an_operator_has_ended(
+    db, relay, saved, cluster, volume, open_transactions
+):
+    def sell(db):
+        db.execute(SELL)
+        if relay.faults:
+            [held] = open_transactions()
+            cluster.run("status", volume, "--end", held)
+        db.execute(SALE)
+
+    relay.is_for_sql_alone, relay.faults = True, [("request", SALE)]
+    with pytest.raises(dbapi.OperationalError, match="operator"):
+        db.transact(sell)
+    assert saved() == (10, 0)
 
 
 def test_settling_survives_the_loss_of_its_own_answers(db, relay, saved):

@@ -144,6 +144,15 @@ def test_a_spread_keeps_its_digits_beside_a_large_mean():
     )
 
 
+def test_a_spread_of_counts_or_windows_that_an_inner_query_works_out():
+    Event.objects.bulk_create([Event(number=n) for n in (1, 1, 1, 2)])
+    counts = Event.objects.values("number").annotate(n=Count("*"))
+    assert counts.aggregate(it=StdDev("n")) == {"it": 1}
+    assert counts.aggregate(it=functions.Reverse(Max(F("n") + 10))) == {"it": 31}
+    places = Event.objects.annotate(n=Window(functions.RowNumber()))
+    assert places.aggregate(it=Variance("n")) == {"it": 1.25}
+
+
 def test_functions_of_texts_and_bits():
     Event.objects.bulk_create([Event(text="né🍵", number=5), Event(text="", number=0), Event()])
     got = column(
@@ -237,6 +246,24 @@ def test_a_time_limit_at_any_step_of_a_commit_loses_no_later_sale(start_cluster,
         Event.objects.create(number=number)
     connection.close()
     assert (Event.objects.exclude(number=None).count(), hooks) == (number, [None])
+
+
+def test_no_hook_runs_for_an_unsaved_sale_after_an_earlier_hook_has_failed(monkeypatch):
+    def time_out():
+        raise TimeoutError
+
+    with pytest.raises(ZeroDivisionError), transaction.atomic():
+        transaction.on_commit(lambda: 1 / 0)
+        Event.objects.create(number=1)
+    charged = []
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError), transaction.atomic():
+        patch.setattr(connection, "_commit", time_out)
+        transaction.on_commit(lambda: charged.append(2))
+        Event.objects.create(number=2)
+    with transaction.atomic():
+        transaction.on_commit(lambda: charged.append(3))
+        Event.objects.create(number=3)
+    assert (column("number"), charged) == ([1, 3], [3])
 
 
 def test_a_migration_may_load_a_fixture():

@@ -44,15 +44,28 @@ def test_a_mode_lasts_until_its_connection_goes_back_to_the_pool(engine):
         assert db.scalar(COUNT) == 1
 
 
-@pytest.mark.parametrize("sql", ["PRAGMA busy_timeout = 5000", "SELECT 1"])
-def test_a_listener_for_new_connections_defeats_no_option(engine, sql):
+@pytest.mark.parametrize("is_first", [False, True])
+@pytest.mark.parametrize("sql", ["PRAGMA busy_timeout = 5000", "SELECT 1", "PRAGMA optimize"])
+def test_a_listener_for_new_connections_defeats_no_option(engine, sql, is_first):
     fresh = create_engine(engine.url, poolclass=NullPool)
-    event.listen(fresh, "connect", lambda connection, _: connection.cursor().execute(sql))
+    event.listen(fresh, "connect", lambda db, _: db.cursor().execute(sql), insert=is_first)
     reports = fresh.execution_options(fencepost_mode="READONLY")
     with reports.begin() as db, pytest.raises(exc.OperationalError, match="READONLY"):
         db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
     with fresh.execution_options(isolation_level="AUTOCOMMIT").connect() as db:
         db.exec_driver_sql("INSERT INTO line VALUES (NULL)")
+    with engine.connect() as db:
+        assert db.scalar(COUNT) == 1
+
+
+def test_a_listeners_writes_are_saved_and_those_that_a_user_left_are_not(engine):
+    fresh = create_engine(engine.url, pool_size=1, pool_reset_on_return=None)
+    event.listen(fresh, "connect", lambda db, _: db.execute("INSERT INTO line VALUES (NULL)"))
+    for _ in range(2):
+        raw = fresh.raw_connection()
+        raw.cursor().execute("INSERT INTO line VALUES (NULL)")
+        raw.close()
+    fresh.dispose()
     with engine.connect() as db:
         assert db.scalar(COUNT) == 1
 

@@ -12,7 +12,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType
 from typing import Literal
 
 from ._caller import current_caller
@@ -25,11 +25,14 @@ ABANDONED = (
 _WAIT_SECONDS = 30
 # In case an exception has kept a block from waking those that wait for it.
 _LOOK_EVERY_SECONDS = 0.1
-# What enters a context manager for a `with` statement further out.
-_ENTERS = ("__enter__", "__aenter__", "enter_context", "enter_async_context")
+# What enters a context manager for a `with` statement further out. The first three put it on a
+# stack, such as an `ExitStack` or a test case's, which may outlast the function that calls them.
+_STACKS = ("enter_context", "enter_async_context", "_enter_context")
+_ENTERS = ("__enter__", "__aenter__", *_STACKS)
 _YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
 
-# `exit` is a weak reference to the `__exit__` that this thread has looked up last.
+# `exit` is a weak reference to the `__exit__` that this thread has looked up last on a connection,
+# and `callback` to that on its class, as a stack does.
 _found = threading.local()
 
 
@@ -46,6 +49,18 @@ def _with_statement(frame: FrameType | None) -> FrameType | None:
     return _with_statement(first.f_back) if first and first.f_code.co_name in _ENTERS else frame
 
 
+def _generator_around(frame: FrameType | None) -> FrameType | None:
+    """The nearest one that can wait while its caller goes on."""
+    while (frame := _with_statement(frame)) and not frame.f_code.co_flags & _YIELDS:
+        frame = frame.f_back
+    return frame
+
+
+def _take_found(name: str) -> weakref.ref[object] | None:
+    found: weakref.ref[object] | None = vars(_found).pop(name, None)
+    return found if found and found() else None
+
+
 class Block:
     """One `with` block, or one try of `transact`."""
 
@@ -57,21 +72,31 @@ class Block:
         self._exit: weakref.ref[object] | None = None
         # The call that runs its statement. To keep that frame would keep its variables alive.
         self._call: tuple[int, CodeType] | None = None
+        # If it is on a stack: the `__exit__` that waits there, and the generator that it began in.
+        self._callback: weakref.ref[object] | None = None
+        self._generator: tuple[int, CodeType] | None = None
 
     @classmethod
     def of_statement(cls, caller: FrameType | None) -> "Block":
         """The block of the `with` statement that this thread is beginning."""
-        block, found = cls(), vars(_found).pop("exit", None)
-        block._exit = found if found and found() else None
+        block, callback = cls(), _take_found("callback")
+        block._exit = _take_found("exit")
         frame = _with_statement(caller)
         # Otherwise the program has called `__enter__` itself, and may never call `__exit__`.
         if frame and (block._exit or frame is not caller):
             block._call = id(frame), frame.f_code
+        wrappers = itertools.takewhile(lambda it: it is not frame, _stack(caller))
+        if any(it.f_code.co_name in _STACKS for it in wrappers):
+            if generator := _generator_around(frame):
+                block._generator = id(generator), generator.f_code
+            block._callback = block._exit or callback
         return block
 
     def encloses_caller(self) -> bool:
         """It does not while its generator or task waits, nor in another thread."""
         calls = ((id(frame), frame.f_code) for frame in _stack(inspect.currentframe()))
+        if self._callback and self._callback() and self.caller == current_caller():
+            return self._generator is None or self._generator in calls
         return self.may_repeat or any(call == self._call for call in calls)
 
     def is_left(self) -> bool:
@@ -91,7 +116,10 @@ class Exit:
 
     def __get__(self, db: object, _: object = None) -> Callable[..., Literal[False]]:
         if db is None:
-            return self.method
+            # It is a copy, since a partial could not be bound to a connection later.
+            callback = FunctionType(self.method.__code__, self.method.__globals__)
+            _found.callback = weakref.ref(callback)
+            return callback
         bound = functools.partial(self.method, db)
         _found.exit = weakref.ref(bound)
         return bound

@@ -49,6 +49,7 @@ class Connection(Guard):
     came between it and the last transaction. `CREATE TEMP TABLE ... AS`, `backup` and `serialize`
     count as such reads. A query of no table does not, and `PRAGMA user_version` or `application_id`
     counts only if that number changes. A change of those numbers or of the schema is a write.
+    Where writes commit by themselves, `BEGIN` and `SAVEPOINT` outside a block forget earlier reads.
 
     After `commit` or `rollback` in a block, the block starts afresh. With `autocommit=False`, the
     end of a transaction fetches unfinished cursors and blobs into memory.
@@ -432,7 +433,12 @@ class Connection(Guard):
     def _apply(self, statement: Statement, run: Callable[[], T], *, in_script: bool = False) -> T:
         if ends_transaction(statement.sql):
             self._blocks.check_early_end()
-        return super()._apply(statement, run, in_script=in_script)
+        is_alone = self._commits_by_itself() and not (self.in_transaction or self._is_in_block)
+        result = super()._apply(statement, run, in_script=in_script)
+        # In that mode the program says where a transaction begins, and earlier reads are no part.
+        if is_alone and statement.verb in ("BEGIN", "SAVEPOINT"):
+            self._end_reads(goes_on=False)
+        return result
 
     def _call(self, work: Callable[[], T], statement: Statement | None = None) -> T:
         """Does whatever may write or end a transaction."""

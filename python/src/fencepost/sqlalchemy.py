@@ -10,7 +10,7 @@ Its name stays `sqlite`, so that what is written for SQLite, such as Alembic's b
 from collections.abc import Sequence
 from typing import Any, cast
 
-from sqlalchemy import URL, Connection, exc
+from sqlalchemy import URL, Connection, Engine, event, exc
 from sqlalchemy.dialects.sqlite.base import SQLiteDialect
 from sqlalchemy.engine import characteristics, interfaces
 
@@ -37,9 +37,24 @@ class _Mode(characteristics.ConnectionCharacteristic):
 
 
 def _end_queries(connection: dbapi.Connection) -> None:
-    """A `connect` listener's query begins a transaction, of which SQLAlchemy knows nothing."""
+    """A listener's query begins a transaction, of which SQLAlchemy knows nothing."""
     if connection.in_transaction and not connection._has_writes():
         connection.rollback()
+
+
+def _commit(connection: dbapi.Connection) -> None:
+    """SQLAlchemy takes a failed commit for the transaction's end, and sends no rollback."""
+    try:
+        connection.commit()
+    finally:
+        connection.rollback()
+
+
+def _save_setup(connection: dbapi.Connection, record: Any, _: object) -> None:
+    """Commits what `connect` listeners have run, before the connection's first user gets it."""
+    if not record.info.get("fencepost_is_set_up"):
+        _commit(connection)
+        record.info["fencepost_is_set_up"] = True
 
 
 class Dialect(SQLiteDialect):
@@ -54,6 +69,10 @@ class Dialect(SQLiteDialect):
     @classmethod
     def import_dbapi(cls) -> interfaces.DBAPIModule:
         return cast(interfaces.DBAPIModule, dbapi)
+
+    @classmethod
+    def engine_created(cls, engine: Engine) -> None:
+        event.listen(engine, "checkout", _save_setup)
 
     def create_connect_args(self, url: URL) -> interfaces.ConnectArgsType:
         query = dict(url.normalized_query)
@@ -73,7 +92,8 @@ class Dialect(SQLiteDialect):
     def initialize(self, connection: Connection) -> None:
         own = cast(dbapi.Connection, connection.connection.dbapi_connection)
         self.default_mode = own.mode
-        _end_queries(own)
+        # A listener may have come first.
+        _commit(own)
         # It must keep no writer waiting.
         own.begin("READONLY")
         try:
@@ -100,11 +120,7 @@ class Dialect(SQLiteDialect):
         return bool(connection.autocommit)
 
     def do_commit(self, connection: Any) -> None:
-        """SQLAlchemy takes a failed commit for the transaction's end, and sends no rollback."""
-        try:
-            connection.commit()
-        finally:
-            connection.rollback()
+        _commit(connection)
 
     def do_ping(self, connection: Any) -> bool:
         """The driver finds a working node by itself."""

@@ -70,6 +70,8 @@ class Refusal(Exception):
         super().__init__(message)
         self.code = code
         self.is_transient = code in _TRANSIENT
+        # Whether the request may have failed on its way, so that a node still has the transaction.
+        self.may_spare_the_stream = code in _OF_A_NODE
 
 
 class Answer(NamedTuple):

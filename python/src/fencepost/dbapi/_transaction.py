@@ -2,7 +2,7 @@
 
 Three rules give that.
 
-1. Only a request of its own commits. After any failed request the stream is dropped, so no
+1. Only a request of its own commits. After any failed request the stream is given up, so no
    `COMMIT` ever follows a gap, and no statement ever runs outside a transaction.
 2. The transaction then *replays* its statements on a new stream. It goes on only if each gives the
    result that the program has seen, so that nobody can tell that it did not begin there, and
@@ -19,7 +19,7 @@ from .._patience import Patience
 from ._commit import ROLLBACK, Commit, naming
 from ._errors import Error, OperationalError, OutcomeUnknown, ProgrammingError, RolledBack, error_of
 from ._kinds import Kind
-from ._link import Answer, Refusal
+from ._link import NO_ANSWER, Answer, Refusal
 from ._stream import Stream
 from ._values import Outcome, statement
 
@@ -37,6 +37,7 @@ _REQUEST_BYTES = 512 << 10
 # What a request adds to each statement.
 _STEP_BYTES = 64
 _INTERRUPTED = RolledBack("a call was interrupted, and nothing was saved")
+_ENDED = "an operator has ended the transaction, and nothing of it was saved"
 _TOLD = ("cols", "rows", "affected_row_count", "last_insert_rowid", "code", "message")
 
 
@@ -53,8 +54,6 @@ class Transaction:
         self._has_sent_id = self.has_written = False
         # The baton of the last answer that the program has seen, or of a replay that has passed.
         self._last_baton: str | None = None
-        # Whether an operator may have ended that stream, which SQLITE_BUSY rules out.
-        self._is_in_doubt = False
         # Whether the program has begun it by name, or has made a savepoint.
         self.is_explicit = False
         self._pid = os.getpid()
@@ -170,9 +169,25 @@ class Transaction:
         baton, self._baton = self._baton, None
         if baton and self._pid == os.getpid():
             with suppress(Refusal):
-                answer = self._link.send(baton, [ROLLBACK])
+                answer = self._end_stream(baton)
                 if "code" not in answer.outcomes[0]:
                     self._stream.keep(answer.baton, self.has_foreign_keys)
+
+    def _end_stream(self, baton: str) -> Answer:
+        """Other writers wait for this, so a quick failure gets one more try, at the next node."""
+        try:
+            return self._link.send(baton, [ROLLBACK])
+        except Refusal as refusal:
+            if not (refusal.may_spare_the_stream and refusal.took_s < _BRIEF_S):
+                raise
+        return self._link.send(baton, [ROLLBACK])
+
+    def _give_up_stream(self, refusal: Refusal) -> None:
+        """Its node may be well, and would keep its locks from the replay too, for seconds."""
+        baton, self._baton, self._has_sent_id = refusal.baton or self._baton, None, False
+        if baton and refusal.may_spare_the_stream:
+            with suppress(Refusal):
+                self._end_stream(baton)
 
     def _enter(self) -> None:
         if self._pid != os.getpid():
@@ -210,8 +225,8 @@ class Transaction:
 
     def _recover(self, refusal: Refusal, patience: Patience) -> None:
         """Waits until the transaction may be replayed, or ends it."""
-        self._baton, self._has_sent_id, self._last_refusal = None, False, self._cause(refusal)
-        self._is_in_doubt |= refusal.code != "SQLITE_BUSY"
+        self._last_refusal = self._cause(refusal)
+        self._give_up_stream(refusal)
         # A node ends a long transaction with STREAM_EXPIRED, or with this if a request is running.
         is_expired = refusal.code == "SQLITE_INTERRUPT" and refusal.took_s < _BRIEF_S
         if not (refusal.is_transient or is_expired):
@@ -220,6 +235,8 @@ class Transaction:
             raise self._fail(error_of(refusal.code, f"{refusal}{hint}")) from None
         self._failure = lost = RolledBack(f"nothing was saved: {self._last_refusal}", refusal.code)
         if self._bytes > _TRANSCRIPT_BYTES_MAX:
+            with suppress(Refusal):
+                self._heed_objections()
             self.is_worth_a_rerun = refusal.code == "SQLITE_BUSY"
             raise lost from None
         try:
@@ -243,8 +260,7 @@ class Transaction:
         is_same = all(new.get(part) == old.get(part) for new, old in pairs for part in _TOLD)
         if not is_same:
             self.roll_back()
-        if is_same or self._is_in_doubt:
-            self._heed_objections(writes=is_same and self._mode != "READONLY")
+        self._heed_objections()
         if not is_same:
             message = (
                 "nothing was saved, so run the transaction again: its statements gave other "
@@ -252,22 +268,37 @@ class Transaction:
             )
             self.is_worth_a_rerun = True
             raise self._fail(RolledBack(message, "SQLITE_BUSY"))
-        self._last_baton, self._is_in_doubt = self._baton, False
+        self._last_baton = self._baton
 
-    def _heed_objections(self, writes: bool) -> None:
+    def _heed_objections(self) -> None:
         """It comes after the replay, whose own node refuses it after any later deletion."""
         assert self._last_baton
         try:
-            objections = self._link.objections(self._last_baton, writes)
-        except Refusal:
+            objections = self._link.objections(self._last_baton, self._mode != "READONLY")
+        except Refusal as refusal:
             self.roll_back()
-            raise
+            if refusal.code != NO_ANSWER or refusal.is_transient:
+                raise
+            raise self._fail(self._unasked(self._last_baton, refusal)) from None
         if objections.is_ended:
-            message = "an operator has ended the transaction, and nothing of it was saved"
-            raise self._fail(OperationalError(message, "TRANSACTION_ENDED"))
+            raise self._fail(OperationalError(_ENDED, "TRANSACTION_ENDED"))
         if objections.is_deleted:
             message = "the volume was deleted during the transaction, and nothing of it was saved"
             raise self._fail(OperationalError(message, "SQLITE_ABORT_ROLLBACK"))
+
+    def _unasked(self, baton: str, refusal: Refusal) -> Error:
+        """A proxy passes only SQL. The old stream's node may still know of an operator's end."""
+        try:
+            self._link.send(baton, [_NOTHING, ROLLBACK])
+        except Refusal as verdict:
+            if verdict.code == "TRANSACTION_ENDED":
+                return OperationalError(_ENDED, verdict.code)
+        self.is_worth_a_rerun = True
+        message = (
+            f"nothing was saved, so run the transaction again: {self._last_refusal}; the driver "
+            f"would go on if your proxy passed GET /v1/volumes/V/replay: {refusal}"
+        )
+        return RolledBack(message, NO_ANSWER)
 
     def _commit(self) -> int | None:
         """Raises a `Refusal` only if nothing is saved, or ever will be."""

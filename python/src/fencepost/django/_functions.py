@@ -1,6 +1,6 @@
 """SQL for the expressions that Django's backend for SQLite leaves to functions in Python."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from django.core.exceptions import FieldError
@@ -49,10 +49,18 @@ def _by_template(compiler: Any, node: Any) -> Sql:
 
 def _refuse_in_a_subquery(node: Any, arguments: list[Any]) -> None:
     """SQLite would work out a window, or an aggregate of no column, over the subquery's rows."""
-    for it in (part for argument in arguments for part in argument.flatten()):
+    for it in _parts(arguments):
         is_aggregate = isinstance(it, Aggregate)
         if isinstance(it, Window) or (is_aggregate and not _has_column(it)):
             raise unsupported(f"{type(node).__name__} of {it!r}")
+
+
+def _parts(expressions: Iterable[Any]) -> Iterator[Any]:
+    """A `Ref` has none, as it is a column that an inner query has worked out."""
+    for it in expressions:
+        yield it
+        if hasattr(it, "get_source_expressions") and not isinstance(it, Ref):
+            yield from _parts(it.get_source_expressions())
 
 
 def _has_column(aggregate: Any) -> bool:

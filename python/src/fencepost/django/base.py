@@ -163,6 +163,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def _start_transaction_under_autocommit(self) -> None:
         """If `atomic` fails here, it never ends the transaction, and later writes would join it."""
         was_open = self.connection.in_transaction
+        # Django leaves this set if a hook raises, and this transaction would pass for committed.
+        self.run_commit_hooks_on_set_autocommit_on = False
         try:
             super()._start_transaction_under_autocommit()
         except BaseException:
