@@ -130,8 +130,9 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Interactive transactions side by side](concurrent-transactions.md)
 - [The locks, ids and waits of concurrent transactions](locks-and-ids.md)
 - [Concurrent transactions beside other writers, and by default](concurrent-by-default.md)
-- [Keeping `BEGIN IMMEDIATE` a lock](latches.md)
-- [How long to wait for a silent client](patience.md)
+- [Keeping `BEGIN IMMEDIATE` a lock](latches.md). **Replaced** by [exact locks](exact-locks.md).
+- [How long to wait for a silent client](patience.md). **Replaced** by the next entry.
+- [Locks that depend on a transaction's text](exact-locks.md)
 - [Keeping `BEGIN IMMEDIATE` a lock when the sequencer changes](locks-across-failover.md)
 - [A quiet shop takes no turn](no-turn.md). **Replaced in part** by the next entry, which has a simpler test for quiet.
 - [A sale's threads and turns: hot shops, fewer mechanisms, and why the CPU target is missed](sale-threads-and-turns.md). **Replaced in part** by the next entry, which brings likely pages back.

@@ -23,6 +23,7 @@ Whatever a program is shown, even a count or an error, it may act on. So it must
 - [A savepoint emptied a volume after a failed first commit](savepoint-after-a-failed-first-commit.md)
 - [Two answers still rested on unsaved commits](trigger-hides-a-write-that-changes-nothing.md)
 - [A blob's `close` succeeded, and nothing was saved](blob-is-closed-and-not-saved.md)
+- [Django ran the hooks of a sale that was not saved](django-runs-an-unsaved-sales-hooks.md)
 
 ## An unknown outcome taken for a known one
 
@@ -139,6 +140,8 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [A reader was told an LSN, and then read at a later one](reader-told-an-lsn-that-it-leaves.md)
 - [A node confirmed an erasure, and went on serving the customer](node-serves-an-erased-state.md)
 - [An erased customer stayed in a running node's cache folder](erased-customer-stays-on-a-disk.md)
+- [An error that rolled back came from an old state](rolling-back-error-from-an-old-state.md)
+- [A transaction that had gone on alone hid its later writes](serial-stage-hides-its-writes.md)
 
 ## A transaction that ended elsewhere than its program thought
 
@@ -194,6 +197,10 @@ Drivers begin and end transactions by rules of their own, so test with the real 
 - [`Client.transact` took a generator, and saved nothing](page-transaction-takes-a-generator.md)
 - [The extension's note outlived a savepoint, or a write that saved nothing](note-outlives-a-savepoint-or-its-write.md)
 - [A transaction with a note shared its commit, and `revert` undid the others](noted-transaction-shares-its-commit.md)
+- [A block that a helper function had opened refused its own writes](block-on-a-stack-refuses-its-writes.md)
+- [A listener's `PRAGMA optimize` failed together with `fencepost_mode`](listeners-write-defeats-the-mode.md)
+- [A lone read failed a later `BEGIN IMMEDIATE`](lone-read-fails-a-later-transaction.md)
+- [`transact` ran again after its volume was deleted](transact-runs-again-after-a-deletion.md)
 
 ## A lock that kept nobody out
 
@@ -201,6 +208,15 @@ What a transaction locks must follow from its text alone, and no lock may end wi
 
 - [A till was answered under a lock that its node had lost](answered-under-a-lost-lock.md)
 - [An open transaction got `SQLITE_BUSY` in a rolling upgrade](busy-in-a-rolling-upgrade.md)
+- [`BEGIN IMMEDIATE` can fail for another till's sake, and a poller by time can miss sales (partly open)](begin-immediate-fails-for-another.md)
+- [A `BEGIN IMMEDIATE` that came later in its request held nothing](begin-immediate-later-in-a-request.md)
+- [A pause for the card terminal let a second till in](card-terminal-lets-a-second-till-in.md)
+- [A crowd was told together that a fee was due](crowd-shares-a-row-that-becomes-due.md)
+- [A hang-up at `COMMIT` freed the locks before the commit was saved](hang-up-at-commit-frees-locks.md)
+- [Large reads and writes passed row locks](large-claims-pass-row-locks.md)
+- [Some reads took no lock, or kept no writer out](reads-that-no-lock-covered.md)
+- [A row that was read through an index was not locked](row-read-through-an-index-is-not-held.md)
+- [A batch, or an update through a view, passed the mutex row](writers-pass-a-mutex.md)
 
 ## An undo that guessed
 
@@ -215,6 +231,9 @@ Only the pages show what an undo has changed, and a key names a row only while n
 - [`revert` took one row for another](revert-takes-one-row-for-another.md)
 - [`revert` failed within its limits, and on values that had changed places](revert-trips-over-limits-and-unique-keys.md)
 - [`revert` put rows under a name that meant something else by then](revert-writes-under-a-reused-name.md)
+- [`revert` missed some rebuilds, and took others for renames](revert-misjudges-a-rebuild.md)
+- [`revert` passed over a direct change of a search index](revert-passes-over-a-refilled-index.md)
+- [`revert` said `done` after its undo had been reverted](revert-says-done-after-its-undo-was-undone.md)
 
 ## Two versions that disagree
 
@@ -557,6 +576,12 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [Small reads of feeds queued behind large ones](small-reads-queue-behind-large.md)
 - [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)
 - [One token could keep all reports out of a node](one-token-blocks-all-reports.md)
+- [`CREATE TABLE IF NOT EXISTS` inside a sale stopped the shop for 8 s](idle-change-of-schema-deadlocks-the-shop.md)
+- [Prompt clients of an ordinary application failed more often than on a serial shop](prompt-clients-fail-in-a-busy-shop.md)
+- [One transaction of slow queries stopped the shop for as long as it liked](slow-queries-keep-the-gate.md)
+- [`revert` read a large table while it held the write lock](revert-reads-a-large-table-under-the-lock.md)
+- [A replay waited for its own lost transaction](driver-waits-for-its-own-lost-transaction.md)
+- [A pause in a new kind of transaction stopped the whole shop](pause-at-the-gate-stops-the-shop.md)
 
 ## Slow taken for dead, or dead for slow
 
@@ -630,6 +655,9 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 - [On a lone node, a writer that takes turns is half as fast (a cost)](lone-node-halves-turns.md)
 - [A wrong clock held up erasing](wrong-clock-holds-up-erasing.md)
 - [A total at a time still to come was of no one moment](total-at-a-time-to-come.md)
+- [A dead till stopped the clock for other transactions](dead-till-stops-the-clock.md)
+- [Times from before a transaction's first write were saved out of order](times-from-before-the-first-write.md)
+- [SQL's times went back when a node with a slower clock took over (partly open)](times-go-back-with-the-primary.md)
 
 ## A cursor that did not match what was handled
 
@@ -695,6 +723,7 @@ SQLite allows more names, types and schema changes than any other format, so com
 - [An update from -0.0 to 0.0 gave no row](zero-changes-sign.md)
 - [Two of Django's expressions gave other values](django-expressions-differ.md)
 - [A sink added a table of SQLite's own without its rows](sink-adds-sqlites-table-without-its-rows.md)
+- [Django's `StdDev` of counts was refused](django-refuses-a-spread-of-counts.md)
 
 ## Input and surroundings that nobody had tried
 
@@ -794,6 +823,8 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A hook without its scheme was taken for a folder](hook-without-a-scheme-is-a-folder.md)
 - [A feed with an empty table name sent every table](python-takes-an-empty-table-name.md)
 - [Three slips in setting up log buckets went unnamed](slips-in-setting-up-log-buckets.md)
+- [Behind a gateway for SQL alone, the driver no longer failed over](driver-needs-a-route-that-a-gateway-lacks.md)
+- [`--report-time` failed a request that also wrote](report-that-writes-fails.md)
 
 ## A check that let things pass
 
