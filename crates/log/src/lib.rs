@@ -146,4 +146,5 @@ pub use slot_store::{Sender, SlotStore, TWO_LOST, Unleased};
 pub use survey::{Depth, ShardState, read_histories, read_shards};
 pub use takeover::{Taken, Takeover};
 pub use verify::{Report, verify};
+pub use walk::UNDECIDED;
 pub use watermark::Watermark;

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use self::slots::read_remains;
 use crate::survey::{Depth, Logs, View};
 use crate::{Batch, Content, Epoch, LogSetting, Manifest, PackedBatch, Save, Slot};
-use crate::{TWO_LOST, Watermark, audit::Audit};
+use crate::{TWO_LOST, Watermark, audit::Audit, setting::has_lost_two};
 
 const SLOTS_AT_ONCE: usize = 64;
 const CACHE_BYTES: usize = 256 << 20;
@@ -77,6 +77,11 @@ impl SalvagedLane {
         !self.manifest.layout.is_empty() || !self.dropped.is_empty()
     }
 
+    /// Whether it has had a new epoch from a salvage, and no node has taken it since.
+    fn was_rewritten(&self) -> bool {
+        self.manifest.sequencer.is_none() && self.manifest.floor == self.manifest.epoch.slot(0)
+    }
+
     /// Takes in commits from outside the slots, and puts those of their volumes in order.
     fn add(&mut self, commits: Vec<VolumeCommit>) {
         let volumes = BTreeSet::from_iter(commits.iter().map(|(volume, _)| volume.clone()));
@@ -135,8 +140,12 @@ impl SalvagedLane {
 
 impl Salvage {
     /// What calls for a salvage, if anything does. It fails if too few log buckets can be read to tell.
-    pub async fn loss(main: &Store, lost: &[String]) -> Result<Option<Loss>> {
-        if !LogSetting::damaged_lanes(main, lost).await?.is_empty() {
+    pub async fn loss(main: &Store, setting: &LogSetting, lost: &[String]) -> Result<Option<Loss>> {
+        // The audit lists the setting's buckets even if no lane is there, as after a salvage that was
+        // cut short.
+        if !LogSetting::damaged_lanes(main, lost).await?.is_empty()
+            || (!setting.buckets.is_empty() && has_lost_two(main, &setting.buckets, lost).await)
+        {
             return Ok(Some(Loss::Buckets));
         }
         match Self::audit(main).await {
@@ -156,8 +165,8 @@ impl Salvage {
 
     /// It does not read the log buckets at the `lost` locations, and fails if it cannot read any other.
     /// It also fails for damage that no salvage mends, such as a manifest that was put back alone.
-    pub async fn plan(main: &Store, lost: &[String]) -> Result<Self> {
-        let (view, setting) = (View::load(main).await?, LogSetting::load(main).await?);
+    pub async fn plan(main: &Store, setting: &LogSetting, lost: &[String]) -> Result<Self> {
+        let view = View::load(main).await?;
         let history = History::new(main.clone(), CACHE_BYTES, None);
         let (audit, mut lanes) = (Audit::begin(main, &history).await?, Vec::new());
         for manifest in view.manifests.iter().filter(|it| it.is_stored()) {
@@ -166,7 +175,7 @@ impl Salvage {
                 let reason = format!("it is older than {}", Watermark::key(manifest.lane));
                 return Err(mixed_times(Manifest::key(manifest.lane), &reason));
             }
-            let batches = read_remains(main, &setting, manifest, lost).await?;
+            let batches = read_remains(main, setting, manifest, lost).await?;
             let (manifest, dropped) = (manifest.clone(), BTreeMap::new());
             lanes.push(SalvagedLane { manifest, batches, dropped });
         }
@@ -191,12 +200,12 @@ impl Salvage {
         let history = History::new(main.clone(), CACHE_BYTES, None);
         let pins = stream::iter(&self.pins).map(Ok);
         pins.try_for_each_concurrent(SLOTS_AT_ONCE, |pin| history.pin(pin)).await?;
-        main.delete(&self.given_up).await?;
         for SalvagedLane { manifest, mut batches, .. } in self.lanes {
             batches.retain(|batch| !batch.is_empty());
             rewrite(main, manifest, batches).await?;
         }
-        Ok(())
+        // Until now, these may have had the only copy of commits that are kept.
+        main.delete(&self.given_up).await
     }
 
     /// Finds the leftovers that have more than is kept. A node would take those for damage.
@@ -208,7 +217,7 @@ impl Salvage {
             }
         }
         for (shard, leftovers) in leftovers {
-            let mut lanes = self.lanes.iter().filter(|lane| lane.is_rewritten());
+            let mut lanes = self.lanes.iter().filter(|it| it.is_rewritten() || it.was_rewritten());
             let is_rewritten = lanes.any(|lane| lane.manifest.held().any(|it| it.0 == shard));
             for Leftover { key, is_young, .. } in
                 leftovers.into_iter().filter(|it| it.passes(&heads[&shard]))

@@ -129,19 +129,17 @@ impl LogSetting {
         Self::update(main, |setting| *setting = Self::default()).await.map(drop)
     }
 
-    /// Replaces a setting that is damaged with what the manifests say, and tells whether it has. The
-    /// log buckets say whose they are, so a copy stays one.
-    pub async fn mend(main: &Store) -> Result<bool> {
-        let is_damaged =
-            |bytes: &[u8]| matches!(Self::open(Self::KEY, bytes), Err(Error::Damaged { .. }));
-        let Some(damaged) = main.get(Self::KEY).await?.filter(|it| is_damaged(&it.bytes)) else {
-            return Ok(false);
-        };
+    /// What the manifests say, for a setting that is damaged. The log buckets say whose they are, so a
+    /// copy stays one. Nothing tells a snapshot from its original, so the main bucket's address is unknown.
+    pub async fn rebuild(main: &Store) -> Result<Self> {
         let manifests = View::load(main).await?.manifests;
         let sets = Vec::from_iter(manifests.iter().flat_map(|it| it.layout.sets()));
         let buckets = sets.last().map(|it| it.to_vec()).unwrap_or_default();
         let named = BTreeSet::from_iter(sets.into_iter().flatten());
         let owners = join_all(named.iter().map(|bucket| owner_of(main, bucket))).await;
+        let whole = named.iter().zip(&owners).filter(|(_, owner)| matches!(owner, Ok(Some(_))));
+        let logs = whole.filter_map(|(bucket, _)| main.elsewhere(&bucket.location).ok());
+        let addresses = logs.map(|log| log.address()).collect();
         let owner = match owners.iter().find_map(|it| it.clone().ok().flatten()) {
             None if let Some(Err(error)) = owners.into_iter().find(Result::is_err) => {
                 return Err(error);
@@ -150,11 +148,18 @@ impl LogSetting {
             owner => owner,
         };
         let mut former = BTreeSet::from_iter(named.iter().map(|it| it.location.clone()));
-        let logs = former.iter().filter_map(|location| main.elsewhere(location).ok());
-        let addresses = logs.map(|log| log.address()).chain([main.address()]).collect();
         former.retain(|location| buckets.iter().all(|it| it.location != *location));
-        let mended = Self { buckets, former: Vec::from_iter(former), owner, addresses };
-        main.replace(Self::KEY, &mended, Condition::Is(damaged.version)).await.map(|_| true)
+        Ok(Self { buckets, former: Vec::from_iter(former), owner, addresses })
+    }
+
+    /// Stores this in the place of a setting that is damaged. One that is whole stays.
+    pub async fn mend(&self, main: &Store) -> Result<()> {
+        let is_damaged =
+            |bytes: &[u8]| matches!(Self::open(Self::KEY, bytes), Err(Error::Damaged { .. }));
+        if let Some(damaged) = main.get(Self::KEY).await?.filter(|it| is_damaged(&it.bytes)) {
+            main.replace(Self::KEY, self, Condition::Is(damaged.version)).await?;
+        }
+        Ok(())
     }
 
     /// Fails until the cluster writes a format that has log buckets.
@@ -174,7 +179,9 @@ impl LogSetting {
             // One that stays may not have been reached.
             let new = logs.iter().filter(|(it, _)| !setting.buckets.contains(it));
             let addresses = Vec::from_iter(new.map(|(_, log)| log.address()));
-            setting.addresses.extend(addresses.into_iter().chain([main.address()]));
+            // Nobody has checked the address of a process that can reach no log bucket.
+            let own = main.reaches_elsewhere().then(|| main.address());
+            setting.addresses.extend(addresses.into_iter().chain(own));
             setting.former = setting.locations().filter(is_left).cloned().collect();
             (setting.buckets, setting.owner) = (buckets.to_vec(), owner);
         };
@@ -211,17 +218,7 @@ impl LogSetting {
     pub async fn damaged_lanes(main: &Store, lost: &[String]) -> Result<Vec<Lane>> {
         let manifests = View::load(main).await?.manifests;
         let sets = BTreeSet::from_iter(manifests.iter().flat_map(|it| it.layout.sets()));
-        let is_gone = async |bucket: &LogBucket| {
-            lost.contains(&bucket.location) || bucket.is_whole(main).await == Ok(false)
-        };
-        let is_damaged = async |set: &&[LogBucket]| {
-            // Two that are whole, or two that are gone, settle it without the third.
-            let looks = set.iter().map(|it| Box::pin(is_gone(it)));
-            let (first, _, rest) = select_all(looks).await;
-            let (second, _, rest) = select_all(rest).await;
-            if first == second { first } else { select_all(rest).await.0 }
-        };
-        let verdicts = join_all(sets.iter().map(is_damaged)).await;
+        let verdicts = join_all(sets.iter().map(|set| has_lost_two(main, set, lost))).await;
         let damaged = Vec::from_iter(sets.iter().zip(verdicts).filter(|it| it.1).map(|it| *it.0));
         let lanes = manifests.iter().filter(|it| it.layout.sets().any(|it| damaged.contains(&it)));
         Ok(lanes.map(|it| it.lane).collect())
@@ -257,4 +254,16 @@ impl LogSetting {
         }
         Ok(())
     }
+}
+
+/// Whether two of these three buckets have been wiped, or are at `lost` locations.
+pub(crate) async fn has_lost_two(main: &Store, set: &[LogBucket], lost: &[String]) -> bool {
+    let is_gone = async |bucket: &LogBucket| {
+        lost.contains(&bucket.location) || bucket.is_whole(main).await == Ok(false)
+    };
+    // Two that are whole, or two that are gone, settle it without the third.
+    let looks = set.iter().map(|it| Box::pin(is_gone(it)));
+    let (first, _, rest) = select_all(looks).await;
+    let (second, _, rest) = select_all(rest).await;
+    if first == second { first } else { select_all(rest).await.0 }
 }

@@ -27,6 +27,10 @@ const LOOKAHEAD: u64 = 16;
 const LINGER_MIN: Duration = Duration::from_millis(20);
 const LINGER_MAX: Duration = Duration::from_secs(4);
 
+/// How the error ends for a batch on which only a successor can decide.
+pub const UNDECIDED: &str = "is in one log bucket and another cannot be used, so nobody can tell \
+                             whether it was saved; bring that bucket back, or start a node";
+
 const _: () = assert!(LOOKAHEAD > REACH);
 
 /// One step of the log.
@@ -132,10 +136,7 @@ impl Walk {
         sleep_until(began + lingered).await;
         let (key, manifest) = (self.next.key(self.manifest.lane), self.reload().await?);
         if self.rebase(manifest) && lingered * 2 >= LINGER_MAX {
-            return Err(Error::Unavailable(format!(
-                "{key} is in one log bucket and another cannot be used, so nobody can tell whether \
-                 it was saved; bring that bucket back, or start a node"
-            )));
+            return Err(Error::Unavailable(format!("{key} {UNDECIDED}")));
         }
         Ok((lingered * 2).min(LINGER_MAX / 2))
     }

@@ -82,7 +82,8 @@ pub async fn refuse_what_may_be_a_copy(store: &Store) -> Result<()> {
     check_original(store, LogSetting::load(store).await?.provenance(store).await?)
 }
 
-fn check_original(store: &Store, provenance: Provenance) -> Result<()> {
+/// Fails with advice unless the prefix is the original.
+pub fn check_original(store: &Store, provenance: Provenance) -> Result<()> {
     let salvage = "give it a log of its own with `fencepost log-buckets --salvage`";
     Err(Error::Invalid(match provenance {
         Provenance::Original => return Ok(()),

@@ -64,7 +64,8 @@ fn remedy(object: &str, reason: &str) -> &'static str {
         "check the file in --log-access. If they are lost, stop all nodes, and keep what is left with \
          `fencepost log-buckets --salvage`"
     } else if object == LogSetting::KEY {
-        "set it anew: run `fencepost log-buckets` with the three buckets, or with --main"
+        "set it anew: run `fencepost log-buckets` with the three buckets, or with --main. If no node \
+         runs, and this is the original, add --moved"
     } else if object == LogSetting::OWNER_KEY {
         "nothing else tells this cluster from a copy. Stop all nodes, run `fencepost log-buckets \
          --salvage`, and then set empty log buckets"

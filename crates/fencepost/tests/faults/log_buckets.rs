@@ -320,12 +320,32 @@ async fn no_salvage_runs_beside_a_node_whatever_the_prefix_is_taken_for() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_damaged_setting_is_replaced_by_naming_the_buckets_again() {
     let mut cluster = start_shop().await;
-    cluster.stop_nodes().await;
-    let main = objects(cluster.store());
-    main.delete(&["log-buckets".into()]).await.unwrap();
-    main.create("log-buckets", "damaged".into()).await.unwrap();
+    let (main, urls) = (objects(cluster.store()), urls(&cluster).join(","));
+    let damage = async || {
+        main.delete(&["log-buckets".into()]).await.unwrap();
+        main.create("log-buckets", "damaged".into()).await.unwrap();
+    };
+    damage().await;
     assert!(run(&cluster, "verify", &[]).await.unwrap_err().contains("set it anew"));
-    run(&cluster, "log-buckets", &[&urls(&cluster).join(",")]).await.unwrap();
+    run(&cluster, "log-buckets", &[&urls]).await.unwrap();
+
+    // Without a node's answer, this may be a snapshot.
+    cluster.stop_nodes().await;
+    damage().await;
+    let (before, other) = (main.list("").await.unwrap(), "s3://other/dev");
+    for (args, why) in [
+        (&[&*urls][..], "add --moved"),
+        (&["--main"], "add --moved"),
+        (&["--salvage", "--lost", other], "is no log bucket"),
+        (&["--salvage", "--moved"], "nothing was salvaged"),
+        (&[other, other, other, "--moved"], "no entry for"),
+    ] {
+        let refusal = run(&cluster, "log-buckets", args).await.unwrap_err();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    run(&cluster, "log-buckets", &["--salvage", "--dry-run"]).await.unwrap();
+    assert_eq!(main.list("").await.unwrap(), before);
+    run(&cluster, "log-buckets", &[&urls, "--moved"]).await.unwrap();
     assert_serves_the_sale(&mut cluster).await;
 }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use fencepost_consumers::begin_erasing;
 use fencepost_core::{Lane, Lsn, VolumeName};
-use fencepost_log::{Manifest, Remains, Salvage, list_all_traffic, read_states};
+use fencepost_log::{LogSetting, Manifest, Remains, Salvage, list_all_traffic, read_states};
 use fencepost_service::{At, ForkRequest, Service};
 use fencepost_sim::world::{Fate, Kind, Request, Weather, ms, now, trace};
 use fencepost_sim::{Clients, Cluster, Setup, address, sale, script, trial};
@@ -256,7 +256,8 @@ fn a_fork_that_outlives_its_parents_state_never_reads_the_commit_that_takes_its_
         flushes.release().await;
         cluster.logs.iter().for_each(|log| log.wipe());
 
-        let salvage = Salvage::plan(&store(), &[]).await.unwrap();
+        let setting = LogSetting::load(&store()).await.unwrap();
+        let salvage = Salvage::plan(&store(), &setting, &[]).await.unwrap();
         assert_eq!(salvage.orphans, [child.clone()].into());
         salvage.carry_out(&store()).await.unwrap();
         cluster.set_log_buckets(&[]).await.unwrap();

@@ -1,6 +1,7 @@
 //! `fencepost log-buckets`.
 
 mod admission;
+mod basis;
 mod health;
 mod salvage;
 
@@ -9,13 +10,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use fencepost_bucket::{Mark, RollCall, S3Options, Store, StoredMark};
-use fencepost_log::{LogSetting, Provenance, Straggler};
+use fencepost_log::{LogSetting, Straggler};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use self::health::Fault;
-use super::log_access::{LOOK_GAP, refuse_a_copy};
-use super::output::{remark, show_setting};
+use self::{basis::Basis, health::Fault};
+use super::log_access::LOOK_GAP;
+use super::output::show_setting;
 use super::store_options::{StoreOptions, change};
 use super::{upgrade::Roll, upgrade::addresses, values};
 
@@ -46,7 +47,7 @@ pub struct Args {
     #[arg(long, env = "FENCEPOST_LOG_BUCKETS_COPY", requires = "salvage", conflicts_with = "moved", value_parser = BoolishValueParser::new())]
     copy: bool,
 
-    /// The main bucket has a new address, and this is the original, not a copy.
+    /// This is the original, not a copy, though the main bucket has a new address or the setting is damaged.
     #[arg(long, env = "FENCEPOST_LOG_BUCKETS_MOVED", value_parser = BoolishValueParser::new())]
     moved: bool,
 
@@ -62,37 +63,34 @@ pub struct Args {
     roll: Roll,
 }
 
+impl Args {
+    /// Whether they say where the log is to be.
+    fn switches(&self) -> bool {
+        !self.urls.is_empty() || self.main || self.salvage
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let count = args.urls.len();
     ensure!([0, LogSetting::COUNT].contains(&count), "give three log buckets, not {count}");
     let (store, _) = args.store.open_even_a_copy().await?;
-    let switches = count > 0 || args.main || args.salvage;
-    if switches && !args.dry_run && change(LogSetting::mend(&store)).await? {
-        remark(format_args!(
-            "The setting was damaged, and has been made anew from the lanes' manifests. It no longer \
-             names any former log bucket that no lane needs, so destroy those."
-        ));
-    }
-    let old = LogSetting::load(&store).await?;
-    if args.moved && old.provenance(&store).await? == Provenance::Unknown {
-        change(LogSetting::vouch(&store, &[store.address()])).await?;
-    }
-    if !args.salvage {
-        refuse_a_copy(&store).await?;
-    }
+    let (basis, switches) = (Basis::read(&store, &args).await?, args.switches());
+    let old = &basis.setting;
     for lost in &args.lost {
         ensure!(old.locations().any(|it| it == lost), "{lost} is no log bucket of this cluster");
         let stays = if switches { args.urls.contains(lost) } else { !old.former.contains(lost) };
         ensure!(!stays, "{lost} is in use; name another bucket in its place");
     }
     if args.salvage {
-        salvage::run(&store, &args, &old).await?;
+        salvage::run(&store, &args, &basis).await?;
         if args.dry_run {
             return Ok(());
         }
     } else if switches {
-        switch(&store, &args).await?;
+        switch(&store, &args, &basis).await?;
+    } else {
+        basis.save(&store).await?;
     }
     if !args.lost.is_empty() {
         forget_lost(&store, &args).await?;
@@ -111,12 +109,12 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn switch(store: &Store, args: &Args) -> Result<()> {
-    let old = LogSetting::load(store).await?;
-    if args.urls.is_empty() && old.locations().next().is_none() {
+async fn switch(store: &Store, args: &Args, basis: &Basis) -> Result<()> {
+    let (buckets, reached) = admission::admit(store, args, &basis.setting).await?;
+    basis.save(store).await?;
+    if buckets.is_empty() && basis.setting.locations().next().is_none() {
         return Ok(());
     }
-    let (buckets, reached) = admission::admit(store, args, &old).await?;
     change(LogSetting::vouch(store, &reached)).await?;
     change(LogSetting::switch(store, &buckets)).await?;
     await_lanes(store, args, |_| true).await.map(drop)

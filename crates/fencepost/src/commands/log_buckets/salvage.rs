@@ -4,32 +4,36 @@ use anyhow::{Context, Result, ensure};
 use fencepost_bucket::Store;
 use fencepost_consumers::mark_put_back;
 use fencepost_core::Error;
-use fencepost_log::{LogSetting, Loss, Provenance, Salvage};
+use fencepost_log::{LogSetting, Loss, Provenance, Salvage, UNDECIDED};
 
-use super::{Args, call_roll};
+use super::{Args, basis::Basis, call_roll};
 use crate::commands::output::{printable, remark};
 use crate::commands::{log_access::answers, store_options::change, upgrade::addresses};
 
 const UNREAD: &str = "nothing was changed; run this again, and name a bucket that is gone for good \
                       with --lost";
 
-pub async fn run(store: &Store, args: &Args, setting: &LogSetting) -> Result<()> {
+pub async fn run(store: &Store, args: &Args, basis: &Basis) -> Result<()> {
+    let Basis { setting, is_rebuilt, provenance, .. } = basis;
     let locations = Vec::from_iter(setting.locations().map(String::as_str)).join(", ");
-    ensure!(!locations.is_empty(), "nothing was salvaged, as this cluster has no log buckets");
-    let provenance = match setting.provenance(store).await {
-        Err(Error::Damaged { .. }) => None,
-        provenance => Some(provenance?),
-    };
-    let is_copy = args.copy || provenance.is_some_and(|it| it != Provenance::Original);
+    ensure!(
+        *is_rebuilt || !locations.is_empty(),
+        "nothing was salvaged, as this cluster has no log buckets"
+    );
+    // A setting that is rebuilt knows no address, so that is no sign of a copy.
+    let is_copy = args.copy
+        || *provenance == Some(Provenance::Copy)
+        || (*provenance == Some(Provenance::Unknown) && !is_rebuilt);
     if !args.dry_run {
         refuse_running_nodes(store, args, is_copy).await?;
     }
     // Nodes go on emptying former log buckets, so only a cluster that is surely the original keeps any.
-    let keeps_buckets =
-        !is_copy && provenance.is_some() && loss(store, args).await? == Loss::Buckets;
-    let salvage = advise(Salvage::plan(store, &args.lost).await)?;
+    let keeps_buckets = !is_copy
+        && *provenance == Some(Provenance::Original)
+        && loss(store, args, setting).await? == Loss::Buckets;
+    let salvage = advise(Salvage::plan(store, setting, &args.lost).await)?;
     show(&salvage);
-    if !keeps_buckets {
+    if !keeps_buckets && !locations.is_empty() {
         remark(format_args!(
             "The cluster gives up {}, so `erase` no longer looks there. Unless another cluster uses \
              them, empty them.",
@@ -39,6 +43,7 @@ pub async fn run(store: &Store, args: &Args, setting: &LogSetting) -> Result<()>
     if args.dry_run {
         return Ok(());
     }
+    basis.save(store).await?;
     change(carry_out(store, salvage, keeps_buckets)).await?;
     remark(format_args!(
         "Clients see this as a bucket that is put back. So named consumers wait for `fencepost \
@@ -64,8 +69,8 @@ async fn carry_out(
     }
 }
 
-async fn loss(store: &Store, args: &Args) -> Result<Loss> {
-    advise(Salvage::loss(store, &args.lost).await)?.context(
+async fn loss(store: &Store, args: &Args, setting: &LogSetting) -> Result<Loss> {
+    advise(Salvage::loss(store, setting, &args.lost).await)?.context(
         "nothing was salvaged, as every lane's log is whole. If this prefix is a copy, such as a \
          cloned machine's, add --copy. To put the original's log in its main bucket, use --main",
     )
@@ -74,6 +79,8 @@ async fn loss(store: &Store, args: &Args) -> Result<Loss> {
 fn advise<T>(read: fencepost_core::Result<T>) -> Result<T> {
     match read {
         Err(Error::Damaged { .. }) => read.context("nothing was changed, as no salvage mends this"),
+        Err(Error::Unavailable(ref why)) if why.ends_with(UNDECIDED) => read
+            .context("nothing was salvaged, as two log buckets are left, and a node needs no more"),
         read => read.context(UNREAD),
     }
 }
@@ -118,4 +125,16 @@ async fn refuse_running_nodes(store: &Store, args: &Args, is_copy: bool) -> Resu
         addresses(&running)
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_bucket_that_cannot_be_read_is_to_be_named_as_lost() {
+        let advice = |why| format!("{:#}", advise::<()>(Err(Error::Unavailable(why))).unwrap_err());
+        assert!(advice("s3://log-a cannot be read".into()).contains("--lost"));
+        assert!(!advice(format!("a slot {UNDECIDED}")).contains("--lost"));
+    }
 }

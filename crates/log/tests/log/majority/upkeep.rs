@@ -56,9 +56,17 @@ impl Rig {
         }
     }
 
+    async fn loss(&self, lost: &[String]) -> Result<Option<Loss>> {
+        Salvage::loss(&self.main, &LogSetting::load(&self.main).await?, lost).await
+    }
+
+    async fn plan(&self, lost: &[String]) -> Result<Salvage> {
+        Salvage::plan(&self.main, &LogSetting::load(&self.main).await?, lost).await
+    }
+
     /// The commits that a successor finds after a salvage.
     async fn salvage(&self, lost: &[String]) -> Vec<String> {
-        Salvage::plan(&self.main, lost).await.unwrap().carry_out(&self.main).await.unwrap();
+        self.plan(lost).await.unwrap().carry_out(&self.main).await.unwrap();
         switch(&self.main, &[]).await;
         fencepost_log::verify(&self.main).await.unwrap();
         let commits = take(&self.main, "next").await.unwrap().unwrap().commits.into_iter();
@@ -121,7 +129,7 @@ async fn an_empty_bucket_at_an_unknown_address_is_not_taken_for_a_wiped_one() {
     let refusal = LogSetting::rejoin(&misled, &setting.buckets[A]).await.unwrap_err();
     assert_eq!(refusal.code(), "invalid");
     assert_eq!(LogSetting::load(&rig.main).await.unwrap(), setting);
-    assert!(Salvage::plan(&misled, &[]).await.is_err());
+    assert!(Salvage::plan(&misled, &setting, &[]).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
@@ -141,13 +149,13 @@ async fn a_salvage_is_needed_only_once_two_buckets_are_lost() {
     rig.plant(&[A, B], 0, 0).await;
     rig.wipe(A).await;
     // Only a successor can decide on a batch that one bucket holds.
-    let doubt = Salvage::loss(&rig.main, &["a".into()]).await.unwrap_err();
+    let doubt = rig.loss(&["a".into()]).await.unwrap_err();
     assert!(doubt.to_string().contains("start a node"), "{doubt}");
     rig.plant(&[C], 0, 0).await;
-    assert_eq!(Salvage::loss(&rig.main, &["a".into()]).await, Ok(None));
-    assert_eq!(Salvage::loss(&rig.main, &["b".into()]).await, Ok(Some(Loss::Buckets)));
+    assert_eq!(rig.loss(&["a".into()]).await, Ok(None));
+    assert_eq!(rig.loss(&["b".into()]).await, Ok(Some(Loss::Buckets)));
     rig.cut_only(&[B]);
-    assert_eq!(Salvage::loss(&rig.main, &[]).await.unwrap_err().code(), "unavailable");
+    assert_eq!(rig.loss(&[]).await.unwrap_err().code(), "unavailable");
     rig.cut_only(&[]);
     rig.wipe(B).await;
     // Neither is forgotten when they have joined again.
@@ -174,8 +182,8 @@ async fn a_salvage_ends_only_the_histories_that_have_a_gap_and_no_epoch_past_its
     rig.wipe(B).await;
     assert_eq!(rig.take().await.unwrap_err().code(), "damaged");
     rig.cut_only(&[B]);
-    assert_eq!(Salvage::plan(&rig.main, &[]).await.err().unwrap().code(), "unavailable");
-    let plan = Salvage::plan(&rig.main, &["b".into()]).await.unwrap();
+    assert_eq!(rig.plan(&[]).await.err().unwrap().code(), "unavailable");
+    let plan = rig.plan(&["b".into()]).await.unwrap();
     assert_eq!(plan.lanes[0].dropped, [("shop".parse().unwrap(), 1)].into());
     assert_eq!(rig.salvage(&["b".into()]).await, ["shop 1", "shop 2", "other 1", "other 2"]);
 }
@@ -198,10 +206,16 @@ async fn a_salvage_keeps_no_fork_without_its_parents_state() {
 impl Rig {
     /// Stores a segment, as a sequencer does just before it lists that in its manifest. Gives the parts.
     async fn flush(&self, commits: &[VolumeCommit], tuning: Tuning) -> Vec<String> {
-        let (volume, tenure) = (commits[0].0.clone(), Tenure { moves: 0, epoch: 1 });
-        let (shard, run) = (volume.shard(), commits.iter().map(|it| it.1.clone()).collect());
+        let (shard, tenure) = (commits[0].0.shard(), Tenure { moves: 0, epoch: 1 });
+        let runs = commits.chunk_by(|a, b| a.0 == b.0);
+        let runs = runs.map(|run| (run[0].0.clone(), run.iter().map(|it| it.1.clone()).collect()));
         let history = History::new(self.main.clone(), 1 << 20, None).with_tuning(tuning);
-        history.flush(shard, tenure, &Default::default(), vec![(volume, run)]).await.unwrap();
+        // A blocking task keeps the paused clock from jumping while the flush waits for another thread.
+        // Otherwise its put would seem to hang, and be made again under a second key.
+        let (flushing, flushed) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || flushed.recv());
+        history.flush(shard, tenure, &Default::default(), runs.collect()).await.unwrap();
+        drop(flushing);
         let listed = self.main.list(&format!("shards/{shard}/")).await.unwrap();
         listed.into_iter().map(|it| it.key).collect()
     }
@@ -266,26 +280,76 @@ async fn a_main_bucket_that_is_put_back_calls_for_a_salvage_and_a_lone_manifest_
     let (slots, first) = (later.slots(&rig.main, later.epoch), slot(later.epoch, 0, 0));
     assert_eq!(slots.create(&first, LANE, Unleased).await, Ok(true));
     rig.overwrite(&key, old).await;
-    assert_eq!(Salvage::loss(&rig.main, &[]).await, Ok(Some(Loss::Mismatch)));
-    assert!(Salvage::plan(&rig.main, &[]).await.is_ok());
+    assert_eq!(rig.loss(&[]).await, Ok(Some(Loss::Mismatch)));
+    assert!(rig.plan(&[]).await.is_ok());
     Watermark { acted_on: later.counter, adopted: 0 }.raise(&rig.main, LANE).await.unwrap();
-    assert_eq!(Salvage::plan(&rig.main, &[]).await.err().unwrap().code(), "damaged");
+    assert_eq!(rig.plan(&[]).await.err().unwrap().code(), "damaged");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_setting_is_made_anew_and_a_copy_stays_one() {
     let rig = Rig::new().await;
     let setting = LogSetting::load(&rig.main).await.unwrap();
-    assert_eq!(LogSetting::mend(&rig.main).await, Ok(false));
-    for provenance in [Provenance::Original, Provenance::Copy] {
+    LogSetting::default().mend(&rig.main).await.unwrap();
+    assert_eq!(LogSetting::load(&rig.main).await.unwrap(), setting);
+    let snapshot = rig.main.through(elsewhere);
+    for provenance in [Provenance::Unknown, Provenance::Copy] {
         rig.overwrite(LogSetting::KEY, "damaged".into()).await;
-        assert_eq!(LogSetting::mend(&rig.main).await, Ok(true));
-        assert_eq!(LogSetting::load(&rig.main).await.unwrap(), setting);
-        assert_eq!(setting.provenance(&rig.main).await, Ok(provenance));
+        LogSetting::rebuild(&snapshot).await.unwrap().mend(&snapshot).await.unwrap();
+        let mended = LogSetting::load(&snapshot).await.unwrap();
+        assert_eq!(mended.buckets, setting.buckets);
+        assert_eq!(mended.provenance(&snapshot).await, Ok(provenance));
         LogSetting::disown(&rig.main).await.unwrap();
     }
     rig.main.delete(&[LogSetting::OWNER_KEY.into()]).await.unwrap();
     assert_eq!(setting.provenance(&rig.main).await.unwrap_err().code(), "damaged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_reaches_no_log_bucket_vouches_for_no_address() {
+    let rig = Rig::new().await;
+    let bucket = Arc::new(MemoryBucket::default());
+    let without_keys = Store::new(elsewhere(bucket.clone()), SystemHost::shared());
+    let original = rig.main.through(|_| bucket);
+    Identity::establish(&original).await.unwrap();
+    futures::future::join_all([A, B, C].map(|it| rig.wipe(it))).await;
+    switch(&original, &LOCATIONS).await;
+    let setting = LogSetting::switch(&without_keys, &[]).await.unwrap();
+    assert_eq!(setting.provenance(&original.through(elsewhere)).await, Ok(Provenance::Unknown));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_that_is_cut_short_before_the_setting_is_still_called_for() {
+    let (rig, lost) = (Rig::new().await, ["a".into(), "b".into()]);
+    rig.cut_only(&[A, B]);
+    rig.plan(&lost).await.unwrap().carry_out(&rig.main).await.unwrap();
+    assert_eq!(rig.loss(&lost).await, Ok(Some(Loss::Buckets)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_that_is_cut_short_keeps_its_share_of_a_segment_that_it_gives_up() {
+    for has_stored_the_manifest in [false, true] {
+        let (rig, mut heads) = (Rig::new().await, Heads::default());
+        let mut names = (0..).map(|number| &*format!("v{number}").leak());
+        let shard = |name: &str| name.parse::<VolumeName>().unwrap().shard();
+        let other = names.find(|it| shard(it) == shard("shop")).unwrap();
+        let (kept, [_, stray]) = (heads.commit("shop"), [(); 2].map(|()| heads.commit(other)));
+        let [key] = &rig.flush(&[kept, stray], Tuning::default()).await[..] else { panic!() };
+        let segment = rig.main.get(key).await.unwrap().unwrap().bytes;
+
+        let lost = ["a".into(), "b".into()];
+        let plan = rig.plan(&lost).await.unwrap();
+        if has_stored_the_manifest {
+            plan.carry_out(&rig.main).await.unwrap();
+            rig.main.create(key, segment).await.unwrap();
+        } else {
+            // The salvage's own put of the manifest loses to this one.
+            let mut manifest = Manifest::load(&rig.main, LANE).await.unwrap();
+            assert!(matches!(manifest.save(&rig.main).await, Ok(Save::Won)));
+            plan.carry_out(&rig.main).await.unwrap_err();
+        }
+        assert_eq!(rig.salvage(&lost).await, ["shop 1"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
