@@ -48,12 +48,22 @@ def test_a_clean_stop_lets_no_rival_past_an_open_sale(shop, stopped):
 def test_a_till_is_not_answered_under_a_lock_that_a_crash_has_given_to_another(shop):
     hub, _, till, rival = shop
     hub.kill()
-    with ThreadPoolExecutor() as pool, pytest.raises(SqlError, match=r"BUSY|STREAM_EXPIRED"):
+    # If the till gets its lock back first, its 5 s end between two statements or inside one.
+    refusal = r"BUSY|STREAM_EXPIRED|SQLITE_INTERRUPT.*may take 5 s"
+    with ThreadPoolExecutor() as pool, pytest.raises(SqlError, match=refusal):
         second, is_sold = pool.submit(rival.run, SELL), False
         while not is_sold:
             is_sold = second.done()
             till.one(TEA)
     assert rival.one(TEA) == 9
+
+
+def test_nor_is_one_that_asks_only_after_the_others_sale(shop):
+    hub, _, till, rival = shop
+    hub.kill()
+    rival.run(SELL)
+    with pytest.raises(SqlError, match=r"BUSY|STREAM_EXPIRED"):
+        till.one(TEA)
 
 
 @pytest.mark.xfail(strict=True, reason="a lock is lost in a crash: docs/known-issues.md")
