@@ -14,7 +14,7 @@ Only the last option was built. The others were weighed on paper.
 | Hand the locks to the successor. | Nobody waits. | A turn names its tenure and its link, and a moving shard's message may be lost. It does not work with a successor of 0.7. |
 | Let holders claim them back in a grace period, as NFS does. | It also covers a crash. | All volumes wait out that period at each stop. A claim that is late by one lapse must be told from a good one. |
 | Grant no more, and wait 5 s for the holders. | It is simple, and covers every kind of client. | One till's pause stops all SQL writers of the lane for as long. |
-| **The same in two tries.** | One slow till costs others 0.75 s. | A stop can take 11 s. |
+| **The same in two tries.** | One slow till costs others 0.75 s. | A stop can take 11 s, or 14.5 s since [queues catch up](bugs/queued-sale-fails-in-a-clean-stop.md). |
 
 The first try waits 0.75 s, as before. If a holder is left, the lane serves everybody until that one has finished, and then tries again, for the full time. In the simulator, with a holder of 4.9 s, no turn on another volume took 1 s.
 Where slow tills never stop coming, the second try still stalls the lane's SQL writers for up to 5.5 s. Only handing the locks over would cure that.
@@ -37,6 +37,17 @@ The node must stop answering before anybody else can get in.
 
 The node asks only when results are ready and its last lease is out. A busy shop shares one, and a plain `BEGIN` on a snapshot needs none.
 An answer to a question that was asked after the run is enough even if its time is up, since the lock was then held after the results were made. So a slow link or bucket delays answers, but never starves them.
+
+## Far nodes
+
+That last claim was wrong: delay alone is enough to fail a transaction, which has only 5 s. [A tester showed it](bugs/far-node-pays-for-each-lease.md) at 250 ms. Only the last option was built.
+
+| option | result |
+|---|---|
+| Renew ahead. | Not enough. A lease of 270 ms from the asking cannot cover two trips of 250 ms. |
+| Do not count the wait against the 5 s. | Forty statements would lock their shop for 10 s. |
+| A longer lease, which successors wait out. | Every failover would pay for it, and break the promised 1 s. |
+| **Renew ahead, with a grace of 2.5 round trips that only this sequencer honours.** | It is safe against lapses and broken links. Against a successor it rests on the node's noticing the fault first, which it does in the simulator's four cases. |
 
 ## What is left
 

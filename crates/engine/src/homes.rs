@@ -18,7 +18,6 @@ use fencepost_outcome::inquiry::{Event, Step};
 use fencepost_outcome::{Inquiry, Permit, Verdict};
 use fencepost_sequencer::{Answer, HOME_LAPSE, Question, Request};
 use fencepost_service::{Activity, Home, Homes, Reserved};
-use fencepost_wire::lease::CLOCK_RATIO_MAX;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -26,6 +25,7 @@ use tokio::sync::Mutex as AsyncMutex;
 use tokio::time::{Instant, sleep};
 
 use crate::deadline::{in_time, unexpected};
+use crate::leases::Leases;
 use crate::transport::{Call, Path, decode};
 use crate::{env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas};
 
@@ -48,7 +48,6 @@ const FAR_REQUESTS_MAX: u32 = 32;
 /// when its own read of a ban has taken this long, it asks a peer too.
 const BAN_READ_LEAD: Duration = Duration::from_millis(250);
 const BAN_CALL_VERSION: u32 = 7;
-const LEASE_VERSION: u32 = 8;
 
 pub struct Directory {
     env: Arc<Env>,
@@ -56,6 +55,7 @@ pub struct Directory {
     replicas: Arc<Replicas>,
     reads: Arc<Reads>,
     pages: Arc<Pages>,
+    leases: Arc<Leases>,
     /// With when those that are not in use were last dropped.
     volumes: Mutex<(FxHashMap<VolumeName, Arc<Entry>>, Instant)>,
 }
@@ -132,7 +132,8 @@ impl Directory {
         pages: Arc<Pages>,
     ) -> Self {
         let volumes = Mutex::new((FxHashMap::default(), Instant::now()));
-        Self { env, routes, replicas, reads, pages, volumes }
+        let leases = Leases::new(env.clone(), routes.clone());
+        Self { env, routes, replicas, reads, pages, leases, volumes }
     }
 
     fn entry(&self, volume: &VolumeName) -> Arc<Entry> {
@@ -273,22 +274,6 @@ impl Directory {
         let text = format!("Banned by {:016x}.\n", store.host().random());
         store.create(&ban_key(id), text.into()).await.map(drop)
     }
-
-    async fn ask_for_lease(&self, volume: &VolumeName, id: u64) -> Result<Option<Instant>> {
-        loop {
-            let (link, asked_at) = (self.routes.link(volume.shard()).await?, Instant::now());
-            if !link.report().versions.allow(LEASE_VERSION) {
-                return Ok(Some(asked_at));
-            }
-            match link.ask(Question::Lease(volume.clone(), id)).answer().await.transpose()? {
-                Some(Answer::Lease(time)) => {
-                    return Ok(Some(asked_at + time.div_f64(CLOCK_RATIO_MAX)));
-                }
-                Some(Answer::Stale) => return Ok(None),
-                _ => sleep(LOOK_GAP).await,
-            }
-        }
-    }
 }
 
 #[async_trait]
@@ -389,7 +374,7 @@ impl Homes for Directory {
     }
 
     async fn lease(&self, volume: &VolumeName, id: u64) -> Result<Option<std::time::Instant>> {
-        Ok(in_time(self.ask_for_lease(volume, id)).await?.map(Instant::into_std))
+        Ok(in_time(self.leases.confirm(volume, id)).await?.map(Instant::into_std))
     }
 
     fn release(&self, volume: &VolumeName, id: u64) {

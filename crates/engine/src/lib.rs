@@ -22,6 +22,7 @@ mod forks;
 mod homes;
 mod lanes;
 mod lateness;
+mod leases;
 mod links;
 mod pages;
 mod peers;

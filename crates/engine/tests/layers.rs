@@ -23,6 +23,7 @@ const LAYERS: &[&str] = &[
     "pages",
     "feeds",
     "edge",
+    "leases",
     "homes",
     "forks",
     "engine",

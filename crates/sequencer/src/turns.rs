@@ -281,6 +281,16 @@ impl Turns {
         true
     }
 
+    pub fn is_turn_of_another(&self, id: u64, link: LinkId) -> bool {
+        self.held.iter().any(|held| held.id == id && held.link != link)
+    }
+
+    /// When the last lease on anything that is held runs out.
+    pub fn leased_until(&self) -> Option<Duration> {
+        let reserved = self.reservation.as_ref().map(|it| it.leased_until);
+        self.held.iter().map(|held| held.leased_until).chain(reserved).max()
+    }
+
     /// Ends a turn or a reservation, or the wait for one.
     pub fn release(&mut self, turn: u64) {
         self.reservation.take_if(|it| it.id == turn);

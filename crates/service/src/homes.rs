@@ -62,7 +62,8 @@ pub trait Homes: Send + Sync {
     async fn keep(&self, volume: &VolumeName, id: u64) -> Option<Reserved>;
 
     /// Until when a turn or a reservation of this node is sure to keep other writers out, unless it is
-    /// released. That is after the start of this call, but may be past. With `None` it is lost.
+    /// released. That may be past, but the lock was held after the start of this call: by its lease or,
+    /// on a far node, by that lease's grace. With `None` it is lost.
     /// A sequencer that speaks no protocol with leases is taken to hold it still.
     async fn lease(&self, volume: &VolumeName, id: u64) -> Result<Option<Instant>>;
 

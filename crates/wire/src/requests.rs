@@ -146,7 +146,9 @@ pub enum Question {
     },
     /// For how long this turn or reservation is sure to keep other writers out, even if the link breaks
     /// or the sequencer is replaced. The answer is `Stale` if it is lost. From protocol 8 on.
-    Lease(VolumeName, u64),
+    ///
+    /// This sequencer keeps it for the given *grace* beyond that time, but a successor does not.
+    Lease(VolumeName, u64, Duration),
 }
 
 impl Question {
@@ -174,7 +176,7 @@ impl Question {
             | Self::Activity(volume)
             | Self::Reserve(volume, _)
             | Self::Keep(volume, _)
-            | Self::Lease(volume, _)
+            | Self::Lease(volume, ..)
             | Self::ReservedTurn(volume, _)
             | Self::Homes { volume, .. }
             | Self::Recall { volume, .. }

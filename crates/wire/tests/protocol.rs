@@ -233,7 +233,7 @@ fn questions() -> Vec<Question> {
         Question::Keep(shop(), 5),
         Question::ReservedTurn(shop(), TurnTerms { id: 5, lapse: TIME, run: TIME, excerpt: None }),
         Question::News { shard: shard(), prefix: "a".into(), after: Some(BOOKMARK) },
-        Question::Lease(shop(), 5),
+        Question::Lease(shop(), 5, Duration::ZERO),
     ]
 }
 

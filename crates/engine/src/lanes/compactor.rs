@@ -1,6 +1,6 @@
 //! The one writer of a running lane's manifest: it compacts slots into segments and collects them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lane, Result, Shard, Tenure};
@@ -49,6 +49,9 @@ pub struct Compactor {
     pub(super) segment_errors: SegmentErrors,
     pub(super) flush: Option<Flush>,
     pub(super) offers: Offers,
+    pub(super) orders: UnboundedReceiver<Order>,
+    /// Those that came while it waited for open transactions, and could not be obeyed then.
+    pub(super) postponed: VecDeque<Order>,
     pacers: Arc<Pacers>,
     /// The manifest as it will next be written. If a write is lost or given up, the lane ends.
     pub(super) manifest: Manifest,
@@ -75,6 +78,7 @@ impl Compactor {
         manifest: Manifest,
         fences: Vec<Position>,
         damaged: DamagedShards,
+        orders: UnboundedReceiver<Order>,
     ) -> Self {
         let pacers = Arc::new(Pacers::new(lane.env.config.tuning.flush_gap));
         Self {
@@ -86,6 +90,8 @@ impl Compactor {
             segment_errors: SegmentErrors::new(),
             flush: None,
             offers: Offers::default(),
+            orders,
+            postponed: VecDeque::new(),
             lane,
             manifest,
             fences,
@@ -100,7 +106,7 @@ impl Compactor {
         }
     }
 
-    pub async fn run(mut self, orders: UnboundedReceiver<Order>) {
+    pub async fn run(mut self) {
         // Whoever we pass a shard or the lane to does not wait for our predecessor's lease.
         sleep(self.lane.speaks_at.saturating_sub(self.lane.env.host.uptime())).await;
         let (lane, pacers) = (self.lane.clone(), self.pacers.clone());
@@ -109,25 +115,25 @@ impl Compactor {
         }
         let reason = tokio::select! {
             biased;
-            Err(reason) = self.serve(orders) => reason,
+            Err(reason) = self.serve() => reason,
             never = lane.keep_within_memory() => match never {},
             never = pacers.give_way(&lane) => match never {},
         };
         self.lane.end(reason);
     }
 
-    async fn serve(
-        &mut self,
-        mut orders: UnboundedReceiver<Order>,
-    ) -> Result<Infallible, Departure> {
+    async fn serve(&mut self) -> Result<Infallible, Departure> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut occupied_at, mut retained_at) = (Instant::now(), Instant::now());
         loop {
+            while let Some(order) = self.postponed.pop_front() {
+                self.obey(order).await?;
+            }
             tokio::select! {
                 biased;
                 Some(ready) = self.offers.first_ready() => self.leave_for(ready).await?,
-                Some(order) = orders.recv() => self.obey(order).await?,
+                Some(order) = self.orders.recv() => self.obey(order).await?,
                 arrivals = self.transfers.arrivals() => self.adopt(arrivals).await?,
                 written = Flush::written(&mut self.flush) => self.save_flush(written).await?,
                 Some(done) = self.jobs.next_done() => self.note(done),

@@ -1,17 +1,18 @@
 //! Passes a lane to another node. That one reads the log while commits go on, and is then given a fence.
 
-use std::time::Duration;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use fencepost_core::Shard;
+use fencepost_core::{Lane, Shard};
 use fencepost_log::{Content, Fence, FenceKind, Slot, Unleased};
 use futures::future::{join, select_all};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, compactor::Compactor};
+use crate::env::Env;
 use crate::transport::{Call, call};
 
-/// How long a node that is ready for a lane waits for its sequencer's fence.
+/// How long a node that is ready for a lane waits for its sequencer's fence, after the last offer.
 pub(super) const FENCE_PATIENCE: Duration = Duration::from_secs(3);
 /// One that has been ready for longer than this might give up before the fence is stored.
 const READY_FOR: Duration = Duration::from_secs(1);
@@ -31,6 +32,7 @@ pub(super) struct Ready {
     successor: String,
     nonce: u64,
     since: Instant,
+    read_time: Duration,
 }
 
 impl Offers {
@@ -69,9 +71,15 @@ impl Compactor {
         let (env, lane, (report, answer)) =
             (self.lane.env.clone(), self.lane.lane, oneshot::channel());
         self.lane.spawn(async move {
+            let began = Instant::now();
             let read = call::<Option<u64>>(&*env.network, &successor, Call::Receive(lane));
             if let Ok(Some(Some(nonce))) = timeout(READ_TIME_MAX, read).await {
-                drop(report.send(Ready { successor, nonce, since: Instant::now() }));
+                drop(report.send(Ready {
+                    successor,
+                    nonce,
+                    since: Instant::now(),
+                    read_time: began.elapsed(),
+                }));
             }
         });
         answer
@@ -83,8 +91,18 @@ impl Compactor {
         if self.unlock_promptly(&shards).await {
             return Err(self.fence_for(ready).await);
         }
-        // The successor stops waiting meanwhile, and takes no new offer until it has.
-        self.outwait_holders(&shards, ready.since + FENCE_PATIENCE).await?;
+        if ready.read_time < QUICK_READ / 2 {
+            // The successor stops waiting meanwhile, and then reads the manifest as it has become.
+            self.outwait_holders(&shards, ready.since + FENCE_PATIENCE).await?;
+        } else {
+            // SQL's writers could not wait for a second read.
+            let waiting = keep_waiting(self.lane.env.clone(), self.lane.lane, &ready.successor);
+            tokio::select! {
+                biased;
+                never = waiting => match never {},
+                waited = self.outwait_holders(&shards, Instant::now()) => waited?,
+            }
+        }
         if let Ok(ready) = timeout(QUICK_READ, self.offer_again(ready.successor)).await {
             return Err(self.fence_for(ready).await);
         }
@@ -109,5 +127,13 @@ impl Compactor {
         let stored = self.lane.slots.create(&fence, self.lane.lane, Unleased);
         drop(join(stored, self.lane.drained(slots)).await);
         Departure::HandedOver
+    }
+}
+
+/// Repeats an offer, so that a successor which is ready goes on following the log.
+async fn keep_waiting(env: Arc<Env>, lane: Lane, successor: &str) -> Infallible {
+    loop {
+        let offer = call::<Option<u64>>(&*env.network, successor, Call::Receive(lane));
+        drop(join(timeout(READY_FOR, offer), sleep(READY_FOR / 2)).await);
     }
 }

@@ -38,12 +38,14 @@ use fencepost_core::{Lane, Result};
 use fencepost_log::{Manifest, Takeover};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 use crate::env::Env;
 use crate::transport::{FromLane, Hello, Pipe, ToLane};
 use crate::waiting::wait_for;
 pub use departure::Departure;
 use fitness::Fitness;
+use hand_over::FENCE_PATIENCE;
 pub use memory::volume_tables;
 use retention::Retention;
 pub use roots::identity_damage;
@@ -61,6 +63,8 @@ enum Hold {
 pub struct Lanes {
     env: Arc<Env>,
     held: Mutex<BTreeMap<Lane, Hold>>,
+    /// The lanes whose fences are awaited, each with its nonce, and until when.
+    awaited: Mutex<BTreeMap<Lane, (u64, Instant)>>,
     changed: Notify,
     takeovers: AtomicU64,
     pub retention: Arc<Retention>,
@@ -74,6 +78,7 @@ impl Lanes {
             fitness: Arc::default(),
             env,
             held: Mutex::default(),
+            awaited: Mutex::default(),
             changed: Notify::new(),
             takeovers: AtomicU64::new(0),
         })
@@ -151,12 +156,18 @@ impl Lanes {
     }
 
     /// Reads a lane's log while its sequencer still runs, and returns the nonce that its fence must
-    /// name. The lane starts here when that fence appears.
+    /// name. The lane starts here when that fence appears. An offer that is repeated prolongs the wait.
     pub async fn receive(self: &Arc<Self>, lane: Lane) -> Option<u64> {
+        if let Some((nonce, until)) = self.awaited.lock().get_mut(&lane) {
+            return (!self.env.is_stopping()).then(|| {
+                *until = Instant::now() + FENCE_PATIENCE;
+                *nonce
+            });
+        }
         let (ready, nonce) = oneshot::channel();
-        let (env, fitness) = (self.env.clone(), self.fitness.clone());
+        let (this, env) = (self.clone(), self.env.clone());
         drop(self.attempt(lane, async move {
-            let trial = fitness.try_writing(&env.store, lane);
+            let trial = this.fitness.try_writing(&env.store, lane);
             let (can_write, manifest) = futures::join!(trial, Manifest::load(&env.store, lane));
             let Some(manifest) = can_write.then_some(manifest?) else { return Ok(None) };
             let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
@@ -164,10 +175,25 @@ impl Lanes {
             let (read, arrivals) = futures::join!(takeover.read_log(), arrivals);
             arrivals.iter().find_map(Arrival::unread).map_or(read, Err)?;
             let fenced = ready.send(takeover.nonce()).is_ok()
-                && takeover.await_fence(hand_over::FENCE_PATIENCE).await?;
+                && this.await_fence(lane, &mut takeover).await?;
             Ok(fenced.then_some((takeover, arrivals)))
         }));
         nonce.await.ok()
+    }
+
+    /// Says whether it came in time.
+    async fn await_fence(&self, lane: Lane, takeover: &mut Takeover) -> Result<bool> {
+        let mut until = Instant::now() + FENCE_PATIENCE;
+        self.awaited.lock().insert(lane, (takeover.nonce(), until));
+        loop {
+            let fenced = takeover.await_fence(until - Instant::now()).await;
+            let mut awaited = self.awaited.lock();
+            until = awaited[&lane].1;
+            if !matches!(fenced, Ok(false)) || until <= Instant::now() {
+                awaited.remove(&lane);
+                return fenced;
+            }
+        }
     }
 
     /// Runs a takeover on a task of its own, unless the lane is here already or on its way.

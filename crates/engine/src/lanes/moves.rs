@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use fencepost_core::{Lane, Shard};
 use fencepost_log::{Claim, Manifest, give_notice};
-use fencepost_sequencer::LEASE;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -28,22 +27,24 @@ const TAIL_BYTES_MAX: usize = 4 << 20;
 impl Compactor {
     pub(super) async fn obey(&mut self, order: Order) -> Result<(), Departure> {
         match order {
-            Order::Give { moves, homes } => self.give(moves, &homes).await,
-            Order::Expect { from, shards } => {
-                self.transfers.expect(from, shards);
-                Ok(())
-            }
+            Order::Give { moves, homes } => return self.give(moves, &homes).await,
+            Order::HandOver(successor) => return self.hand_over(successor).await,
+            order => self.obey_or_postpone(order),
+        }
+        Ok(())
+    }
+
+    /// For a lane from which shards are about to leave. It postpones orders that would make more leave.
+    pub(super) fn obey_or_postpone(&mut self, order: Order) {
+        match order {
+            Order::Give { .. } | Order::HandOver(_) => self.postponed.push_back(order),
+            Order::Expect { from, shards } => self.transfers.expect(from, shards),
             Order::Adopt { from, shard, moves } => {
                 if self.manifest.may_adopt(shard, moves) {
                     self.transfers.load(from, &self.manifest);
                 }
-                Ok(())
             }
-            Order::HandOver(successor) => self.hand_over(successor).await,
-            Order::Spare(shard, nonce) => {
-                self.note_upload(shard, nonce);
-                Ok(())
-            }
+            Order::Spare(shard, nonce) => self.note_upload(shard, nonce),
         }
     }
 
@@ -106,15 +107,16 @@ impl Compactor {
             return Ok(());
         }
         self.shorten_tail().await?;
-        let receivers = BTreeSet::from_iter(moves.values().copied()).into_iter();
-        let notices = receivers.map(|to| give_notice(&self.lane.env.store, &self.manifest, to));
-        if let Err(error) = try_join_all(notices).await {
-            tracing::warn!(lane = %here, "its shards stay for now: {error}");
+        if !self.give_notices(&moves).await {
             return Ok(());
         }
-        let shards = Vec::from_iter(moves.keys().copied());
+        let (shards, noticed_at) = (Vec::from_iter(moves.keys().copied()), self.manifest.counter);
         self.unlock(&shards).await?;
         self.end_flush().await?;
+        if self.manifest.counter != noticed_at && !self.give_notices(&moves).await {
+            self.set_closing(&shards, false);
+            return Ok(());
+        }
         let slots = self.close(&shards, None).await;
         self.lane.drained(slots).await;
         self.start_flush().hurry();
@@ -139,6 +141,15 @@ impl Compactor {
         });
         tracing::info!(lane = %here, shards = moves.len(), "gave shards to other lanes");
         Ok(())
+    }
+
+    /// Says whether they are stored. They hold only for the next write of the manifest.
+    async fn give_notices(&self, moves: &BTreeMap<Shard, Lane>) -> bool {
+        let receivers = BTreeSet::from_iter(moves.values().copied()).into_iter();
+        let notices = receivers.map(|to| give_notice(&self.lane.env.store, &self.manifest, to));
+        let warn =
+            |error: &_| tracing::warn!(lane = %self.lane.lane, "its shards stay for now: {error}");
+        try_join_all(notices).await.inspect_err(warn).is_ok()
     }
 
     /// Ends the flush that is under way, or else makes one if there is much to compact. On a full
@@ -221,15 +232,15 @@ impl Compactor {
     /// Stops answering for shards, and returns how many slots hold their last commits. If that ends a
     /// lock, it waits out its lease, as the shards' next sequencer will not.
     pub(super) async fn close(&mut self, shards: &[Shard], leaving_for: Option<String>) -> u64 {
-        let (had_locks, slots) = self.lane.with(|core| {
-            let had_locks = !core.sequencer.locks(shards).is_empty();
+        let (leased_for, slots) = self.lane.with(|core| {
+            let leased_for = core.sequencer.leased_for(shards);
             shards.iter().for_each(|shard| core.sequencer.close(*shard));
             core.leaving_for = leaving_for;
             self.lane.announce(core);
-            (had_locks, core.sequencer.slots_needed())
+            (leased_for, core.sequencer.slots_needed())
         });
-        if had_locks {
-            sleep(LEASE).await;
+        if !leased_for.is_zero() {
+            sleep(leased_for).await;
         }
         slots
     }

@@ -141,9 +141,10 @@ pub async fn start(
     let handed_over = leases_began_before.is_none();
     tracing::info!(%lane, epoch = epoch.number, recovered, handed_over, "took the lane");
     let (running, orders) = Running::start(env, &manifest, sequencer, speaks_at);
-    let mut compactor = Compactor::new(running.clone(), retention, manifest, fences, damaged);
+    let mut compactor =
+        Compactor::new(running.clone(), retention, manifest, fences, damaged, orders);
     compactor.inherit(inherited);
     compactor.await_unread(unread);
-    running.spawn(compactor.run(orders));
+    running.spawn(compactor.run());
     Ok(running)
 }

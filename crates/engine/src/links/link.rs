@@ -57,6 +57,11 @@ impl Link {
         self.state.lock().pings.round_trip()
     }
 
+    /// What the last ping took that was answered. A link that has gone silent does not raise it.
+    pub fn last_round_trip(&self) -> Duration {
+        self.state.lock().pings.latest()
+    }
+
     pub(super) fn is_lively(&self) -> bool {
         self.is_trusted() && self.state.lock().pings.is_lively()
     }

@@ -107,6 +107,10 @@ impl Pings {
         self.out_for() >= HOPELESS
     }
 
+    pub fn latest(&self) -> Duration {
+        self.latest
+    }
+
     /// What the last ping took, or the next has taken so far. `None` until one has been answered.
     pub fn round_trip(&self) -> Option<Duration> {
         self.quickest.map(|quickest| quickest + self.wait())

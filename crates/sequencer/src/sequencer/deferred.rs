@@ -16,7 +16,7 @@ pub(super) enum Deferred {
         identical: Option<Lsn>,
     },
     Head(VolumeName),
-    Lease(VolumeName, u64),
+    Lease(VolumeName, u64, Duration),
     Locate(Locate),
     Proof,
     Diverged(VolumeName),
@@ -120,7 +120,7 @@ impl Sequencer {
                 self.bring_up_to_date(asker.link, &name);
                 Ok(self.head(&name).map_or(Answer::NotHere, Answer::Head))
             }
-            Deferred::Lease(name, id) => Ok(self.lease(&name, id)),
+            Deferred::Lease(name, id, grace) => Ok(self.lease(asker.link, &name, id, grace)),
             Deferred::Locate(locate) => return self.handle_locate(asker, locate),
             Deferred::Proof => {
                 let proof = self.proof(asker.link);

@@ -4,6 +4,8 @@
 //! when they are durable. One that is relayed or behind would be sent most of a busy volume's commits
 //! that way, so it gets an [excerpt](crate::excerpts) from the state that it had when it asked.
 
+use std::time::Duration;
+
 use fencepost_core::{Error, Head, Lsn, PageSet, VolumeName};
 use fencepost_wire::requests::Reserved;
 
@@ -100,10 +102,20 @@ impl Sequencer {
 
     /// The answer to [`Question::Lease`](crate::Question::Lease). It ends with this sequencer's own lease,
     /// which any successor waits out.
-    pub(super) fn lease(&mut self, name: &VolumeName, id: u64) -> Answer {
+    pub(super) fn lease(
+        &mut self,
+        link: LinkId,
+        name: &VolumeName,
+        id: u64,
+        grace: Duration,
+    ) -> Answer {
         let time = self.lease_left();
-        let until = self.now + time;
-        let is_held = self.volume_mut(name).is_some_and(|volume| volume.turns.lease(id, until));
+        let until = self.now + time + grace;
+        let is_held = self.volume_mut(name).is_some_and(|volume| {
+            // A far node renews ahead until the lock ends, and does not release a turn of an earlier link.
+            (grace.is_zero() || !volume.turns.is_turn_of_another(id, link))
+                && volume.turns.lease(id, until)
+        });
         if is_held { Answer::Lease(time) } else { Answer::Stale }
     }
 

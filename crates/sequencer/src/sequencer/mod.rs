@@ -345,11 +345,11 @@ impl Sequencer {
                 }
                 self.keep(asker, &name, id);
             }
-            Question::Lease(name, id) if self.lease_left().is_zero() => {
-                self.defer(asker, 0, Deferred::Lease(name, id));
+            Question::Lease(name, id, grace) if self.lease_left().is_zero() => {
+                self.defer(asker, 0, Deferred::Lease(name, id, grace));
             }
-            Question::Lease(name, id) => {
-                let lease = self.lease(&name, id);
+            Question::Lease(name, id, grace) => {
+                let lease = self.lease(asker.link, &name, id, grace);
                 self.answer(asker, Ok(lease));
             }
             Question::Peek(name, wanted) => self.peek(asker, &name, wanted),

@@ -1,5 +1,6 @@
 //! Shards coming to the lane, being compacted, and leaving it.
 
+use std::time::Duration;
 use std::{mem, sync::Arc};
 
 use fencepost_core::{
@@ -8,6 +9,7 @@ use fencepost_core::{
 use fencepost_wire::segments::ShardHistory;
 
 use super::{Carried, Sequencer};
+use crate::turns::Turns;
 use crate::{Answer, Lock, Reply, load::ShardCounts, volume::Volume, volumes::Volumes};
 
 /// The durable commits that are not in segments yet.
@@ -94,17 +96,30 @@ impl Sequencer {
     /// While this is set, the shard grants no [`Lock`], and tells the holders of reservations that those
     /// are wanted.
     pub fn set_closing(&mut self, shard: Shard, is_closing: bool) {
-        self.shards.entry(shard).and_modify(|carried| carried.is_closing = is_closing);
+        match self.shards.get_mut(&shard) {
+            Some(carried) if carried.is_closing != is_closing => carried.is_closing = is_closing,
+            _ => return,
+        }
         let names = Vec::from_iter(self.contended.iter().filter(|it| it.shard() == shard).cloned());
         names.iter().for_each(|name| self.serve_queue(name));
     }
 
     /// The locks that are held in these shards.
-    pub fn locks(&self, shards: &[Shard]) -> Vec<Lock> {
-        let lock = |name: &VolumeName| {
-            self.shards.get(&name.shard())?.volumes.awake.get(name)?.turns.lock()
-        };
-        self.contended.iter().filter(|it| shards.contains(&it.shard())).filter_map(lock).collect()
+    pub fn locks(&self, shards: &[Shard]) -> Vec<(Shard, Lock)> {
+        self.queues(shards).filter_map(|(shard, turns)| Some((shard, turns.lock()?))).collect()
+    }
+
+    /// For how much longer a node may count on one of those.
+    pub fn leased_for(&self, shards: &[Shard]) -> Duration {
+        let until = self.queues(shards).filter_map(|(_, turns)| turns.leased_until()).max();
+        until.unwrap_or_default().saturating_sub(self.now)
+    }
+
+    fn queues(&self, shards: &[Shard]) -> impl Iterator<Item = (Shard, &Turns)> {
+        self.contended.iter().filter_map(move |name| {
+            let shard = Some(name.shard()).filter(|it| shards.contains(it))?;
+            Some((shard, &self.shards.get(&shard)?.volumes.awake.get(name)?.turns))
+        })
     }
 
     /// Stops taking questions about a shard. Its queued commits still become durable.

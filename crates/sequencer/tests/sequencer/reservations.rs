@@ -71,7 +71,7 @@ fn another_nodes_turn_does_not_pass_and_a_reservation_ends_with_its_link() {
 fn a_leased_reservation_outlasts_its_link_and_goes_on_with_the_next() {
     let mut rig = Rig::new();
     rig.sequencer.handle(LinkId(2), Request::Ask(100, Question::Reserve(shop(), 1)));
-    rig.sequencer.handle(LinkId(2), Request::Ask(101, Question::Lease(shop(), 1)));
+    rig.sequencer.handle(LinkId(2), Request::Ask(101, Question::Lease(shop(), 1, Duration::ZERO)));
     rig.sequencer.link_closed(LinkId(2));
     let (other, own) = (rig.turn(2, &[5]), rig.ask(inside(3)));
     assert_eq!(rig.answers([other, own]), ["waits", "waits"]);
@@ -87,7 +87,7 @@ fn a_closing_shard_grants_no_lock_but_lets_its_holders_finish() {
     let (own, kept) = (rig.ask(inside(2)), rig.ask(Question::Keep(shop(), 1)));
     assert_eq!(rig.answers([own, kept]), ["turn", "wanted"]);
     rig.request(Request::Release(shop(), 1));
-    assert_eq!(rig.sequencer.locks(&[shard]), [Lock::Turn(2)]);
+    assert_eq!(rig.sequencer.locks(&[shard]), [(shard, Lock::Turn(2))]);
     rig.request(Request::Release(shop(), 2));
 
     let (next, small) = (rig.ask(Question::Reserve(shop(), 3)), rig.turn(4, &[5]));
