@@ -358,6 +358,8 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A salvage warned no named consumer](salvage-warns-no-consumer.md)
 - [A salvaged snapshot took later commits without their uploads](salvaged-copy-lacks-uploads.md)
 - [`erase` succeeded on a bucket that kept old versions](erase-overlooks-old-versions.md)
+- [Mending the setting made a snapshot the original](mended-setting-makes-a-snapshot-the-original.md)
+- [A salvage that was cut short could not be run again](salvage-that-is-cut-short.md)
 
 ## One bad part that stopped the rest
 
@@ -457,6 +459,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [The shell lost sales after a copy through a view, a reset or a `DROP COLUMN`](shell-misses-a-copy-through-a-view.md)
 - [A dry run reported another dry run's changes](dry-run-counts-a-rivals-changes.md)
 - [The new guards of copies stopped sound scripts, and a backup blinded one](guards-of-copies-misjudge.md)
+- [A notice named a manifest before that of its transfer](notice-names-an-earlier-manifest.md)
 
 ## Memory or work without a bound
 
@@ -582,6 +585,10 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [`revert` read a large table while it held the write lock](revert-reads-a-large-table-under-the-lock.md)
 - [A replay waited for its own lost transaction](driver-waits-for-its-own-lost-transaction.md)
 - [A pause in a new kind of transaction stopped the whole shop](pause-at-the-gate-stops-the-shop.md)
+- [A far node's transaction expired on its leases](far-node-pays-for-each-lease.md)
+- [A quick sale failed in a clean stop](queued-sale-fails-in-a-clean-stop.md)
+- [A hand-over to a slow reader never ended](hand-over-to-a-slow-reader-never-ends.md)
+- [Moved shards waited for their receiver's tills](moved-shards-wait-for-their-receiver.md)
 
 ## Slow taken for dead, or dead for slow
 
