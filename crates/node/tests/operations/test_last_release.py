@@ -92,7 +92,7 @@ def test_no_sale_of_its_clients_fails_in_the_upgrade_or_on_the_way_back(
         node.url = node.url.replace("http:", "https:")
 
     with old_tills(cluster) as await_sales:
-        for version, release in [("0.7.", binary), ("0.6.", OLD), ("0.7.", binary)]:
+        for version, release in [("0.8.", binary), ("0.6.", OLD), ("0.8.", binary)]:
             assert version not in cluster.run("upgrade")
             for node in cluster.nodes:
                 replace(node, release)
