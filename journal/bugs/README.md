@@ -865,3 +865,4 @@ A failing test is a bug in the product until the test itself is shown to be at f
 - [Load tests that were ignored or loosened (partly open)](load-tests-that-miss.md)
 - [The test of upgrades failed when its own tills stood still](paused-tills-fail-the-upgrade-test.md)
 - [The test of a closed pipe failed now and then](closed-pipe-test-races-bash.md)
+- [The test of a lost lock raced the transaction's time limit](test-of-a-lost-lock-races-its-time-limit.md)
