@@ -26,8 +26,8 @@ Only the last was built.
 
 A state is clean if all of these hold:
 
-- It has no free page.
-- Each full-text index is one segment, no R-tree has bytes behind its cells, and each sample of the statistics is a live row's.
+- It has no free page, and each divider in a table's interior pages is a live row's rowid.
+- Each full-text index is one segment (in FTS3 and FTS4, without delete marks), no R-tree has bytes behind its cells, and each sample of the statistics is a live row's.
 - Each page has only zeros where it holds no row, or is the very page that a new `VACUUM` of a copy writes.
 
 The plan was at first to demand zeros alone. But `VACUUM` itself leaves old copies of cells as it splits pages. Its output depends only on the live rows, so a page that it writes again is clean whatever it holds.
@@ -37,8 +37,9 @@ That also lets a second run resume, with no mark and no new format.
 
 The next guess was that any SQLite leaves the same litter. It does not. Files of 1,254 to 5,014 pages were vacuumed by 3.38, 3.40 and 3.45, and again by the nodes' SQLite, with the same `secure_delete`. Between 29 and 488 pages differed.
 Passing a byte that is zero or the same still left up to 242. But in the tests every row lay in the same place.
+That was wrong for [deep tables and long schemas](bugs/erase-refuses-a-tills-vacuum.md). Pages are now compared whatever their numbers, without tables' interior pages and a long schema's.
 
-So a till's `VACUUM` is known by two signs together: each row lies where a new `VACUUM` puts it, and the state's own commit raised the schema's cookie without changing a statement.
+So a till's `VACUUM` is known by two signs together: each row lies in its page as a new `VACUUM` puts it, and the state's own commit raised the schema's cookie without changing a statement.
 To pass wrongly, only the last rows of tables may have been deleted since a `VACUUM`, and the very commit that is kept must make a trigger again. As that is no proof, it counts only for a state that `--lsn` names, or a shop too large for a node.
 If the history before a named state is gone, as on a second run, the first sign is enough.
 
@@ -46,4 +47,5 @@ If the history before a named state is gone, as on a second run, the first sign 
 
 - A shop that is too large for a node's `VACUUM`, and has sold since its own, is refused until the operator names that state with `--lsn`. The command suggests the LSN.
 - The copy cannot be vacuumed if an index needs a collation or a function of the shop's program. Such a shop needs `--without-vacuum`, unless it has only zeros.
+- A lone FTS5 segment is not searched for delete marks.
 - A gap of up to three bytes between two cells is not examined.

@@ -60,13 +60,18 @@ def content(cluster, shop, lsn):
 def check_that_the_name_goes(cluster, shop, name=b"xyzzq"):
     before = head(cluster, shop)
     assert name in content(cluster, shop, before), shop
-    assert "may have left traces" in erase(cluster, shop, "--lsn", str(before)), shop
-    assert head(cluster, shop) == before
+    check_refusal(cluster, shop, "may have left traces", "--lsn", str(before))
     lsn = kept(cluster, shop)
     assert name not in content(cluster, shop, lsn), shop
     # A second run resumes the erasure, however the shop has gone on.
     cluster.run("sql", shop, "INSERT INTO sales SELECT randomblob(9000); DELETE FROM sales")
     assert kept(cluster, shop, "--lsn", str(lsn)) == lsn
+
+
+def check_refusal(cluster, shop, cause, *options):
+    before, printed = head(cluster, shop), erase(cluster, shop, *options)
+    assert "nothing was erased" in printed and cause in printed, printed
+    assert head(cluster, shop) == before
 
 
 @pytest.fixture
@@ -84,12 +89,97 @@ def test_it_clears_what_another_sqlite_has_left(cluster, tmp_path):
         "overwritten": f"""INSERT INTO customers VALUES (1, '{NAME}' || {long(50)}), (2, 'bob');
             UPDATE customers SET name = NULL WHERE id = 1""",
         "last-row": f"INSERT INTO customers VALUES (0, 'bob'), (1, '{NAME}'); VACUUM; {DELETE}",
+        "index": searched("fts5") + ADD + DELETE,
     }
     for shop, script in shops.items():
         with closing(sqlite3.connect(tmp_path / shop)) as db:
             db.executescript(f"PRAGMA secure_delete = OFF; {CUSTOMERS} {script}")
         cluster.run("import", shop, tmp_path / shop)
         check_that_the_name_goes(cluster, shop)
+
+
+@pytest.mark.parametrize("index", ["", searched("fts5")], ids=["in a page", "in an index"])
+def test_an_imported_state_is_refused_also_after_a_later_vacuum(cluster, tmp_path, index):
+    with closing(sqlite3.connect(path := tmp_path / "shop")) as db:
+        db.executescript(f"PRAGMA secure_delete = OFF; {CUSTOMERS} {index} {ADD} {DELETE}")
+    cluster.run("import", "shop", path)
+    cluster.run("sql", "shop", "CREATE TABLE more(n)")
+    dirty = head(cluster, "shop")
+    assert NAME.encode() in content(cluster, "shop", dirty)
+    check_refusal(cluster, "shop", "may have left traces", "--lsn", str(dirty))
+    cluster.run("sql", "shop", "VACUUM")
+    for lsn in dirty - 1, dirty:
+        check_refusal(cluster, "shop", "may have left traces", "--lsn", str(lsn))
+    assert kept(cluster, "shop", "--lsn", str(dirty + 1)) == dirty + 1
+
+
+def test_a_restore_is_no_vacuum(cluster, extension):
+    uri = fencepost.sqlite_uri("shop", cluster.urls)
+    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
+        # With the last row deleted, the others lie as after a VACUUM.
+        db.executescript(f"""PRAGMA secure_delete = OFF; {CUSTOMERS}
+            INSERT INTO customers VALUES (0, 'bob'), (1, '{NAME}'); VACUUM; {DELETE}""")
+        dirty = head(cluster, "shop")
+        db.execute("VACUUM")
+    cluster.run("restore", "shop", "--lsn", str(dirty))
+    check_that_the_name_goes(cluster, "shop")
+
+
+def test_it_does_not_renumber_rows_under_an_index(cluster):
+    fill = f"INSERT INTO c VALUES ('{NAME}'), ('bob'), ('eve')"
+    copy = "INSERT INTO s(rowid, name) SELECT rowid, name FROM c"
+    shops = {
+        "content": f"CREATE VIRTUAL TABLE s USING fts5(name, content='C'); {fill}; {copy}",
+        "trigger": f"""CREATE VIRTUAL TABLE s USING fts5(name); CREATE TRIGGER a AFTER INSERT ON c
+            BEGIN INSERT INTO s(rowid, name) VALUES (new.rowid, new.name); END; {fill}""",
+        "program": f"CREATE VIRTUAL TABLE s USING fts5(name); {fill}; {copy}",
+    }
+    for shop, script in shops.items():
+        cluster.run("sql", shop, f"CREATE TABLE c(name); {script}")
+        cluster.run("sql", shop, "DELETE FROM s WHERE rowid = 1; DELETE FROM c WHERE rowid = 1")
+        check_refusal(cluster, shop, 'may renumber the rows of "c"')
+        cluster.run("sql", shop, "CREATE INDEX by_name ON c(name)")
+        assert NAME.encode() not in content(cluster, shop, kept(cluster, shop))
+        search = "SELECT c.name FROM s('bob') JOIN c ON c.rowid = s.rowid"
+        assert "bob" in cluster.run("sql", shop, search)
+
+
+def test_it_clears_a_number_that_divides_a_tables_pages(cluster):
+    fill = "INSERT INTO customers SELECT (1 << 62) + i, printf('%.1900c', 'x') FROM n"
+    cluster.run("sql", "shop", f"{CUSTOMERS} {COUNT_TO.format(8)} {fill}")
+    # Two rows fill a page, so this one is the last of its page.
+    cluster.run("sql", "shop", "DELETE FROM customers WHERE id = (1 << 62) + 4")
+    check_that_the_name_goes(cluster, "shop", bytes.fromhex("a08080808080808004"))
+
+
+@pytest.mark.parametrize("words", [1, 3000])
+def test_it_refuses_a_lone_segment_that_marks_deleted_words(cluster, words):
+    fill = f"INSERT INTO customers SELECT 1, group_concat('{NAME}' || i, ' ') FROM n"
+    index = f"""CREATE VIRTUAL TABLE search USING fts4(name, content=customers);
+        {TRIGGER.replace("AFTER", "BEFORE")}"""
+    bob = fill.replace("SELECT 1", "SELECT 2").replace(NAME, "bob")
+    count = COUNT_TO.format(words)
+    for sql in f"{CUSTOMERS} {count} {fill}; {count} {bob}", index, DELETE, "VACUUM":
+        cluster.run("sql", "shop", sql)
+    check_refusal(cluster, "shop", "no VACUUM clears")
+    cluster.run("sql", "shop", "INSERT INTO search(search) VALUES ('rebuild')")
+    assert NAME.encode() not in content(cluster, "shop", kept(cluster, "shop"))
+
+
+def test_a_tills_vacuum_of_a_deep_table_or_a_long_schema_can_be_named(cluster, extension):
+    table = "CREATE TABLE t{0}(a /* {1} */); CREATE INDEX i{0} ON t{0}(a);".format
+    shops = {
+        "deep": f"{COUNT_TO.format(25000)} INSERT INTO sales SELECT zeroblob(200) FROM n;",
+        "long": "".join(table(n, "x" * 200) for n in range(40)),
+    }
+    fill = f"{COUNT_TO.format(3000)} INSERT INTO customers SELECT i, i * i % 9973 FROM n"
+    for shop, script in shops.items():
+        uri = fencepost.sqlite_uri(shop, cluster.urls)
+        with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as db:
+            db.executescript(f"""BEGIN; {CUSTOMERS} CREATE INDEX by_name ON customers(name);
+                {fill}; {script} COMMIT; {DELETE} VACUUM""")
+        before = head(cluster, shop)
+        assert kept(cluster, shop, "--lsn", str(before)) == before
 
 
 def test_neither_an_earlier_vacuum_nor_a_trigger_that_is_made_again_is_proof(cluster):

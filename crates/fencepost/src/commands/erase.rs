@@ -115,6 +115,8 @@ pub async fn run(args: Args) -> Result<()> {
     if args.trust_lifecycle {
         lines
             .push("Old versions of its objects stay until the lifecycle rule expires them.".into());
+    } else {
+        remark("Note: if the bucket ever had versioning, old versions of its objects may stay.");
     }
     if args.lsn.is_some() {
         remark("Note: a row that was deleted after that LSN stays in the history.");
@@ -152,9 +154,14 @@ async fn clear_deleted_rows(
     for (volume, Doubts { indexes, .. }) in &doubts {
         lines.extend(indexes.iter().map(|it| line(volume, it)));
     }
+    for (volume, doubts) in doubts.iter().filter(|_| args.lsn.is_none()) {
+        let harm = doubts.harm_of_vacuum.iter();
+        let harm = harm.filter(|_| !is_clean(states[volume], doubts, false));
+        lines.extend(harm.map(|it| line(volume, it)));
+    }
     // No shop is vacuumed for a command that will refuse anyway.
-    let has_stale_index = !lines.is_empty();
-    for (volume, doubts) in doubts.iter().filter(|_| !has_stale_index) {
+    let will_refuse = !lines.is_empty();
+    for (volume, doubts) in doubts.iter().filter(|_| !will_refuse) {
         let state = states[volume];
         let cause = match args.lsn {
             _ if is_clean(state, doubts, args.lsn.is_some()) => continue,

@@ -1,5 +1,7 @@
 //! For `fencepost verify` and `erase`: what in the shops' databases needs an operator's attention.
 
+mod delete_marks;
+mod rowids;
 mod traces;
 mod vacuums;
 
@@ -61,6 +63,8 @@ pub struct Doubts {
     /// What is wrong with each full-text index or R-tree that a `VACUUM` would not mend.
     pub indexes: Vec<String>,
     pub traces: Traces,
+    /// What a `VACUUM` would spoil.
+    pub harm_of_vacuum: Option<String>,
     /// With traces, the last state up to this one that a `VACUUM` seems to have made.
     pub last_vacuum: Option<Head>,
     /// With traces, whether all earlier states are gone.
@@ -208,9 +212,15 @@ impl Volume<'_> {
         }
         let copy = self.copy().await?;
         let look = move || {
-            let traces = if needs_proof { traces::find(copy.path())? } else { Traces::None };
-            let indexes = stale_indexes::find(copy.path(), &indexes)?;
-            anyhow::Ok(Doubts { indexes, traces, ..Doubts::default() })
+            let mut doubts = Doubts::default();
+            if needs_proof {
+                let database = rusqlite::Connection::open(copy.path())?;
+                doubts.traces = traces::find(copy.path(), &schema)?;
+                doubts.indexes = delete_marks::find(&database)?;
+                doubts.harm_of_vacuum = rowids::find(&database)?;
+            }
+            doubts.indexes.extend(stale_indexes::find(copy.path(), &indexes)?);
+            anyhow::Ok(doubts)
         };
         let mut doubts = tokio::task::spawn_blocking(look).await??;
         if doubts.traces != Traces::None {
