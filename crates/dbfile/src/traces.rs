@@ -1,7 +1,5 @@
 //! Where a database may keep bytes of deleted rows until its next `VACUUM`.
 
-use std::collections::HashMap;
-
 use fencepost_core::{Page, PageNo};
 
 use crate::btree::{Node, pointer};
@@ -36,9 +34,6 @@ pub fn query_of_segments(name: &str, sql: &str) -> Option<String> {
 pub struct Litter {
     /// The pages that have any.
     pub pages: Vec<PageNo>,
-    /// How much is used of each long row's last page.
-    ends: HashMap<PageNo, usize>,
-    usable: usize,
 }
 
 impl Litter {
@@ -48,7 +43,7 @@ impl Litter {
         usable: usize,
         read: impl Fn(PageNo) -> Result<Page, E>,
     ) -> Result<Self, E> {
-        let (mut pages, mut ends) = (Vec::new(), HashMap::new());
+        let mut pages = Vec::new();
         for page in 0..page_count {
             let Some(node) = Node::parse(page, read(page)?, usable) else { continue };
             pages.extend(is_between_cells(page, &node).then_some(page));
@@ -66,24 +61,10 @@ impl Litter {
                     pages.extend(
                         read(last)?[used..usable].iter().any(|it| *it != 0).then_some(last),
                     );
-                    ends.insert(last, used);
                 }
             }
         }
-        Ok(Self { pages, ends, usable })
-    }
-
-    /// Whether another version of one of its pages has the same rows in the same places.
-    pub fn is_only_difference(&self, page: PageNo, versions: [Page; 2]) -> bool {
-        let used = self.ends.get(&page).copied().unwrap_or(self.usable);
-        let is_same = versions[0][..used] == versions[1][..used];
-        match versions.map(|bytes| Node::parse(page, bytes, self.usable)) {
-            [Some(one), Some(other)] => {
-                (one.is_leaf, one.offsets()) == (other.is_leaf, other.offsets())
-                    && (0..one.cells).all(|index| one.cell(index) == other.cell(index))
-            }
-            _ => is_same,
-        }
+        Ok(Self { pages })
     }
 }
 
