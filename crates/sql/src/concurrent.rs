@@ -19,6 +19,7 @@ mod footprint;
 mod gate;
 mod membership;
 mod observing;
+mod origins;
 mod pins;
 mod rowids;
 mod sending;

@@ -151,3 +151,78 @@ def test_a_row_is_one_tills_alone_however_it_and_its_rival_come_to_it(
         assert not is_in, f"{tries} passed {takes} for order {order}"
         if len(tries) > 1 and tries[-1][-1] != "COMMIT":
             second.run("ROLLBACK")
+
+
+JOBS = """
+CREATE TABLE due(id INTEGER PRIMARY KEY, job, n, parent REFERENCES due) {};
+CREATE INDEX by_parent ON due(parent);
+CREATE TABLE printed(job); CREATE TABLE purges(above);
+CREATE TRIGGER purge AFTER INSERT ON purges BEGIN DELETE FROM due WHERE id > new.above; END;
+INSERT INTO due VALUES (7, 'report', 0, NULL)"""
+READ = "SELECT job FROM due WHERE id = {}"
+PRINT = ["BEGIN IMMEDIATE", READ, "INSERT INTO printed VALUES ({})", "COMMIT"]
+CHANGE = ["UPDATE due SET n = n + 1 WHERE id = {}"]
+DELETE = "DELETE FROM due WHERE id = {}"
+# SQLite runs this as a deletion and an insertion, as it sets a foreign key to its own table.
+REWRITE = "UPDATE due SET parent = NULL WHERE id = {}"
+ADD = "INTO due VALUES ({}, 'report', 0, NULL)"
+# The holder's statements, and its rival's one request.
+WRITES_OF_A_KEY = {
+    "deleted": (["BEGIN IMMEDIATE", f"{DELETE} RETURNING job"], PRINT),
+    "deleted and counted": (["BEGIN IMMEDIATE", DELETE], PRINT),
+    "rewritten": (["BEGIN IMMEDIATE", f"{REWRITE} RETURNING job"], PRINT),
+    "rewritten as a mutex": (["BEGIN", REWRITE], PRINT),
+    "moved as a mutex": (["BEGIN", "UPDATE due SET id = -id WHERE id = {}"], PRINT),
+    "replaced": (["BEGIN IMMEDIATE", READ.format(0), f"REPLACE {ADD}", READ], CHANGE),
+    "undone": (["BEGIN IMMEDIATE", "SAVEPOINT s", DELETE, "ROLLBACK TO s", READ], CHANGE),
+    "undone in a trigger": (
+        ["BEGIN IMMEDIATE", "SAVEPOINT s", "INSERT INTO purges VALUES (0)", "ROLLBACK TO s", READ],
+        CHANGE,
+    ),
+}
+
+
+@pytest.fixture(params=["", "WITHOUT ROWID"])
+def tills(request, cluster, volume, stream):
+    first = stream().script(JOBS.format(request.param))
+    first.run("PRAGMA foreign_keys = ON")
+    cluster.make_busy(volume)
+    return first, stream()
+
+
+@pytest.mark.parametrize("way", WRITES_OF_A_KEY)
+def test_a_row_is_held_although_its_holder_has_written_its_key(tills, way):
+    (first, second), (takes, tries) = tills, WRITES_OF_A_KEY[way]
+    send(first, [[it] for it in takes], 7)
+    with ThreadPoolExecutor(1) as pool:
+        late = pool.submit(send, second, [tries], 7)
+        is_in = bool(wait([late], 5 * WINDOW_S).done)
+        first.run("ROLLBACK")
+    late.result()
+    assert not is_in
+
+
+def test_a_row_that_a_till_has_added_itself_is_not_held(tills):
+    first, second = tills
+    send(first, [["BEGIN IMMEDIATE"], [f"INSERT {ADD}"], [READ]], 8)
+    # Had this waited, it would have taken the first till's locks, and failed its commit.
+    send(second, [PRINT], 8)
+    first.run("COMMIT")
+
+
+# On a busy machine the sale may reach the gate before the waiter, and pass.
+@pytest.mark.xfail(
+    strict=False, raises=TimeoutError, reason="one that waits for a row keeps the gate"
+)
+def test_a_till_that_waits_for_a_paused_one_stops_no_sale_of_another_table(tills, stream):
+    first, second = tills
+    send(first, [["BEGIN IMMEDIATE"], [READ]], 7)
+    second.run("BEGIN IMMEDIATE")
+    sale = [["BEGIN IMMEDIATE"], ["INSERT INTO printed VALUES (1)"], ["COMMIT"]]
+    with ThreadPoolExecutor(2) as pool:
+        waiter = pool.submit(send, second, [[READ], ["ROLLBACK"]], 7)
+        wait([waiter], 1)
+        try:
+            pool.submit(send, stream(), sale, 0).result(1.5)
+        finally:
+            first.run("ROLLBACK")

@@ -5,7 +5,7 @@
 //! | It tells its client of some columns. | Nobody may change those, so that its replay succeeds. |
 //! | It does that under `BEGIN IMMEDIATE`. | It also holds their whole rows. |
 //! | It changes a row. | Nobody may be told of the changed columns, and it heeds the row's hold. |
-//! | It updates a row, as its transaction's first. | It also holds that row, as a mutex. |
+//! | It updates a row, or finds and removes one, as its transaction's first. | It also holds that row, as a mutex. |
 //! | It tells of a row in the request that commits. | It heeds the row's hold. |
 
 use std::hash::BuildHasher;
@@ -13,6 +13,7 @@ use std::hash::BuildHasher;
 use fencepost_concurrency::{Claims, Habits, Item, MEMBERS, Question, Shape, Take};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::origins::Origins;
 use super::stamps::Stamps;
 use super::touches::{DEFINITIONS, SEQUENCES, Touches, take_of};
 use crate::sqlite::Statement;
@@ -41,6 +42,7 @@ pub struct Footprint {
     question: Option<(Shape, Question)>,
     lessons: FxHashMap<Shape, Lesson>,
     writes: Claims,
+    origins: Origins,
     /// Whether it has touched any table, and whether it had by its last answer.
     has_touched: bool,
     had_touched: bool,
@@ -149,7 +151,7 @@ impl Footprint {
         let of_lesson = |it: &Lesson| 5 * it.told.bytes() + it.blind.bytes() + it.derived.bytes();
         let takes = self.takes.capacity() * size_of::<(Item, Take)>();
         let lessons: usize = self.lessons.values().map(of_lesson).sum();
-        lessons + self.unlocked.bytes() + self.writes.bytes() + 3 * takes
+        lessons + self.unlocked.bytes() + self.writes.bytes() + self.origins.bytes() + 3 * takes
     }
 
     /// A run that `is_from_start` begins with the transaction's first statement.
@@ -158,7 +160,7 @@ impl Footprint {
         (self.has_touched, self.has_held) = (self.had_touched, self.had_held);
         self.first.take_if(|_| !self.is_first_answered);
         if is_from_start {
-            (self.takes, self.writes) = Default::default();
+            (self.takes, self.writes, self.origins) = Default::default();
             self.stamps.rewind();
         }
     }
@@ -193,6 +195,7 @@ impl Footprint {
 
     pub fn note(&mut self, access: Access) {
         let tree = access.tree;
+        self.origins.note(access, &self.writes);
         match access.what {
             What::Changed { row, columns } => self.write(|it| {
                 it.write(Item::Row(tree, row), columns);
@@ -263,9 +266,7 @@ impl Footprint {
             |item| matches!(item, Item::Key(..)) && self.running.writes && self.writes.has(item);
         let asked = || told.iter().filter(|it| !is_own_key(it.0)).map(|it| (it.0, it.1.read));
         if self.running.role == Role::Held {
-            // Nobody else can come to a row or a key that it has added itself.
-            let is_new = |item| matches!(item, Item::Row(tree, key) | Item::Key(tree, key) if self.writes.has(Item::Key(tree, key)));
-            for (item, _) in told.iter().filter(|it| !is_new(it.0)) {
+            for (item, _) in told.iter().filter(|it| !self.origins.is_own(it.0, &self.writes)) {
                 self.fresh.hold(item);
                 self.has_held = true;
             }

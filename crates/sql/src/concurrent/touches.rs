@@ -31,7 +31,7 @@ pub struct Touches {
     pub blind: Claims,
     /// What it has written that may rest on those.
     pub derived: Claims,
-    /// Holds for the rows that it has updated itself, and for those that its triggers have.
+    /// Holds for the rows that it has updated or removed itself, and for those that its triggers have.
     updated: [Claims; 2],
     /// Whether it has written anything itself, which a statement on a view has not.
     has_written: bool,
@@ -89,8 +89,17 @@ impl Touches {
                 self.derived.write(Item::Row(tree, row), columns);
                 self.updated[usize::from(via != Via::Itself)].hold(Item::Row(tree, row));
             }
-            What::AddedOrRemoved { key: Some(key) } if via != Via::Itself => {
-                self.derived.write(Item::Key(tree, key), MEMBERS);
+            What::AddedOrRemoved { key: Some(key) } => {
+                let (row, key) = (Item::Row(tree, key), Item::Key(tree, key));
+                if via != Via::Itself {
+                    self.derived.write(key, MEMBERS);
+                }
+                // SQLite runs some updates as a deletion and an insertion.
+                let is_read =
+                    [&self.told, &self.undecided, &self.blind].iter().any(|it| it.has(row));
+                if via != Via::Module && (is_read || self.found.has(key)) {
+                    self.updated[usize::from(via != Via::Itself)].hold(key);
+                }
             }
             What::Checked { row, columns, left } if left.iter().any(|it| !it.is_finite()) => {
                 let row = Item::Row(tree, row);
