@@ -217,6 +217,7 @@ What a transaction locks must follow from its text alone, and no lock may end wi
 - [Some reads took no lock, or kept no writer out](reads-that-no-lock-covered.md)
 - [A row that was read through an index was not locked](row-read-through-an-index-is-not-held.md)
 - [A batch, or an update through a view, passed the mutex row](writers-pass-a-mutex.md)
+- [A row that its reader deleted or rewrote was not held](deleted-row-is-not-held.md)
 
 ## An undo that guessed
 
@@ -358,6 +359,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A salvage warned no named consumer](salvage-warns-no-consumer.md)
 - [A salvaged snapshot took later commits without their uploads](salvaged-copy-lacks-uploads.md)
 - [`erase` succeeded on a bucket that kept old versions](erase-overlooks-old-versions.md)
+- [An open transaction outlives an erasure in the extension, and on a node of 0.7 (open)](open-transaction-outlives-an-erasure.md)
 - [Mending the setting made a snapshot the original](mended-setting-makes-a-snapshot-the-original.md)
 - [A salvage that was cut short could not be run again](salvage-that-is-cut-short.md)
 
@@ -585,6 +587,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [`revert` read a large table while it held the write lock](revert-reads-a-large-table-under-the-lock.md)
 - [A replay waited for its own lost transaction](driver-waits-for-its-own-lost-transaction.md)
 - [A pause in a new kind of transaction stopped the whole shop](pause-at-the-gate-stops-the-shop.md)
+- [A till that waits for a paused one can stop the whole shop (open)](waiter-keeps-the-gate.md)
 - [A far node's transaction expired on its leases](far-node-pays-for-each-lease.md)
 - [A quick sale failed in a clean stop](queued-sale-fails-in-a-clean-stop.md)
 - [A hand-over to a slow reader never ended](hand-over-to-a-slow-reader-never-ends.md)
@@ -854,6 +857,10 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [A region's token passed for the whole chain's](regions-token-passes-for-the-chains.md)
 - [A till's token ended another client's transaction](tills-token-ends-a-transaction.md)
 - [`erase` succeeded, and the customer stayed in the shop](erase-guesses-at-a-vacuum.md)
+- [`erase` kept a customer's number as a divider, and her words as delete marks](erase-keeps-a-divider-or-a-delete-mark.md)
+- [`erase` misses suspended versioning on MinIO (open)](erase-misses-suspended-versioning.md)
+- [`erase` refused a large shop after the manual's `VACUUM`](erase-refuses-a-tills-vacuum.md)
+- [The `VACUUM` of `erase` pointed a search at other customers](erase-renumbers-rows-under-an-index.md)
 - [A dry run's total left a shop out](dry-runs-total-leaves-out-a-shop.md)
 
 ## A test that was wrong
