@@ -362,6 +362,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [An open transaction outlives an erasure in the extension, and on a node of 0.7 (open)](open-transaction-outlives-an-erasure.md)
 - [Mending the setting made a snapshot the original](mended-setting-makes-a-snapshot-the-original.md)
 - [A salvage that was cut short could not be run again](salvage-that-is-cut-short.md)
+- [Slow log buckets missed the hand-over](slow-log-buckets-miss-the-hand-over.md)
 
 ## One bad part that stopped the rest
 

@@ -5,4 +5,4 @@
 - **Cause:** Before it took a lane, it tried a put only in the main bucket.
 - **Fix:** It also tries a majority of the setting's log buckets.
 - **Test:** `a_node_whose_puts_to_the_log_buckets_fail_is_given_no_lane`.
-- **Cost:** With log buckets, a hand-over is prepared a few round trips longer. Sales go on meanwhile.
+- **Cost:** With log buckets, a few more requests for each hand-over. At first they also [delayed it](slow-log-buckets-miss-the-hand-over.md).

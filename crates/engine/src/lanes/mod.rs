@@ -167,13 +167,20 @@ impl Lanes {
         let (ready, nonce) = oneshot::channel();
         let (this, env) = (self.clone(), self.env.clone());
         drop(self.attempt(lane, async move {
-            let trial = this.fitness.try_writing(&env.store, lane);
-            let (can_write, manifest) = futures::join!(trial, Manifest::load(&env.store, lane));
-            let Some(manifest) = can_write.then_some(manifest?) else { return Ok(None) };
-            let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
-            let arrivals = Arrival::load_all(&env, manifest.held().collect());
-            let (read, arrivals) = futures::join!(takeover.read_log(), arrivals);
-            arrivals.iter().find_map(Arrival::unread).map_or(read, Err)?;
+            let read = async {
+                let manifest = Manifest::load(&env.store, lane).await?;
+                let mut takeover = Takeover::begin(&env.store, manifest.clone()).await?;
+                let arrivals = Arrival::load_all(&env, manifest.held().collect());
+                let (read, arrivals) = futures::join!(takeover.read_log(), arrivals);
+                arrivals.iter().find_map(Arrival::unread).map_or(read, Err)?;
+                Result::Ok((takeover, arrivals))
+            };
+            // The sequencer waits only a short time, so the trial must not delay the read.
+            let (can_write, read) =
+                futures::join!(this.fitness.try_writing(&env.store, lane), read);
+            let Some((mut takeover, arrivals)) = can_write.then_some(read?) else {
+                return Ok(None);
+            };
             let fenced = ready.send(takeover.nonce()).is_ok()
                 && this.await_fence(lane, &mut takeover).await?;
             Ok(fenced.then_some((takeover, arrivals)))

@@ -313,3 +313,27 @@ fn a_node_whose_puts_to_the_log_buckets_fail_is_given_no_lane() {
         outage.release().await;
     });
 }
+
+#[test]
+fn a_sequencer_that_stops_hands_over_on_slow_log_buckets() {
+    trial(0, Setup::nodes(2), async |clients| {
+        let (cluster, (old, others)) = (&clients.cluster, open_on_log_buckets(&clients).await);
+        for log in &cluster.logs {
+            log.set_weather(Weather { latency_ms: 300..301, ..Weather::default() });
+        }
+        sell_many(&clients, others[0], 15).await;
+        let handed_over = || trace::counted("left the lane: handed over");
+        let (before, has_stopped) = (handed_over(), std::cell::Cell::new(false));
+        let stop = async {
+            cluster.stop(old).await;
+            has_stopped.set(true);
+        };
+        let sales = async {
+            while !has_stopped.get() {
+                is_sold(&clients, others[0]).await;
+            }
+        };
+        futures::join!(stop, sales);
+        assert_eq!(handed_over(), before + 1);
+    });
+}
