@@ -1,0 +1,72 @@
+# Independent checks of 0.8
+
+Each check was made by a model that had not written the code, on real processes, on a machine that other work kept busy. Each find has its file under [bugs](bugs/README.md), or a row in the [known issues](../docs/known-issues.md).
+
+## Before the fixes
+
+These ran on 0.7.0 with the fixes that had missed its release.
+
+| part | what ran | finds |
+|---|---|---|
+| The core | 16 records with 81,328 commits under 587 faults, now with tokens, backups, upgrades, erasing, log buckets, `revert`, sinks, damaged objects, zones and MinIO. Its rules name 175 of 518 promises. It caught 29 of 29 spoilt records. | 2, both about damaged objects. No loss. |
+| Clients and connectors | About 550,000 row events under 185 faults, to Parquet, a hook, a mock of Kafka and the replica. 4,351 sales through the extension beside SQL over HTTP. Its checkers were not shown to catch a fault. | 6, none with a fault. |
+| The operator's tools | 13,078 sales beside backups, recoveries, forks, restores and retention, under 29 faults. An upgrade from 0.6 and back. | 7. The shell lost values before a `DROP COLUMN`. |
+
+The new rules of that record are not yet in `tests/independent`.
+
+## Of the fixes
+
+| group | finds | what became of them |
+|---|---|---|
+| Locks | 6 | Three are fixed, two in part, and one is only stated in the manual. |
+| Locks, after those mends | 2 | One is fixed: a row that its reader deletes was not held. A waiter still keeps the gate. |
+| Clean stops and leases | 4 | All were new in this release, and are fixed. Two cures have a smaller stall of their own. |
+| Python | 5 | Fixed, as are three ordinary uses that the first fixes had refused. |
+| `revert`, and the guards of copies | 9 | Fixed. Some converted values and a refilled index can still pass. |
+| Log buckets | 3 | All were new in this release, and are fixed. One let a snapshot pass for the original, which lost commits. |
+| Erasing | 6 | Four are fixed. |
+
+**Nobody has checked the last mends of any group.** Every check of a first fix found something, so these are likely to have bugs too.
+Two checks of locks in a row each found a new way past one. If a third does, `BEGIN IMMEDIATE` should become one writer at a time for the shop.
+
+A record of SQL on three new seeds, with 11,462 commits, broke no promise. That was before the mends of locks and leases.
+
+## Leads
+
+Each was seen once, or only by reading.
+
+- A later `UPDATE` that tests its row only through an index holds nothing, and nor does `INSERT ... ON CONFLICT DO NOTHING` hold the row that it meets.
+- A plain `BEGIN` that uses its first `UPDATE` as a mutex takes no lease on a busy shop. Once it was answered after a rival had got in.
+- One prompt `BEGIN IMMEDIATE` in a load like an ORM's failed its replay with no fault.
+- About 78% of sales conflicted when their first request had `PRAGMA foreign_keys=ON` before its `BEGIN`.
+- If a stopping sequencer's successor stops too, it waits for open transactions twice. One such stop took 12.2 s, and a sale failed.
+- A frozen sequencer was replaced only after 4.2 to 4.7 s in four of six freezes in a row.
+- A change of log buckets loses SQL's locks as a crash does.
+- `fencepost.connect(lsn=Cursor(...))` ignores the checksum.
+- With several Kafka brokers, a sink may blame a small row for "too large".
+- While a manifest is damaged, `backup` goes on copying consumers. After a recovery, `--confirm-all` says that all may go on, and their feeds get `diverged`.
+- `migrate --prefix ""` means every volume, and `sum("misspelt")` in a total's first query gives 0.
+- Twelve `erase` commands at once gave the advice on `--gone` for healthy nodes.
+
+The observer in the nodes' SQLite has changed, and `scripts/test-sqlite` has not run since.
+
+## Tests that changed
+
+A second reader, a model, compared each with the test that it replaces.
+
+| tests | verdict |
+|---|---|
+| Of silent clients, crowds and latches | Four were weaker at first, and got their cases and upper bounds back. The tests of learnt patience went with that rule. |
+| Of Python's blocks and `PRAGMA foreign_keys` | Two were weaker, and are restored. |
+| Of `revert` | One lacked the case of an unknown outcome, and is restored. It and another stand in for two outside scripts, which wait for a `COMMIT` that the command no longer sends. |
+| Of a failed `RELEASE` | Stricter. |
+| Of salvages and copies, and the model `layouts` | As strict or stricter. |
+| Of a `VACUUM` before `erase` | Stricter on content. Three lost checks are restored. |
+| The outside script in which a reader is told two LSNs | It now checks nothing, since no first LSN is given. The reader found the remedy right on 108 transactions. |
+| Of a lock that a crash takes, and of a damaged setting of log buckets | As strict or stricter. |
+| `two_programs_that_have_deadlocked_are_kept_apart` | Looser by one victim, as one seed has four. Stricter in that none may begin after the first deadlock. |
+| `test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes` | It kills the sequencer, since a clean stop now waits. The reader saw no test of a clean stop beside a transaction that is silent or has only read. |
+| Of a write through a second connection | **Weaker,** by the new 5 s. An insert there now waits, and no test says how that ends. |
+| The new upgrade from the real 0.7 | **Too lenient.** It finds a lost or doubled sale, but retries `SQLITE_BUSY` also while a new node stops. The upgrade to a made-up next release allows none. |
+
+Nobody compared the two tests of a feed's shelf and lots, which were only renamed, nor `test_tills_do_not_deadlock_when_the_first_of_their_locks_becomes_shared` by its name.
