@@ -193,6 +193,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [The independent record of 0.7](record-of-0.7.md)
 - [SlateDB beside 0.4 and 0.5](slatedb.md)
 - [An hour of shops](an-hour-of-shops.md)
+- [What the fixes of 0.8 cost](cost-of-0.8.md)
 - [The figures of 0.7, beside 0.6 and its peers](figures-of-0.7.md), and [those of 0.5](figures-of-0.5.md)
 - [The figures of builds between 0.2 and 0.5](earlier-figures.md)
 - [Measuring release 0.2 against 0.1](round-figures.md), and [the figures of 0.1](figures-0.1.md)
