@@ -45,6 +45,7 @@ No transaction failed in any run, every audit passed, and no poller missed a row
 | `--rtt 10 --tills 64 A` | -; 269; - | 38; 27; 45 | 14% | none | -; 2,225; - | 4,822; 5,744; 4,973 |
 
 - **The miss under a plain `BEGIN` was not expected, and these runs do not show its cause.** The p99 was 5.6-6.3 s in all six runs, while the median stayed at 198-248 ms in five. That suggests a stall of about 5 s, which is how long a writer keeps its locks. Runs of 5 s cannot tell one stall at the start from one that recurs.
+  Two more runs of that `C`, on a debug build of about the same commit and four cores, point to the start. One of 5 s made 114 a second with a p99 of 6,034, and a sale waited 259 ms at the gate on average. One of 25 s made 241 with a p99 of 1,221, and waited 0.3 ms there. So the steady rate is probably far above these shares.
 - The loss under `BEGIN IMMEDIATE` is the expected price of [exact locks](exact-locks.md): tills take turns at each price that they read.
 - Each of 0.8's runs of `batch` is below each of 0.7.0's, two of them only slightly.
 - 0.8's second run was slower from `rare-collisions` onwards, and took more CPU for each sale. The host may have disturbed it, but that was not measured for these loads.
