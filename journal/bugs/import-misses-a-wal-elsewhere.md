@@ -7,3 +7,4 @@
 - **Test:** `test_nor_one_in_a_wal_that_is_beside_another_path`.
 - **Cost:** None.
 - **Left:** If the program has died, such a file cannot be told from one that was closed.
+- **A fault of the first fix,** which a run of CI found: SQLite takes its lock before it makes the `-wal`. So a program that began to write on the same path during an import could get the import refused for the wrong cause, and `test_an_import_misses_no_sale_that_goes_to_the_wal_meanwhile` failed. The command cannot tell the two apart, and must refuse both, so its message now names both.

@@ -169,9 +169,11 @@ impl Source {
         let has_wal_elsewhere =
             |path| sqlite_file::has_wal_elsewhere(&self.file, &self.start, path);
         if self.place.as_deref().is_some_and(has_wal_elsewhere) {
+            // A program on this very path looks the same between its lock and its -wal.
             return Err(io::Error::other(
-                "another program has the database open in WAL mode, and its -wal file is not beside \
-                 this path, so its latest commits would be missed; use that program's own path",
+                "the database may have changed while it was read, or before: another program has it \
+                 open in WAL mode, and its -wal file is not beside this path; close that program, or \
+                 use its own path",
             ));
         }
         let is_database = self.start.starts_with(sqlite_file::MAGIC);
