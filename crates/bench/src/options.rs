@@ -336,6 +336,9 @@ pub(crate) struct RealStores {
     /// [default: only for worst-day]
     #[arg(long, env = "FENCEPOST_BENCH_INTERACTIVE", value_name = "YES|NO", num_args = 0..=1, default_missing_value = "yes", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub interactive: Option<bool>,
+    /// Interactive sales start with a plain BEGIN, and not with BEGIN IMMEDIATE.
+    #[arg(long, env = "FENCEPOST_BENCH_DEFERRED")]
+    pub deferred: bool,
     /// The share of saved sales over HTTP that are sent again, and must be refused as saved.
     #[arg(long, env = "FENCEPOST_BENCH_REPEAT", value_name = "SHARE", default_value_t = 0.01, value_parser = between(0.0, 1.0))]
     pub repeat: f64,

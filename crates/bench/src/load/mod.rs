@@ -235,6 +235,11 @@ impl Load {
         self.writers.unanswered.load(Relaxed)
     }
 
+    /// The processor time that a group of processes has used so far, up to the last whole second.
+    pub fn cpu_seconds(&self, group: &str) -> f64 {
+        self.timeline.meter.groups.get(group).map_or(0.0, |used| used.cpu_seconds)
+    }
+
     pub fn stores(&self) -> Option<Arc<Stores>> {
         self.chain.stores.clone()
     }

@@ -40,6 +40,7 @@ pub struct Sample {
     /// Until the generator started it.
     pub lateness: u32,
     /// From the till's start until it sent its first commit, and its last. Both are 0 if unknown.
+    /// In a real store, the first is the wait for a free till.
     pub sent: [u32; 2],
     /// Its till's own node, even if the till had moved to another.
     pub node: u16,
@@ -174,7 +175,8 @@ impl Writers {
                 node = tills_node.unwrap_or(node);
                 let sold = sold.map(|sold| {
                     saved = sold.saved;
-                    Sold::untimed(sold.attempts)
+                    let sent = sold.times.map(|time| time.saturating_sub(due + lateness));
+                    Sold { attempts: sold.attempts, took: None, sent }
                 });
                 (sold, 0)
             }

@@ -47,6 +47,7 @@ pub async fn run(options: &Options) -> Result<Report> {
         may_interact || !options.is_interactive(),
         "--interactive is for real stores with --sql-over-http"
     );
+    ensure!(options.is_interactive() || !options.stores.deferred, "--deferred needs --interactive");
     if let Some(path) = &options.running.save {
         let mergeable = [Scenario::Steady, Scenario::Stores, Scenario::Overload, Scenario::Stalled];
         ensure!(

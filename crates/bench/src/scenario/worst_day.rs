@@ -1,6 +1,6 @@
 //! A chain's worst day: a push of prices, the return of all subscribers, and a lost zone, in turn.
 
-use std::ops::Range;
+mod phases;
 
 use anyhow::{Result, ensure};
 use fencepost_cluster::{Fault, FaultKind, Link};
@@ -9,11 +9,10 @@ use futures::future::try_join_all;
 use super::failover::busiest;
 use super::stampede::bring_subscribers_back;
 use crate::clock::{self, Micros};
-use crate::latencies::{Latencies, NEVER};
-use crate::load::{Load, Run, Sample, Shape};
+use crate::load::{Load, Run, Shape};
 use crate::rig::{Needs, Rig, ZONES};
-use crate::traffic::Heat;
 use crate::{Options, Report};
+use phases::Phases;
 
 /// The nodes' caches in memory hold this share of the shops, all together.
 const CACHED_SHARE: f64 = 0.75;
@@ -23,10 +22,8 @@ const CACHE_MIB_MIN: f64 = 64.0;
 const CUT_LEAD_S: f64 = 1.0;
 /// Whether two nodes share a zone, as their metrics say it.
 const PEER_ZONES: [&str; 2] = ["same", "other"];
-
-/// Each phase's name, with the time at which it began and the bucket's reads until then.
-#[derive(Default)]
-struct Phases(Vec<(&'static str, Micros, u64)>);
+/// What concurrent transactions wait for, as the metrics say it.
+const NEEDS: [&str; 4] = ["gate", "locks", "order", "ids"];
 
 pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     let nodes = usize::from(options.own.nodes);
@@ -37,43 +34,43 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     let mut load = Load::start(&mut rig, shape).await?;
     let (stores, mut phases) = (load.stores().expect("it has real stores"), Phases::default());
 
-    let (before, began) = (peer_bytes(&rig).await?, clock::now());
-    phases.begin("usual", &rig).await?;
+    let (before, began) = (totals(&rig).await?, clock::now());
+    phases.begin("usual", &rig, &load).await?;
     load.watch(&rig, options.seconds).await;
-    let (after, seconds) = (peer_bytes(&rig).await?, clock::seconds(clock::now() - began));
-    for (place, zone) in PEER_ZONES.iter().enumerate() {
-        let mib = (after[place] - before[place]) / f64::from(1 << 20);
-        report.figure(format!("usual_{zone}_zone_mib_per_s"), mib / seconds);
+    let (after, seconds) = (totals(&rig).await?, clock::seconds(clock::now() - began));
+    for ((name, before), (_, after)) in before.into_iter().zip(after) {
+        report.figure(format!("usual_{name}"), (after - before) / seconds);
     }
 
-    phases.begin("push", &rig).await?;
+    phases.begin("push", &rig, &load).await?;
     let pushes = load.watch_while(&rig, stores.push_prices(&rig)).await?;
 
-    phases.begin("away", &rig).await?;
+    phases.begin("away", &rig, &load).await?;
     load.subscribers.leave().await;
     load.watch(&rig, options.knobs.behind).await;
 
-    phases.begin("return", &rig).await?;
+    phases.begin("return", &rig, &load).await?;
     let missed = load.subscribers.owed(Micros::MAX);
     let caught_up = bring_subscribers_back(&mut load, &rig).await;
 
     let lost = busiest(&mut rig).await?.0 % ZONES;
-    phases.begin("cut", &rig).await?;
+    phases.begin("cut", &rig, &load).await?;
     load.watch(&rig, CUT_LEAD_S).await;
     cut_off(&mut rig, lost).await?;
     load.watch(&rig, options.knobs.cut_for).await;
 
-    phases.begin("heal", &rig).await?;
+    phases.begin("heal", &rig, &load).await?;
     rig.cluster_mut().links().heal();
     rig.cluster_mut().control().heal().await?;
     load.watch_while(&rig, rig.cluster().expect("it is its own").wait_for_all()).await?;
     stores.recall_tills();
     load.watch(&rig, options.seconds).await;
 
-    phases.begin("audit", &rig).await?;
+    phases.begin("audit", &rig, &load).await?;
     let run = load.finish(&rig).await?;
     report.mib("stores_mib", run.volumes.iter().map(|(volume, _)| volume.bytes()).sum());
     report.put("interactive", options.is_interactive());
+    report.put("deferred", options.stores.deferred);
     report.put("price_updates_failed", pushes.never());
     report.percentiles("price_update", &pushes);
     report.put("missed_events", missed);
@@ -82,11 +79,22 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<Run> {
     Ok(run)
 }
 
-/// The bytes that nodes have exchanged so far, by [`PEER_ZONES`].
-async fn peer_bytes(rig: &Rig) -> Result<[f64; 2]> {
-    let series = PEER_ZONES.map(|zone| format!("fencepost_peer_bytes_total{{zone=\"{zone}\"}}"));
+/// What all nodes have counted so far, each under the name of its rate.
+async fn totals(rig: &Rig) -> Result<Vec<(String, f64)>> {
+    let traffic = PEER_ZONES.map(|zone| {
+        let series = format!("fencepost_peer_bytes_total{{zone=\"{zone}\"}}");
+        (format!("{zone}_zone_mib_per_s"), series, f64::from(1 << 20))
+    });
+    let waits = NEEDS.map(|need| {
+        let series = format!("fencepost_sql_wait_seconds_sum{{for=\"{need}\"}}");
+        (format!("waiting_for_{need}"), series, 1.0)
+    });
+    let figures = [traffic.as_slice(), &waits].concat();
+    let series = Vec::from_iter(figures.iter().map(|(_, series, _)| series.clone()));
     let of_nodes = try_join_all(rig.urls.iter().map(|url| rig.http.metrics(url, &series))).await?;
-    Ok([0, 1].map(|place| of_nodes.iter().map(|values| values[place]).sum()))
+    let total = |place: usize| of_nodes.iter().map(|values| values[place]).sum::<f64>();
+    let totals = figures.into_iter().enumerate();
+    Ok(totals.map(|(place, (name, _, unit))| (name, total(place) / unit)).collect())
 }
 
 /// Leaves a size that `--node-arg` gives alone.
@@ -112,52 +120,4 @@ async fn cut_off(rig: &mut Rig, zone: usize) -> Result<()> {
         hangs.push(Fault::new(FaultKind::Hang).client(cluster.node(node).name()));
     }
     cluster.control().set_faults(&hangs).await
-}
-
-impl Phases {
-    async fn begin(&mut self, name: &'static str, rig: &Rig) -> Result<()> {
-        eprintln!("phase: {name}");
-        let reads = rig.counts().await?.reads;
-        self.0.push((name, clock::now(), reads));
-        Ok(())
-    }
-
-    /// A sale belongs to the phase in which it was due. The last phase only ends the one before.
-    fn report(&self, run: &Run, lost_zone: usize, report: &mut Report) {
-        let is_healthy = |sale: &Sample| usize::from(sale.node) % ZONES != lost_zone;
-        for ((name, began, reads), (_, ended, reads_after)) in self.0.iter().zip(&self.0[1..]) {
-            let (due, seconds) = (*began..*ended, clock::seconds(ended - began));
-            report.figure(format!("{name}_s"), seconds);
-            report_sales(name, sales(run, &due, |_| true), report);
-            let hot: Latencies =
-                sales(run, &due, |heat| heat != Heat::Ordinary).map(|sale| sale.wait).collect();
-            report.figure(format!("{name}_hot_p99_ms"), hot.ms(0.99));
-            if *name == "cut" {
-                let healthy = sales(run, &due, |_| true).filter(|sale| is_healthy(sale));
-                report_sales("cut_healthy", healthy, report);
-            }
-            let reads_per_s = (reads_after - reads) as f64 / seconds;
-            report.figure(format!("{name}_store_reads_per_s"), reads_per_s);
-        }
-    }
-}
-
-fn sales<'a>(
-    run: &'a Run,
-    due: &'a Range<Micros>,
-    takes: fn(Heat) -> bool,
-) -> impl Iterator<Item = &'a Sample> {
-    let volumes = run.volumes.iter().filter(move |(volume, _)| takes(volume.heat));
-    volumes.flat_map(|(_, sales)| sales).filter(|sale| due.contains(&sale.due))
-}
-
-/// The longest wait is that of a sale that did not fail.
-fn report_sales<'a>(name: &str, sales: impl Iterator<Item = &'a Sample>, report: &mut Report) {
-    let waits = Vec::from_iter(sales.map(|sale| sale.wait));
-    let longest = waits.iter().filter(|wait| **wait != NEVER).max();
-    let longest_ms = longest.map_or(f64::NAN, |wait| 1000.0 * clock::seconds(*wait));
-    let waits = Latencies::from_iter(waits);
-    report.figure(format!("{name}_p99_ms"), waits.ms(0.99));
-    report.figure(format!("{name}_longest_ms"), longest_ms);
-    report.put(format!("{name}_failed"), waits.never());
 }

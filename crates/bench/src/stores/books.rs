@@ -234,7 +234,7 @@ mod tests {
         fn sell(&self, seed: u64) -> Done {
             Done {
                 rows: run(&self.file, &self.books.shop.basket(seed).sale(None)).unwrap(),
-                lsn: None,
+                ..Done::default()
             }
         }
 

@@ -14,6 +14,7 @@ use thread_local::ThreadLocal;
 use url::Url;
 
 use super::sql::{Arg, Cause, Done, Failure, Outcome, Rows, Statement, is_interactive};
+use crate::clock;
 use crate::http::Http;
 
 /// `BEGIN` and the sale's id go with its first read, as libSQL's clients can send them.
@@ -97,7 +98,7 @@ impl HranaTill {
     async fn converse(&self, statements: &[Statement]) -> Outcome {
         let (first, rest) = statements.split_at(FIRST_REQUEST_STATEMENTS);
         let (middle, commit) = rest.split_at(rest.len() - 1);
-        let (mut baton, mut rows) = (None, Vec::new());
+        let (mut baton, mut rows, began) = (None, Vec::new(), clock::now());
         for request in [first].into_iter().chain(middle.chunks(1)) {
             match self.send(&mut baton, request, &rows, Stream::KeepOpen).await {
                 Ok(done) => rows.extend(done.rows),
@@ -110,8 +111,9 @@ impl HranaTill {
                 }
             }
         }
+        let before_commit = clock::now() - began;
         let done = self.send(&mut baton, commit, &rows, Stream::Close).await?;
-        Ok(Done { rows, ..done })
+        Ok(Done { rows, before_commit, ..done })
     }
 
     /// It does not wait for the node, which may be the one that failed.
@@ -288,7 +290,7 @@ fn outcome(body: &[u8], baton: &mut Option<String>) -> Outcome {
     let rows = |step: Step| -> Rows { step.rows.into_iter().map(values).collect() };
     let lsn = batch.replication_index.map(|lsn| lsn.parse().map(Lsn)).transpose();
     let rows = batch.step_results.into_iter().flatten().map(rows).collect();
-    Ok(Done { rows, lsn: lsn.map_err(|why| unknown(&why))? })
+    Ok(Done { rows, lsn: lsn.map_err(|why| unknown(&why))?, before_commit: 0 })
 }
 
 #[cfg(test)]

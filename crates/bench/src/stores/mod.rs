@@ -33,6 +33,7 @@ use tempfile::TempDir;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Options;
 use crate::checks::{AT_ONCE_MIN, Checks};
 use crate::ledger::Ledger;
 use crate::load::Neighbours;
@@ -42,7 +43,7 @@ use crate::traffic::{Heat, Plan, Volume};
 use books::Books;
 pub use chores::Shift;
 use rows::Deliveries;
-use shop::Shop;
+use shop::{Form, Shop};
 pub use sink::Sink;
 pub use sql::{Outcome, Statement};
 pub use tills::{GuestTills, extension};
@@ -94,8 +95,9 @@ impl Stores {
             async move {
                 let (volume, ledger) = pair;
                 let mut shop = draw_shop(rig, volume, Some(number) == largest);
-                shop.is_interactive = rig.options.is_interactive()
-                    && (volume.heat != Heat::Ordinary || number.is_multiple_of(INTERACTIVE_ONE_IN));
+                if volume.heat != Heat::Ordinary || number.is_multiple_of(INTERACTIVE_ONE_IN) {
+                    shop.form = busy_form(&rig.options);
+                }
                 let client = clients[volume.writers[0]].clone();
                 volume.pages = spawned(import(shop, ledger.clone(), client)).await??;
                 let nodes = volume.writers.iter().copied().cycle();
@@ -171,6 +173,15 @@ fn spawned<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> AbortOnDropHandle<T> {
     AbortOnDropHandle::new(tokio::spawn(work))
+}
+
+/// How hot stores, and some others, send their sales.
+fn busy_form(options: &Options) -> Form {
+    match (options.is_interactive(), options.stores.deferred) {
+        (false, _) => Form::Batch,
+        (true, false) => Form::Immediate,
+        (true, true) => Form::Deferred,
+    }
 }
 
 fn draw_shop(rig: &Rig, volume: &Volume, is_largest: bool) -> Shop {

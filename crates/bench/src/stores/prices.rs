@@ -30,7 +30,7 @@ impl Stores {
 
 impl Store {
     async fn push_prices(&self, mut till: Till) -> Micros {
-        let mut batch = shop::begin(till.new_id(&self.ledger));
+        let mut batch = shop::begin(shop::Form::Batch, till.new_id(&self.ledger));
         batch.extend(self.shop.price_update());
         batch.push(Statement::new("COMMIT", &[]));
         let began = clock::now();

@@ -12,6 +12,8 @@ use crate::ledger::RETRY_GAP;
 /// A sale that is saved.
 pub struct Sold {
     pub attempts: u32,
+    /// When it got its till, and when its last request left.
+    pub times: [Micros; 2],
     /// If it has an id: its LSN, and the batch, which is safe to send again.
     pub saved: Option<(Lsn, Vec<Statement>)>,
 }
@@ -38,15 +40,17 @@ impl Store {
         seed: u64,
         deadline: Micros,
     ) -> Result<Sold, &'static str> {
-        let id = till.new_id(&self.ledger);
+        let (id, began) = (till.new_id(&self.ledger), clock::now());
         let has_id = id.is_some();
         let sale = self.shop.basket(seed).sale(id);
-        let (outcome, attempts) = self.transact(till, &sale, has_id, deadline).await;
+        let (outcome, sendings) = self.transact(till, &sale, has_id, deadline).await;
         self.books.lock().file(seed, &outcome);
         match outcome {
             Err(Failure { cause, .. }) if saved_at(&outcome).is_none() => Err(cause.code()),
             _ => {
-                Ok(Sold { attempts, saved: saved_at(&outcome).filter(|_| has_id).zip(Some(sale)) })
+                let commit = sendings.last + outcome.as_ref().map_or(0, |done| done.before_commit);
+                let saved = saved_at(&outcome).filter(|_| has_id).zip(Some(sale));
+                Ok(Sold { attempts: sendings.count, times: [began, commit], saved })
             }
         }
     }
@@ -74,23 +78,24 @@ impl Store {
         batch: &[Statement],
         has_id: bool,
         deadline: Micros,
-    ) -> (Outcome, u32) {
-        let (outcome, Sendings { count, first_that_counts, had_doubt }) =
-            send(till, batch, has_id, deadline).await;
+    ) -> (Outcome, Sendings) {
+        let (outcome, sendings) = send(till, batch, has_id, deadline).await;
         let is_in_doubt = outcome.as_ref().is_err_and(|failure| failure.cause.leaves_doubt());
         if outcome.is_ok() || is_in_doubt || saved_at(&outcome).is_some() {
-            self.ledger.answered_unseen(first_that_counts, saved_at(&outcome));
+            self.ledger.answered_unseen(sendings.first_that_counts, saved_at(&outcome));
         }
-        if had_doubt && !is_in_doubt {
+        if sendings.had_doubt && !is_in_doubt {
             self.books.lock().settled += 1;
         }
-        (outcome, count)
+        (outcome, sendings)
     }
 }
 
 #[derive(Default)]
-struct Sendings {
+pub(super) struct Sendings {
     count: u32,
+    /// When the last one began.
+    last: Micros,
     /// When the first one left that may have been saved.
     first_that_counts: Micros,
     /// Whether one was sent again with its outcome unknown.
@@ -108,7 +113,7 @@ async fn send(
     let mut sendings = Sendings::default();
     loop {
         let (span, mut outcome) = clock::timed(till.run(batch)).await;
-        sendings.count += 1;
+        (sendings.count, sendings.last) = (sendings.count + 1, span.start);
         if !sendings.had_doubt {
             sendings.first_that_counts = span.start;
         }

@@ -77,8 +77,17 @@ pub struct Shop {
     /// A price update changes this many items, from the best seller on. It takes every other one
     /// if there are enough.
     pub repriced: u64,
-    /// Whether its tills wait for one statement's answer before they send the next.
-    pub is_interactive: bool,
+    pub form: Form,
+}
+
+/// How a till sends a sale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    Batch,
+    /// It waits for one statement's answer before it sends the next, under `BEGIN IMMEDIATE`.
+    Immediate,
+    /// The same under a plain `BEGIN`.
+    Deferred,
 }
 
 /// One thing on the shelves, as the database is made.
@@ -98,7 +107,7 @@ pub struct Basket {
     pub receipt: i64,
     /// Each item with its quantity.
     pub lines: Vec<(Item, i64)>,
-    is_interactive: bool,
+    form: Form,
 }
 
 impl Shop {
@@ -106,7 +115,7 @@ impl Shop {
     pub fn new(seed: u64, bytes: u64) -> Self {
         let items = SmallRng::seed_from_u64(seed).random_range(ITEMS).min(bytes / 2 / ITEM_BYTES);
         let past_sales = ((bytes - items * ITEM_BYTES) / SALE_BYTES) as i64;
-        Self { seed, items, past_sales, repriced: REPRICED, is_interactive: false }
+        Self { seed, items, past_sales, repriced: REPRICED, form: Form::Batch }
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {
@@ -130,8 +139,7 @@ impl Shop {
         let ranks = Zipf::new(self.items as f64, ZIPF_EXPONENT).expect("there are items");
         let lines = (0..rng.random_range(1..=LINES_MAX))
             .map(|_| (self.item(rng.sample(ranks) as u64), rng.random_range(1..=3)));
-        let (receipt, is_interactive) = ((seed >> 1) as i64, self.is_interactive);
-        Basket { lines: lines.collect(), receipt, is_interactive }
+        Basket { lines: lines.collect(), receipt: (seed >> 1) as i64, form: self.form }
     }
 
     /// The sales that the database starts with, by id.
@@ -207,8 +215,8 @@ impl Basket {
 
     /// The sale as one transaction, which an `id` makes safe to send again.
     pub fn sale(&self, id: Option<String>) -> Vec<Statement> {
-        let mut sale = begin(id);
-        if self.is_interactive {
+        let mut sale = begin(self.form, id);
+        if self.form != Form::Batch {
             self.read_and_then_write(&mut sale);
         } else {
             sale.push(Statement::new(HEADER, &[self.receipt]));
@@ -241,7 +249,7 @@ impl Basket {
     /// The integers that the sale's statements answer with, if it gets this rowid.
     pub fn answer(&self, id: i64, price_updates: usize) -> Vec<i64> {
         let price = |item: &Item| item.price_after(price_updates);
-        if self.is_interactive {
+        if self.form != Form::Batch {
             self.items().into_values().map(price).chain([id]).collect()
         } else {
             [id].into_iter().chain(self.lines.iter().map(|(item, _)| price(item))).collect()
@@ -255,9 +263,10 @@ impl Basket {
 }
 
 /// The start of a transaction that writes.
-pub fn begin(id: Option<String>) -> Vec<Statement> {
+pub fn begin(form: Form, id: Option<String>) -> Vec<Statement> {
     let id = id.map(|id| Statement { sql: ID.into(), args: vec![Arg::Text(id)] });
-    [Statement::new("BEGIN IMMEDIATE", &[])].into_iter().chain(id).collect()
+    let begin = if form == Form::Deferred { "BEGIN" } else { "BEGIN IMMEDIATE" };
+    [Statement::new(begin, &[])].into_iter().chain(id).collect()
 }
 
 #[cfg(test)]

@@ -7,6 +7,8 @@ use fencepost_core::Lsn;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::clock::Micros;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Statement {
     pub sql: Cow<'static, str>,
@@ -52,6 +54,8 @@ pub struct Done {
     pub rows: Vec<Rows>,
     /// The LSN of its last transaction. A local file has none.
     pub lsn: Option<Lsn>,
+    /// How long its requests before the last one took.
+    pub before_commit: Micros,
 }
 
 impl Done {

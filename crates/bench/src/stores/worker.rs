@@ -133,7 +133,7 @@ impl Session {
         })?;
         let lsn = database.extension.is_some().then(|| last_lsn(connection)).transpose();
         let unknown = |error| Failure { cause: Cause::Unknown, ..failure(error) };
-        Ok(Done { rows, lsn: lsn.map_err(unknown)? })
+        Ok(Done { rows, lsn: lsn.map_err(unknown)?, before_commit: 0 })
     }
 }
 

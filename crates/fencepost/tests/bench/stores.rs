@@ -117,6 +117,7 @@ async fn the_worst_day_reports_each_phase_and_checks_its_prices_and_rows() {
     for phase in ["usual", "away", "cut", "cut_healthy", "heal"] {
         assert_numbers(&figures, &format!("{phase}_p99_ms {phase}_longest_ms {phase}_failed"));
     }
+    assert_numbers(&figures, "usual_waiting_for_locks cut_nodes_cores cut_ordinary_p50_ms");
     assert_numbers(&figures, "push_s push_failed return_s return_failed price_update_p999_ms");
     assert!(figures["missed_events"].as_u64() > Some(0), "{figures}");
     assert!(figures["usual_other_zone_mib_per_s"].as_f64() > Some(0.0), "{figures}");
