@@ -184,6 +184,20 @@ impl Scheduler {
         Need::Locks(gate)
     }
 
+    /// Those that begin with `first`, and still wait to take the gate alone, will share it.
+    pub fn share_gate(&mut self, first: Shape) {
+        for waiter in &self.queue {
+            let own = self.transactions.get_mut(waiter).expect("it has not ended");
+            if let Some(Need::Locks(wanted)) =
+                own.need.as_mut().filter(|_| own.first == Some(first))
+                && wanted.has(Item::Gate)
+            {
+                wanted.retain(|item, _| item != Item::Gate);
+                wanted.read(Item::Gate, 1, false);
+            }
+        }
+    }
+
     /// Says whether the need is met at once. If not, [`poll`](Self::poll) will give its verdict.
     ///
     /// One that must wait for locks gives up a place of which nobody has been told, as holding that could

@@ -308,3 +308,17 @@ fn a_migration_waits_for_all_but_those_who_wait_for_it() {
     scheduler.end(sale, None);
     assert_eq!((scheduler.poll(), scheduler.poll()), (Some((migration, Verdict::Granted)), None));
 }
+
+#[test]
+fn the_line_at_the_gate_goes_in_together_once_its_program_is_known_to_be_harmless() {
+    let mut scheduler = Scheduler::default();
+    let [holder, line @ ..] = [(); 4].map(|()| {
+        let it = scheduler.begin(Kind::Deferred);
+        let gate = scheduler.gate(it, 0, true);
+        scheduler.ask(it, gate);
+        it
+    });
+    scheduler.share_gate(0);
+    scheduler.end(holder, None);
+    assert_eq!(line.map(|_| scheduler.poll()), line.map(|it| Some((it, Verdict::Granted))));
+}

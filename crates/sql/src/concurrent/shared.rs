@@ -136,7 +136,13 @@ impl Concurrency {
     ) {
         self.with(|it| {
             let exposure = it.scheduler.exposure(transaction);
-            first.inspect(|first| it.habits.note_end(*first, exposure));
+            if let Some(first) = first {
+                let was_gated = it.habits.takes_gate(first);
+                it.habits.note_end(first, exposure);
+                if was_gated && !it.habits.takes_gate(first) {
+                    it.scheduler.share_gate(first);
+                }
+            }
             it.scheduler.end(transaction, saved);
             it.waiters.remove(&transaction);
             it.early.remove(&transaction);
