@@ -1,0 +1,109 @@
+# Applications that nobody tuned
+
+## The question
+
+Do concurrent transactions stay fast when one database has many kinds of transaction, in the SQL of ORMs?
+To find out, a model wrote [three applications](../benches/orm/README.md) without seeing the scheduler, its journal or any Rust source.
+It read the README, the manual's pages on SQL and on Python over HTTP, and the harness in `benches/transactions`.
+It wrote the SQL from its knowledge of Django, SQLAlchemy and Rails, and did not record it from them.
+
+## Method
+
+```sh
+node benches/orm/main.js --binary PATH --seconds 8 [--distant 10 | --pausing 2]
+node benches/orm/main.js --postgres /usr/lib/postgresql/15/bin --seconds 8 [--distant 10 | --pausing 2]
+```
+
+There are 40 closed-loop clients, 3 s of warm-up, and a bucket of 20-80 ms. Servers and clients shared four cores of a busy machine.
+The release builds of eab9980c and 0.7.0, and PostgreSQL 15, ran in turn. PostgreSQL's commits wait for a synchronous receiver of its log that is 50 ms away, and hold their locks meanwhile. It had no `ANALYZE`.
+
+"A second" counts lone queries and read-only transactions too, which are 35-50% of each mix. The p50 and p99 are in ms, include retries, and are those of the *prompt* clients, which are near and never pause.
+A client gives up after ten tries, as in the manual's recipe. Commas separate runs.
+
+**Every audit on Fencepost passed.** Its clients' only error was `SQLITE_BUSY`. The audits can fail: without `FOR UPDATE`, all three failed on PostgreSQL within 2 s.
+
+## All clients near
+
+| server and mode | application | a second | p50 | p99 | retries | gave up |
+|---|---|---|---|---|---|---|
+| eab9980c, `BEGIN` | shop | 314, 285 | 42, 40 | 813, 834 | 0, 0 | 0, 0 |
+| 0.7.0, `BEGIN` | shop | 125, 122 | 78, 139 | 2735, 3230 | 5, 2 | 0, 0 |
+| eab9980c, `BEGIN IMMEDIATE` | shop | 226, 184 | 230, 288 | 438, 539 | 0, 0 | 0, 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | shop | 74, 57 | 700, 837 | 1857, 1774 | 0, 0 | 0, 0 |
+| PostgreSQL, `READ COMMITTED` | shop | 456, 422 | 54, 56 | 2373, 2362 | 0, 0 | 0, 0 |
+| PostgreSQL, `SERIALIZABLE` | shop | 200, 198 | 55, 55 | 729, 697 | 5168, 5494 | 400, 438 |
+| eab9980c, `BEGIN` | bookings | 46, 59 | 1176, 989 | 1757, 1466 | 0, 0 | 0, 0 |
+| 0.7.0, `BEGIN` | bookings | 36, 35 | 1660, 1766 | 3307, 2545 | 19, 4 | 0, 0 |
+| eab9980c, `BEGIN IMMEDIATE` | bookings | 50, 49 | 952, 980 | 1309, 1375 | 0, 0 | 0, 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | bookings | 28, 32 | 1667, 1560 | 2757, 3227 | 0, 0 | 0, 0 |
+| PostgreSQL, `READ COMMITTED` | bookings | 484, 544 | 55, 54 | 2198, 1485 | 0, 0 | 0, 0 |
+| PostgreSQL, `SERIALIZABLE` | bookings | 554, 459 | 54, 56 | 571, 602 | 4431, 4735 | 172, 210 |
+| eab9980c, `BEGIN` | helpdesk | 189, 144 | 224, 297 | 993, 1146 | 116, 87 | 0, 0 |
+| 0.7.0, `BEGIN` | helpdesk | 37, 56 | 591, 601 | 6664, 4430 | 349, 429 | 7, 32 |
+| eab9980c, `BEGIN IMMEDIATE` | helpdesk | 151, 116 | 352, 397 | 705, 1033 | 0, 0 | 0, 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | helpdesk | 74, 53 | 588, 768 | 2033, 3129 | 23, 45 | 0, 0 |
+| PostgreSQL, `READ COMMITTED` | helpdesk | 775, 834 | 55, 54 | 518, 416 | 0, 0 | 0, 0 |
+| PostgreSQL, `SERIALIZABLE` | helpdesk | 188, 253 | 64, 55 | 691, 638 | 5502, 6069 | 356, 339 |
+
+On a serial volume, with `BEGIN IMMEDIATE`, eab9980c made 28, 31 and 24 a second in the shop, the bookings and the help desk.
+
+## Ten clients at 10-60 ms
+
+| server and mode | application | a second | p50 | p99 | retries | gave up |
+|---|---|---|---|---|---|---|
+| eab9980c, `BEGIN` | shop | 72 | 55 | 3886 | 4 | 0 |
+| 0.7.0, `BEGIN` | shop | 69 | 172 | 4003 | 10 | 0 |
+| eab9980c, `BEGIN IMMEDIATE` | shop | 21 | 3089 | 4450 | 0 | 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | shop | 15 | 3247 | 6578 | 0 | 0 |
+| PostgreSQL, `READ COMMITTED` | shop | 208 | 55 | 4994 | 0 | 0 |
+| PostgreSQL, `SERIALIZABLE` | shop | 167 | 54 | 672 | 4515 | 366 |
+| eab9980c, `BEGIN` | bookings | 32 | 1818 | 2820 | 1 | 0 |
+| 0.7.0, `BEGIN` | bookings | 26 | 2481 | 3710 | 9 | 0 |
+| eab9980c, `BEGIN IMMEDIATE` | bookings | 16 | 2882 | 3316 | 0 | 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | bookings | 16 | 3118 | 4928 | 0 | 0 |
+| PostgreSQL, `READ COMMITTED` | bookings | 441 | 53 | 1839 | 0 | 0 |
+| PostgreSQL, `SERIALIZABLE` | bookings | 482 | 53 | 534 | 3765 | 115 |
+| eab9980c, `BEGIN` | helpdesk | 37 | 619 | 4276 | 58 | 0 |
+| 0.7.0, `BEGIN` | helpdesk | 32 | 766 | 6758 | 385 | 17 |
+| eab9980c, `BEGIN IMMEDIATE` | helpdesk | 26 | 2058 | 2481 | 1 | 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | helpdesk | 25 | 1987 | 4415 | 2 | 0 |
+| PostgreSQL, `READ COMMITTED` | helpdesk | 613 | 56 | 598 | 0 | 0 |
+| PostgreSQL, `SERIALIZABLE` | helpdesk | 166 | 71 | 755 | 4042 | 233 |
+
+## Two clients that pause for 1-3 s
+
+| server and mode | application | a second | p50 | p99 | retries | gave up |
+|---|---|---|---|---|---|---|
+| eab9980c, `BEGIN` | shop | 132 | 46 | 3577 | 1 | 0 |
+| 0.7.0, `BEGIN` | shop | 114 | 179 | 3370 | 3 | 0 |
+| eab9980c, `BEGIN IMMEDIATE` | shop | 58 | 496 | 4216 | 0 | 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | shop | 56 | 645 | 4038 | 0 | 0 |
+| PostgreSQL, `READ COMMITTED` | shop | 288 | 57 | 4009 | 0 | 0 |
+| PostgreSQL, `SERIALIZABLE` | shop | void |  |  |  |  |
+| eab9980c, `BEGIN` | bookings | 39 | 1417 | 3856 | 5 | 0 |
+| 0.7.0, `BEGIN` | bookings | 23 | 1699 | 4557 | 0 | 0 |
+| eab9980c, `BEGIN IMMEDIATE` | bookings | 46 | 1051 | 1363 | 0 | 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | bookings | 35 | 1276 | 2975 | 0 | 0 |
+| PostgreSQL, `READ COMMITTED` | bookings | 477 | 56 | 1782 | 0 | 0 |
+| PostgreSQL, `SERIALIZABLE` | bookings | 420 | 56 | 620 | 4834 | 200 |
+| eab9980c, `BEGIN` | helpdesk | 49 | 443 | 3931 | 45 | 0 |
+| 0.7.0, `BEGIN` | helpdesk | 38 | 656 | 6467 | 334 | 9 |
+| eab9980c, `BEGIN IMMEDIATE` | helpdesk | 55 | 393 | 4518 | 0 | 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | helpdesk | 36 | 944 | 3592 | 3 | 0 |
+| PostgreSQL, `READ COMMITTED` | helpdesk | 665 | 56 | 1029 | 0 | 0 |
+| PostgreSQL, `SERIALIZABLE` | helpdesk | 223 | 58 | 672 | 5520 | 369 |
+
+A run has only a few pauses, so these figures vary widely. In the void run, PostgreSQL ran out of shared memory, probably for predicate locks, and failed most transactions.
+
+## What it shows
+
+- With near clients, eab9980c is faster than 0.7.0 in every case, on a third of the CPU or so. But PostgreSQL at `READ COMMITTED` is about 1.5 times as fast in the shop, 5 times in the help desk, and 10 times in the bookings.
+- eab9980c waits, and does not compute: its nodes used at most 0.7 cores. On average 26-38 of the 40 clients were in the wait that the metrics call `gate`. The exception is the bookings under a plain `BEGIN`, where 30-37 waited for `locks`.
+- The waits are not confined to busy rows. In the bookings, a top-up of one guest among 5,000 takes about a second, as long as buying the busiest event's seats. On PostgreSQL, the slow kinds are those that touch the busy rows.
+- Ten distant clients cost eab9980c 30-90% of its rate, and the prompt clients' p99 rises to 2.5-4.5 s. It is then little faster than 0.7.0.
+- PostgreSQL has its own troubles. At `READ COMMITTED`, the p99 of a checkout or of buying tickets is about 5 s. At `SERIALIZABLE` it gives up 4-25% of its transactions, which flatters its rate, as those are the contended ones.
+
+## What it does not show
+
+The runs are short, and the machine was noisy. Seats, rooms and coupons run out in a long run, after which those transactions only read.
+The clients first used libSQL's JavaScript client, which took 1.2 cores for 250 transactions a second. They now speak the protocol directly, which takes 0.3-0.5.
