@@ -15,7 +15,7 @@
 //! | `runner::threads`, `runner::cores`, `runner::write_queue` | Which thread and task run it, and when. |
 //! | `runner::seats` | One turn for a busy shop's next sales. |
 //! | `likely` | The pages that are fetched for a transaction whose statements are not known yet. |
-//! | `volumes`, `streams` | What is kept between requests. |
+//! | `volumes`, `streams` | What is kept between requests, and when a transaction may begin. |
 //! | `transcript`, `deletions` | How an open transaction moves to a later state. |
 //! | `concurrent` | Open transactions that run side by side on snapshots, and commit by a replay. |
 //! | `reservation`, `modes` | Keeping other writers out meanwhile, and the setting that allows it all. |

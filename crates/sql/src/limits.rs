@@ -11,7 +11,9 @@ pub const RUN_TIME_MAX: Duration = Duration::from_secs(5);
 pub const ANSWER_TIME_MAX: Duration = Duration::from_millis(8500);
 /// How long a stream that keeps nobody waiting may be silent, if it has a transaction or stored SQL.
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
-/// Such streams on one node.
+/// A new transaction waits this long to begin on a crowded volume. The rest of its time is for its locks.
+pub const LINE_TIME_MAX: Duration = Duration::from_secs(4);
+/// The streams with a transaction or stored SQL on one node.
 pub const STREAMS_MAX: usize = 1024;
 /// A deferred transaction that has not written within this is taken for a reader, and keeps nobody waiting.
 pub const READING_TIME_MAX: Duration = Duration::from_millis(100);

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use fencepost_core::Author;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant};
 
@@ -101,6 +102,10 @@ impl Entry {
         self.state.lock().number = Some(number);
     }
 
+    pub fn number(&self) -> Option<Number> {
+        self.state.lock().number
+    }
+
     /// It gets no further request.
     pub fn end(&self) {
         self.state.lock().is_ended = true;
@@ -125,6 +130,8 @@ impl Entries {
         let (entry, all) = (Arc::new(entry), &mut *self.0.lock());
         if all.len() == all.capacity() {
             all.retain(|it| it.strong_count() > 0);
+            // Or the next would pass over all of them again.
+            all.reserve(all.len());
         }
         all.push(Arc::downgrade(&entry));
         entry
@@ -132,12 +139,17 @@ impl Entries {
 
     /// Whether one that may write has begun within this `time`.
     pub fn has_young(&self, time: Duration) -> bool {
-        let last = self.0.lock().iter().rev().find_map(Weak::upgrade);
-        last.is_some_and(|it| it.began.elapsed() < time && it.state.lock().may_write)
+        self.last().is_some_and(|it| it.began.elapsed() < time && it.state.lock().may_write)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().iter().all(|it| it.strong_count() == 0)
+        self.last().is_none()
+    }
+
+    fn last(&self) -> Option<Arc<Entry>> {
+        let mut all = self.0.lock();
+        while all.pop_if(|it| it.strong_count() == 0).is_some() {}
+        all.iter().rev().find_map(Weak::upgrade)
     }
 
     pub fn find(&self, id: &str) -> Option<Arc<Entry>> {
@@ -152,12 +164,11 @@ impl Entries {
         let all = Vec::from_iter(self.all().into_iter().map(look));
         let holder = all.iter().find(|it| it.2 == TurnState::Held);
         let holder = || holder.map_or("turn".into(), |it| it.0.name());
+        let numbered = all.iter().filter_map(|it| Some((it.1.as_ref()?.number(), &it.0)));
+        let by_number = FxHashMap::from_iter(numbered);
         let describe = |(entry, concurrent, turn): &(Arc<Entry>, Option<Arc<Concurrent>>, _)| {
             let blockers = concurrent.as_ref().map(|it| it.blockers()).unwrap_or_default();
-            let name_of = |number| {
-                let is_it = |it: &Arc<Concurrent>| it.number() == number;
-                all.iter().find(|it| it.1.as_ref().is_some_and(is_it)).map(|it| it.0.name())
-            };
+            let name_of = |number| by_number.get(&number).map(|it| it.name());
             let mut waits_for =
                 Vec::from_iter(blockers.into_iter().map(|it| name_of(it).unwrap_or("turn".into())));
             if *turn == TurnState::Awaited || concurrent.as_ref().is_some_and(|it| it.is_kept_out())

@@ -129,7 +129,7 @@ impl Runner {
             threads: Threads::start(),
             volumes: Volumes::start(),
             ids: Ids::start(),
-            streams: Streams::default(),
+            streams: Streams::start(),
             pauses: Pauses::start(stop_late_statements),
         }
     }
@@ -157,7 +157,7 @@ impl Runner {
 
     /// Rolls one of those back. With `None` there is no such transaction here.
     pub fn end_transaction(&self, volume: &VolumeName, id: &str) -> Option<Ended> {
-        Some(self.streams.end_for_operator(&self.volumes.peek(volume)?.open.find(id)?))
+        Some(self.streams.end_for_operator(volume, &self.volumes.peek(volume)?.open.find(id)?))
     }
 
     /// Sees to it that a transaction which another node holds can never commit, and says whether
@@ -308,6 +308,9 @@ impl Runner {
         let Ran { mut stream, mut open, share, results, charge, overdraft, commits, durable } =
             ran?;
         drop(first_in_line);
+        if open.is_none() {
+            stream.note_end();
+        }
         let durable = match concurrent.clone().zip(remote).filter(|_| commits) {
             Some((concurrent, remote)) => concurrent.see_through(durable, remote),
             None => durable,

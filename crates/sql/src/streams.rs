@@ -5,20 +5,21 @@
 
 mod baton;
 pub mod gone;
+mod line;
 mod room;
+mod table;
 
-use std::collections::hash_map::{Entry, OccupiedEntry};
-use std::{collections::VecDeque, sync::Arc, sync::atomic::AtomicUsize};
+use std::{collections::VecDeque, sync::Arc};
 
 use fencepost_core::{Lsn, VolumeName};
 use fencepost_service::Permit;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep_until, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout_at};
 
 use crate::limits::IDLE_TIME_MAX;
-use crate::meters::{METERS, Open};
+use crate::meters::METERS;
 use crate::open::{self, Ended, TurnState};
 use crate::session::Session;
 use crate::source::Remote;
@@ -27,7 +28,10 @@ use crate::{Failure, Request, only_reads};
 pub use baton::{Baton, Number, Settings};
 pub use gone::Ticket;
 use gone::{Run, Runs};
+use line::{Phase, Slot};
 pub use room::Share;
+use room::{Room, Visit};
+use table::{Held, Table};
 
 /// So many transactions are remembered that have ended here unsaved.
 const UNSAVED_KEPT: usize = 4096;
@@ -51,6 +55,10 @@ pub struct Stream {
     pub entry: Option<Arc<open::Entry>>,
     /// Set while a request has taken it from this node's held streams.
     run: Option<Arc<Run>>,
+    /// Set once it has been admitted.
+    visit: Option<Arc<Visit>>,
+    /// Set from the start of a transaction to its end.
+    slot: Option<Arc<Slot>>,
 }
 
 /// What became of the state that an expired transaction has shown.
@@ -72,6 +80,11 @@ impl Stream {
         self.entry.as_ref().inspect(|it| it.note_turn(turn));
     }
 
+    /// Lets the volume's next transaction begin, as this one has nothing left to run.
+    pub fn note_end(&self) {
+        self.slot.as_ref().inspect(|it| it.set(Phase::Ended));
+    }
+
     fn new(settings: Settings) -> Self {
         let texts = FxHashMap::default();
         Self {
@@ -85,38 +98,60 @@ impl Stream {
             writer: None,
             entry: None,
             run: None,
+            visit: None,
+            slot: None,
         }
     }
 }
 
-struct Held {
-    /// That of the one baton with which it can go on.
-    number: Number,
-    volume: VolumeName,
-    stream: Stream,
-    /// The connection with its open transaction.
-    session: Option<Box<Session>>,
-    share: Share,
-    _open: Option<Open>,
-    _expiry: AbortOnDropHandle<()>,
-}
+#[derive(Clone)]
+pub struct Streams(Arc<Shared>);
 
-#[derive(Clone, Default)]
-pub struct Streams {
-    /// By their [transactions](Number::transaction).
-    held: Arc<Mutex<FxHashMap<u128, Held>>>,
+#[derive(Default)]
+struct Shared {
+    held: Table,
     /// The last transactions that this node, as their holder, has seen end unsaved, each with whether an
     /// operator ended it.
-    unsaved: Arc<Mutex<VecDeque<(u128, bool)>>>,
-    /// The sum of all [shares](Share), also of those that are not held yet.
-    idle_bytes: Arc<AtomicUsize>,
+    unsaved: Mutex<VecDeque<(u128, bool)>>,
+    room: Arc<Room>,
     runs: Runs,
 }
 
 impl Streams {
+    /// Its task lasts as long as the runtime.
+    pub fn start() -> Self {
+        let this = Self(Arc::default());
+        tokio::spawn(this.clone().expire());
+        this
+    }
+
+    async fn expire(self) {
+        loop {
+            let held = self.0.held.next_expired().await;
+            self.note_unsaved(held.number, &held.stream);
+            METERS.expired.inc_by(held.session.is_some().into());
+            drop(held);
+            yield_now().await;
+        }
+    }
+
+    /// A request's stream, and the connection with its open transaction, once the request may run.
+    pub async fn resume(
+        &self,
+        request: &Request,
+        remote: &Remote,
+        deadline: Instant,
+    ) -> Result<(Stream, Option<Box<Session>>), Failure> {
+        let (mut stream, session) = self.find(request, remote, deadline).await?;
+        match self.admit(request, &mut stream, session.is_some(), deadline).await {
+            Ok(()) => Ok((stream, session)),
+            Err(failure) => Err(self.note_failure(&stream, failure)),
+        }
+    }
+
     /// A stream that has expired can still be rolled back. libSQL's Python client keeps its baton
     /// after an error, and has no other way to go on.
-    pub async fn resume(
+    async fn find(
         &self,
         request: &Request,
         remote: &Remote,
@@ -173,7 +208,7 @@ impl Streams {
         deadline: Instant,
     ) -> Failure {
         let is_reader = only_reads(&request.may_write);
-        let unsaved = self.unsaved.lock().iter().copied().find(|it| it.0 == number.transaction());
+        let unsaved = self.0.unsaved.lock().iter().copied().find(|it| it.0 == number.transaction());
         if unsaved.is_some() || (is_reader && !settings.has_had_writer) {
             return if unsaved.is_some_and(|it| it.1) {
                 Failure::ended()
@@ -186,7 +221,7 @@ impl Streams {
             return Failure::unknown(number.commit_id());
         }
         let is_open = settings.state.is_held_open();
-        match timeout_at(deadline, self.runs.settle(number, is_open, remote)).await {
+        match timeout_at(deadline, self.0.runs.settle(number, is_open, remote)).await {
             Ok(Ok(None)) => Failure::expired(),
             Ok(Ok(Some(commit))) => Failure::baton_used(&commit),
             _ if settings.state.might_commit(request.intent) => {
@@ -204,30 +239,14 @@ impl Streams {
         number: Number,
         may_resume: bool,
     ) -> Result<Option<Held>, Failure> {
-        let mut all = self.held.lock();
-        let Entry::Occupied(held) = all.entry(number.transaction()) else { return Ok(None) };
-        if held.get().volume != *volume {
-            return Err(Failure::expired());
-        }
-        let mut held = held.remove();
+        let held = self.0.held.take(volume, number).map_err(|()| Failure::expired())?;
+        let Some(mut held) = held else { return Ok(None) };
         if held.number == number && may_resume {
-            held.stream.run = Some(self.runs.start(number));
+            held.stream.run = Some(self.0.runs.start(number));
             return Ok(Some(held));
         }
-        drop(all);
         self.note_unsaved(number, &held.stream);
         Ok(None)
-    }
-
-    fn if_current<T>(
-        &self,
-        number: Number,
-        work: impl FnOnce(OccupiedEntry<u128, Held>) -> Option<T>,
-    ) -> Option<T> {
-        match self.held.lock().entry(number.transaction()) {
-            Entry::Occupied(held) if held.get().number == number => work(held),
-            _ => None,
-        }
     }
 
     /// Ends a stream that this node holds, unless it is another volume's.
@@ -236,14 +255,10 @@ impl Streams {
     }
 
     /// Rolls a transaction back for an operator.
-    pub fn end_for_operator(&self, entry: &Arc<open::Entry>) -> Ended {
+    pub fn end_for_operator(&self, volume: &VolumeName, entry: &Arc<open::Entry>) -> Ended {
         entry.end();
-        let is_it = |_: &u128, held: &mut Held| {
-            held.stream.entry.as_ref().is_some_and(|it| Arc::ptr_eq(it, entry))
-        };
-        let Some((_, held)) = self.held.lock().extract_if(is_it).next() else {
-            return Ended::AfterRequest;
-        };
+        let held = entry.number().and_then(|number| self.0.held.take(volume, number).ok()?);
+        let Some(held) = held else { return Ended::AfterRequest };
         self.note_unsaved(held.number, &held.stream);
         Ended::RolledBack
     }
@@ -258,7 +273,7 @@ impl Streams {
     }
 
     fn note_unsaved(&self, number: Number, stream: &Stream) {
-        let mut unsaved = self.unsaved.lock();
+        let mut unsaved = self.0.unsaved.lock();
         unsaved.truncate(UNSAVED_KEPT - 1);
         unsaved.push_front((number.transaction(), stream.is_ended()));
     }
@@ -276,6 +291,8 @@ impl Streams {
             return (!stream.is_closed).then_some(Baton::Free(stream.settings));
         }
         stream.run = None;
+        stream.slot.take_if(|_| session.is_none());
+        stream.slot.as_ref().inspect(|it| it.set(Phase::Silent));
         if !session.as_deref_mut().is_some_and(Session::is_writer) {
             stream.writer = None;
         }
@@ -293,17 +310,16 @@ impl Streams {
         let (settings, is_open) = (stream.settings, session.is_some());
         debug_assert_eq!(settings.state.is_held_open(), is_open, "{settings:?}");
         let _open = is_open.then(|| METERS.open());
-        let (number, this, mut locked) = (ticket.number, self.clone(), self.held.lock());
-        let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
-            sleep_until(expires_at).await;
-            let Some(held) = this.if_current(number, |held| Some(held.remove())) else { return };
-            this.note_unsaved(number, &held.stream);
-            METERS.expired.inc_by(held.session.is_some().into());
-        }));
-        locked.insert(
-            number.transaction(),
-            Held { number, volume: volume.clone(), stream, session, share, _open, _expiry },
-        );
+        let (number, volume) = (ticket.number, volume.clone());
+        self.0.held.insert(Held {
+            number,
+            volume,
+            stream,
+            session,
+            expires_at,
+            _share: share,
+            _open,
+        });
         Some(Baton::Held { number, settings, provisional })
     }
 }

@@ -287,7 +287,7 @@ impl Attempt {
         if is_open && report.is_some() {
             return Err(Failure::too_slow());
         }
-        let share = streams.check_room(&request, &stream, is_open.then_some(&mut *session))?;
+        let share = streams.check_room(&stream, is_open.then_some(&mut *session))?;
         let open = if is_open {
             Some(session)
         } else if report.is_some() {

@@ -1,0 +1,28 @@
+"""A transaction is refused for load at its first request, or never."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from hrana import SELL, SHOP, TEA, SqlError, Stream, metrics
+
+PLACES_OF_A_SHOP = 512
+
+
+def test_a_transaction_keeps_its_place_while_its_request_runs(start_cluster):
+    """The last of the shop's places is that of a sale whose statement waits for a lock."""
+    [url] = start_cluster(nodes=1, node_args=["--memory", "9GiB"]).urls
+    holder, waiter = Stream(url, "shop").script(SHOP), Stream(url, "shop")
+    for _ in range(PLACES_OF_A_SHOP - 2):
+        Stream(url, "shop").send({"type": "store_sql", "sql_id": 1, "sql": TEA})
+    waiter.run("BEGIN")
+    holder.run("BEGIN IMMEDIATE", SELL)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(waiter.run, SELL)
+        while metrics(url)["open_transactions"] > 1:
+            assert not waiting.done()
+        with pytest.raises(SqlError, match="too many open transactions"):
+            Stream(url, "shop").run("BEGIN", TEA)
+        holder.run("COMMIT")
+        waiting.result()
+    waiter.run("COMMIT")
+    assert holder.one(TEA) == 8
