@@ -262,6 +262,12 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
+/// How many files and sockets this process may open, once it has [raised](raise_open_file_limit) its limit.
+pub fn open_files_max() -> usize {
+    let maximum = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    maximum.and_then(|files| files.try_into().ok()).unwrap_or(usize::MAX)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

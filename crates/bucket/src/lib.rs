@@ -45,7 +45,7 @@ pub use bucket::{Bucket, BucketError, Condition, Listed, Object, Version};
 pub use connections::{CONNECTIONS_MAX, Urgency};
 pub use elsewhere::{Health, Watching};
 pub use event_loop::{is_on_loop, loop_number, spawn_off_loop};
-pub use host::{Host, SystemHost, Task, raise_open_file_limit};
+pub use host::{Host, SystemHost, Task, open_files_max, raise_open_file_limit};
 pub use identity::{FormerSecret, Identity, Rotation, any_data, check_format};
 pub use marks::{Mark, RollCall, StoredMark};
 pub use memory::MemoryBucket;

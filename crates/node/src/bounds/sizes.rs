@@ -3,6 +3,8 @@
 //! Each kind of request has a budget of its own, so that a flood of one kind leaves room for the
 //! others. The budgets add up to the memory that they are given, so all can be full at once.
 
+use super::connections::CONNECTION_BYTES;
+
 /// The bytes of each budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budgets {
@@ -105,8 +107,11 @@ impl Budgets {
             + sql
     }
 
+    /// Clients get at most half of the open files. A request that is passed on needs a second one, and
+    /// the bucket and the disk need some.
     pub(crate) fn all_connections(&self) -> usize {
-        FREE_CONNECTIONS_BYTES + self.connections
+        let by_files = CONNECTION_BYTES.saturating_mul(fencepost_bucket::open_files_max() / 2);
+        by_files.min(FREE_CONNECTIONS_BYTES + self.connections)
     }
 
     pub(crate) fn all_consumers(&self) -> usize {
