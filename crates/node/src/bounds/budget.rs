@@ -3,7 +3,8 @@
 //! When room is short, the holder with most gives way:
 //!
 //! - A volume's requests end by themselves, but queue behind a slow transaction. So it must leave as
-//!   much free as it takes, up to a quarter of the budget.
+//!   much free as it takes, up to a quarter of the budget. It also leaves an eighth to the requests of
+//!   open transactions, which count as no volume's.
 //! - A connection keeps its feeds and sessions for as long as it likes, and a client that leaks can
 //!   open several. So it may take all there is, and is closed in favour of one that holds far less.
 
@@ -20,6 +21,8 @@ pub(super) const REQUEST_BYTES: usize = 8 << 10;
 /// A request need leave no more than this many times its own size. So a queue of large ones does not
 /// shut out the COMMIT that it waits for.
 const LEAVE_TIMES_MAX: usize = 64;
+/// Volumes leave one part in this many to requests that have no holder.
+const RESERVED_SHARE: usize = 8;
 /// A connection with a few feeds and sessions is never closed, or a full node would keep trading
 /// one such client for another.
 const ORDINARY_BYTES: usize = 1 << 20;
@@ -128,7 +131,8 @@ impl Ledger {
         let to_leave = match holder {
             // A request that is nearly as large as the budget must fit too.
             Holder::Volume(_) => {
-                share.min(limit / 4).min(LEAVE_TIMES_MAX * bytes).min((limit - bytes) / 2)
+                let for_volumes = share.min(limit / 4).min(LEAVE_TIMES_MAX * bytes);
+                (for_volumes + limit / RESERVED_SHARE).min((limit - bytes) / 2)
             }
             Holder::Connection(_) => 0,
         };
@@ -249,11 +253,19 @@ mod tests {
         let admit = |volume: &str, bytes| budget.admit_on(&volume.parse().unwrap(), bytes).ok();
         let queue = |(volume, bytes)| Vec::from_iter(std::iter::from_fn(|| admit(volume, bytes)));
         let queues = [("a", MIB), ("b", 100), ("c", 100_000), ("d", 100), ("e", 100)].map(queue);
-        assert_eq!(queues[0].len(), 11);
+        assert_eq!(queues[0].len(), 9);
         assert!(admit("a", 100).is_none() && admit("till", 10_000).is_some());
         drop(queues);
         assert!(budget.is_empty() && budget.0.holders.lock().is_empty());
         assert!(admit("a", 15 * MIB).is_some());
+    }
+
+    #[test]
+    fn new_requests_of_many_volumes_leave_room_for_those_of_open_transactions() {
+        let budget = Budget::new(16 * MIB);
+        let new = |shop: usize| budget.admit_on(&format!("shop-{shop}").parse().unwrap(), 0).ok();
+        let _waiting = Vec::from_iter((0..).map_while(new));
+        assert!(Vec::from_iter(std::iter::from_fn(|| budget.admit(0).ok())).len() >= 256);
     }
 
     fn open(budget: &Budget, bytes: usize) -> Result<(Ticket, CancellationToken)> {

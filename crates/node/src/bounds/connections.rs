@@ -31,6 +31,8 @@ pub struct Connections {
     busy: Budget,
     /// Past this, no feed starts.
     feeding_bytes_max: usize,
+    /// Past this, no refusal is held back.
+    lingering_bytes_max: usize,
 }
 
 /// One connection's part of that.
@@ -61,6 +63,7 @@ impl Connections {
             all: Pool::new(limit_bytes, PATIENCE),
             busy: Budget::new(spare(limit_bytes)),
             feeding_bytes_max: spare(spare(limit_bytes)),
+            lingering_bytes_max: spare(limit_bytes).midpoint(spare(spare(limit_bytes))),
         }
     }
 
@@ -129,6 +132,13 @@ impl Seat {
         Ok(())
     }
 
+    /// Whether a refusal may keep the connection busy for a while. Refusals leave half of the room that
+    /// feeds leave, as a request of an open transaction must find some.
+    pub fn may_linger(&self) -> bool {
+        let Connections { busy, lingering_bytes_max, .. } = &self.connections;
+        busy.used_bytes() < *lingering_bytes_max && self.admit().is_ok()
+    }
+
     /// HTTP has let go of the connection.
     pub fn leave(&self) {
         self.state.lock().hold = None;
@@ -163,6 +173,14 @@ mod tests {
         let feeds = Vec::from_iter(seats.iter().filter_map(follow));
         assert_eq!(feeds.len(), 9);
         assert!(seats[9..].iter().all(|seat| seat.admit().is_ok()));
+    }
+
+    #[tokio::test]
+    async fn refusals_that_are_held_back_leave_room_for_open_transactions() {
+        let connections = Connections::new(32 * CONNECTION_BYTES);
+        let seats = join_all((0..24).map(|_| connections.seat(([127, 0, 0, 1], 1).into()))).await;
+        assert_eq!(seats.iter().filter(|seat| seat.may_linger()).count(), 21);
+        assert!(seats.iter().all(|seat| seat.admit().is_ok()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -13,9 +13,11 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fencepost_sql::Failure;
 use futures::{FutureExt, StreamExt, stream};
+use tokio::time::{Instant, sleep_until};
 
+use super::baton::seems_held;
 use super::is_pipeline;
-use super::refusal::{error_body, seems_to_close};
+use super::refusal::{Refused, error_body, seems_to_close};
 use super::searched::{BATON_KEY, first_field};
 use crate::bounds::{Client, SMALL_BYTES_MAX, Starts};
 use crate::http::Refusal;
@@ -23,6 +25,21 @@ use crate::http::Refusal;
 /// A refusal is held back this long. Tills that come straight back would otherwise take all of the
 /// node's time for their refusals.
 const PAUSE: Duration = Duration::from_millis(500);
+
+/// Holds back a refusal on the usual way, if its request would have begun a transaction.
+pub async fn pause_before(refused: &Refused, body: &[u8], client: &Client, began: Instant) {
+    let (Refused::Ended(failure) | Refused::Unended(failure)) = refused;
+    let is_held = || first_field(body, BATON_KEY).flatten().is_some_and(|it| seems_held(&it));
+    if failure.code == "OVERLOADED" && !is_held() {
+        hold_back(client, began).await;
+    }
+}
+
+async fn hold_back(client: &Client, began: Instant) {
+    if client.seat.may_linger() {
+        sleep_until(began + PAUSE).await;
+    }
+}
 
 pub struct Door {
     starts: Arc<Starts>,
@@ -64,10 +81,7 @@ impl Door {
 
     pub async fn refuse(&self, client: &Client) -> Response {
         fencepost_sql::meters::count_unread(&self.failure);
-        // Without room for one more busy connection, it is refused at once.
-        if client.seat.admit().is_ok() {
-            tokio::time::sleep(PAUSE).await;
-        }
+        hold_back(client, Instant::now()).await;
         let mut response = Response::new(self.body.clone().into());
         (*response.status_mut(), *response.headers_mut()) = (self.status, self.headers.clone());
         response

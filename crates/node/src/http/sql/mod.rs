@@ -274,8 +274,10 @@ impl Sql {
             Err(failure) => {
                 let is_ended = Box::pin(self.end_stream(call.clone(), searched.clone())).await;
                 let refused = if is_ended { Refused::Ended } else { Refused::Unended };
+                let refused = refused(failure);
                 let outline = Outline::guess(endpoint, searched, &call.body).await;
-                return unanswered.answer(outline.refuse(refused(failure), Some(&self.keys)));
+                Box::pin(door::pause_before(&refused, &call.body, caller.client(), began)).await;
+                return unanswered.answer(outline.refuse(refused, Some(&self.keys)));
             }
         };
         let outline = match &admitted {
@@ -302,6 +304,7 @@ impl Sql {
                     None => Outline::of_body(endpoint, searched, &body).await,
                 };
                 let aim = refusal::aim(endpoint, &body).await;
+                Box::pin(door::pause_before(&refused, &body, caller.client(), began)).await;
                 let lsn = Box::pin(self.lsn_for_next_id(&volume, &refused)).await;
                 let header = lsn.map(|lsn| [(LSN_HEADER, lsn.0)]);
                 (header, Outline { aim, ..outline }.refuse(refused, Some(&self.keys)))
@@ -396,12 +399,16 @@ impl Sql {
         priority: Priority,
     ) -> Result<Ticket, Failure> {
         let admit = async {
-            if !baton.is_some_and(baton::seems_held) {
+            let is_held = baton.is_some_and(baton::seems_held);
+            if !is_held {
                 self.starts.admit(priority).await?;
             }
             let (body, is_large) = (call.body.clone(), call.body.len() > SMALL_BYTES_MAX);
             let bytes = off_thread_if(is_large, move || requests::decoded_bytes(&body)).await?;
-            self.requests.admit_on(&call.volume, bytes)
+            match is_held && bytes <= LOOP_BYTES_MAX {
+                true => self.requests.admit(bytes),
+                false => self.requests.admit_on(&call.volume, bytes),
+            }
         };
         admit.await.map_err(Failure::from).inspect_err(fencepost_sql::meters::count_unread)
     }
