@@ -85,6 +85,14 @@ impl Stream {
         self.slot.as_ref().inspect(|it| it.set(Phase::Ended));
     }
 
+    /// Lets others begin during a `wait` that is this request's own, and no sign of a crowd.
+    pub async fn aside<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.slot.as_ref().inspect(|it| it.set(Phase::Silent));
+        let result = wait.await;
+        self.slot.as_ref().inspect(|it| it.set(Phase::Busy));
+        result
+    }
+
     fn new(settings: Settings) -> Self {
         let texts = FxHashMap::default();
         Self {

@@ -1,6 +1,9 @@
 """A transaction is refused for load at its first request, or never."""
 
+import resource
+import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 from hrana import SELL, SHOP, TEA, SqlError, Stream, metrics
@@ -26,3 +29,15 @@ def test_a_transaction_keeps_its_place_while_its_request_runs(start_cluster):
         waiting.result()
     waiter.run("COMMIT")
     assert holder.one(TEA) == 8
+
+
+def test_idle_connections_leave_open_files_for_a_new_till(start_cluster):
+    _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
+    [node] = start_cluster(nodes=1).nodes
+    node.stop()
+    node.start(["prlimit", "--nofile=256"])
+    with ExitStack() as idle:
+        for _ in range(300):
+            idle.enter_context(socket.create_connection(("127.0.0.1", node.port)))
+        assert Stream(node.url, "shop").script(SHOP).one(TEA) == 10

@@ -123,7 +123,7 @@ impl Runs<'_> {
                 self.in_time(self.runner.prefetch_with_scouts(attempt)).await??;
                 if let Some(id) = failure.searched_id() {
                     // Its real run will meet whatever is wrong.
-                    drop(self.in_time(await_search(&self.remote, &id)).await?);
+                    drop(self.in_time(self.stream.aside(await_search(&self.remote, &id))).await?);
                 }
                 (plan.writes, plan.prefetch_runs) = (true, plan.prefetch_runs + 1);
             }

@@ -66,7 +66,7 @@ pub struct Slot {
 pub enum Phase {
     /// The node has a request of it.
     Busy,
-    /// It waits for its client.
+    /// It waits for its client, or for something else that no other transaction needs.
     Silent,
     /// It has nothing left to run. Its commit may still be on its way.
     Ended,
