@@ -33,6 +33,9 @@ const MIB: usize = 1 << 20;
 /// So much of each fits in what a node takes anyway.
 const FREE_CONNECTIONS_BYTES: usize = 128 * MIB;
 const FREE_CONSUMERS_BYTES: usize = 64 * MIB;
+/// Clients' connections leave this many open files, or half of all. Each request that is passed on needs
+/// one, and so do those to the bucket.
+const OWN_FILES: usize = 4096;
 
 impl Budgets {
     /// Enough for one export, diff or restore, and for the largest commit that a client sends whole.
@@ -107,10 +110,9 @@ impl Budgets {
             + sql
     }
 
-    /// Clients get at most half of the open files. A request that is passed on needs a second one, and
-    /// the bucket and the disk need some.
     pub(crate) fn all_connections(&self) -> usize {
-        let by_files = CONNECTION_BYTES.saturating_mul(fencepost_bucket::open_files_max() / 2);
+        let files = fencepost_bucket::open_files_max();
+        let by_files = CONNECTION_BYTES.saturating_mul(files - OWN_FILES.min(files / 2));
         by_files.min(FREE_CONNECTIONS_BYTES + self.connections)
     }
 
