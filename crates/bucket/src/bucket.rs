@@ -85,7 +85,7 @@ pub trait Bucket: Send + Sync {
         String::new()
     }
 
-    /// Whether a put so far has shown that it has versioning, or once had. It then keeps what is deleted.
+    /// Whether an answer has shown that it has versioning, or once had. It then keeps what is deleted.
     fn has_shown_versions(&self) -> bool {
         false
     }

@@ -7,6 +7,7 @@
 //! as they are sent, and replies before the library does.
 
 use std::ops::{Div, Range};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
@@ -75,6 +76,10 @@ impl Div<u32> for Pace {
 /// Marks a put whose body is changed after it is signed.
 #[derive(Clone, Copy)]
 pub(crate) struct Damage;
+
+/// Marks a get, and is set if that finds the marker which a bucket with versioning leaves for a delete.
+#[derive(Clone)]
+pub(crate) struct FoundMarker(pub Arc<AtomicBool>);
 
 /// Passes all other requests on to the library's client.
 #[derive(Debug)]
@@ -145,6 +150,12 @@ impl HttpService for Pacing {
             let (head, body) = request.into_parts();
             let body = Vec::from_iter(body.collect().await?.to_bytes().iter().map(|byte| byte ^ 1));
             return self.unpaced.execute(HttpRequest::from_parts(head, body.into())).await;
+        }
+        if let Some(FoundMarker(found)) = request.extensions_mut().remove() {
+            let response = self.unpaced.execute(request).await?;
+            let marker = response.headers().get("x-amz-delete-marker");
+            found.fetch_or(marker.is_some_and(|it| it == "true"), Relaxed);
+            return Ok(response);
         }
         let Some(&pace) = request.extensions().get::<Pace>() else {
             return self.unpaced.execute(request).await;

@@ -20,7 +20,7 @@ use crate::transfers::{Progress, STEP_BYTES, TransferId, Transfers};
 use crate::{Bucket, BucketError, Condition, Listed, Object, Pace, S3Options, Version};
 use crate::{
     content_md5::ContentMd5,
-    pacing::Damage,
+    pacing::{Damage, FoundMarker},
     s3_error::{BulkError, Failure},
 };
 
@@ -59,7 +59,7 @@ pub struct S3Bucket {
     sends_md5: bool,
     transfers: Transfers,
     warning_of_versions: Once,
-    has_shown_versions: AtomicBool,
+    has_shown_versions: Arc<AtomicBool>,
 }
 
 impl S3Bucket {
@@ -86,7 +86,7 @@ impl S3Bucket {
             sends_md5: options.sends_md5(),
             transfers: Transfers::default(),
             warning_of_versions: Once::new(),
-            has_shown_versions: AtomicBool::new(false),
+            has_shown_versions: Arc::default(),
         })
     }
 
@@ -152,7 +152,10 @@ impl Bucket for S3Bucket {
         // HTTP cannot ask for no bytes.
         let wants_nothing = range.as_ref().is_some_and(Range::is_empty);
         let range = if wants_nothing { Some(0..1) } else { range };
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let mut options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        if key.starts_with("probes/") {
+            options.extensions.insert(FoundMarker(self.has_shown_versions.clone()));
+        }
         let found = self.client.get_opts(&path, options).await.map_err(Failure::from);
         let (meta, bytes) = match found {
             Ok(found) if wants_nothing => (found.meta, Bytes::new()),

@@ -69,8 +69,11 @@ fn delete_later(store: &Store, keys: Vec<String>) {
 
 /// Whether the bucket has versioning, or once had, and so keeps what is deleted.
 pub async fn probe_versions(store: &Store) -> Result<bool> {
-    // Only the answer to a put shows it.
-    store.time().await?;
+    // While versioning is suspended, some servers name no version for a put, but still mark a delete.
+    let keys = [format!("probes/{:016x}", store.host().random())];
+    store.create(&keys[0], PROBE_TEXT.into()).await?;
+    store.delete(&keys).await?;
+    store.get(&keys[0]).await?;
     Ok(store.bucket().has_shown_versions())
 }
 

@@ -115,8 +115,6 @@ pub async fn run(args: Args) -> Result<()> {
     if args.trust_lifecycle {
         lines
             .push("Old versions of its objects stay until the lifecycle rule expires them.".into());
-    } else {
-        remark("Note: if the bucket ever had versioning, old versions of its objects may stay.");
     }
     if args.lsn.is_some() {
         remark("Note: a row that was deleted after that LSN stays in the history.");

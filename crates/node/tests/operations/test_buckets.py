@@ -19,14 +19,19 @@ def test_an_endpoint_with_the_buckets_name_ends_the_node(start_cluster, binary, 
     assert "take the bucket's name out of AWS_ENDPOINT_URL" in node.stderr
 
 
-def add_versions(listener, port):
-    """Passes connections on to the store, and gives each object in its answers a version."""
+# A status, and the header that its answers get. The second is MinIO's, with versioning suspended.
+VERSIONS = b"200", b"x-amz-version-id: 7"
+DELETE_MARKERS = b"404", b"x-amz-delete-marker: true"
+
+
+def add_versions(listener, port, status=VERSIONS[0], header=VERSIONS[1]):
+    """Passes connections on to the store, and adds a sign of versioning to its answers."""
 
     def pump(source, target):
         with suppress(OSError), source, target:
             while data := source.recv(1 << 16):
-                if data.startswith(b"HTTP/1.1 200"):
-                    data = data.replace(b"\r\n", b"\r\nx-amz-version-id: 7\r\n", 1)
+                if data.startswith(b"HTTP/1.1 " + status):
+                    data = data.replace(b"\r\n", b"\r\n%s\r\n" % header, 1)
                 target.sendall(data)
 
     with suppress(OSError):
@@ -49,11 +54,12 @@ def test_only_a_bucket_with_versioning_gets_a_warning_and_only_one(start_cluster
     assert [log.count("NewerNoncurrentVersions") for log in logs] == [0, 1]
 
 
-def test_erase_refuses_a_bucket_that_would_keep_old_versions(start_cluster):
+@pytest.mark.parametrize("sign", [VERSIONS, DELETE_MARKERS], ids=["enabled", "suspended"])
+def test_erase_refuses_a_bucket_that_would_keep_old_versions(start_cluster, sign):
     cluster = start_cluster(nodes=1)
     cluster.run("sql", "shop", "CREATE TABLE customers(name); INSERT INTO customers VALUES (1)")
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        args = listener, cluster.store.port
+        args = listener, cluster.store.port, *sign
         threading.Thread(target=add_versions, args=args, daemon=True).start()
         cluster.env["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{listener.getsockname()[1]}"
         erase = ["erase", "shop", "--without-vacuum", "--wait", "1s"]
