@@ -101,8 +101,36 @@ def test_nor_one_in_a_wal_that_is_beside_another_path(commands, volume, tmp_path
         os.link(path, link := tmp_path / "mounted.db")
         code, printed = commands.run("import", volume, link)
         assert code == 1 and "-wal file is not beside" in printed
-    assert commands.run("import", volume, link)[0] == 0
+    link.unlink()
+    assert commands.run("import", volume, path)[0] == 0
     assert commands.values("SELECT a FROM t") == [7]
+
+
+@pytest.fixture
+def dead(tmp_path):
+    """A database whose program has died with a commit in its -wal."""
+    with closing(sqlite3.connect(tmp_path / "live.db")) as db:
+        db.executescript("CREATE TABLE t(a); PRAGMA journal_mode = WAL; INSERT INTO t VALUES (7)")
+        for suffix in "", "-wal":
+            shutil.copy(tmp_path / f"live.db{suffix}", tmp_path / f"dead.db{suffix}")
+    return tmp_path / "dead.db"
+
+
+def test_nor_one_in_a_wal_that_a_dead_program_left_there(commands, volume, dead):
+    os.link(dead, link := dead.with_name("linked.db"))
+    code, printed = commands.run("import", volume, link)
+    assert code == 1 and "-wal file is not beside" in printed
+
+
+def test_nor_if_the_file_is_mounted_by_itself(cluster, binary, volume, dead):
+    apart = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
+    (mounted := dead.with_name("mounted.db")).touch()
+    mount = f"mount --bind {dead} {mounted}"
+    if not shutil.which("unshare") or subprocess.run([*apart, mount]).returncode:
+        pytest.skip("this user cannot mount")
+    command = f"{mount} && {binary} import {volume} {mounted} --node {cluster.urls[0]}"
+    done = subprocess.run([*apart, command], capture_output=True, text=True)
+    assert done.returncode == 1 and "-wal file is not beside" in done.stderr
 
 
 def test_pages_of_an_open_transaction_are_not_imported(commands, client, volume, tmp_path):

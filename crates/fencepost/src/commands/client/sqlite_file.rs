@@ -1,5 +1,6 @@
 //! What must be true of an SQLite file before its bytes alone are the database.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs::File, io::ErrorKind, io::Read};
 
@@ -40,6 +41,13 @@ pub fn check(path: Option<&Path>, start: &[u8], size: u64) -> Result<()> {
     } else if path.is_none() && is_in_wal_mode(start) {
         "is in WAL mode, so its latest commits may be in a -wal file that the import cannot see"
             .into()
+    } else if path.is_some_and(|path| may_have_wal_elsewhere(start, path)) {
+        bail!(
+            "the SQLite database {name} is in WAL mode, and is a hard link or is mounted by itself. \
+             A -wal file is not beside this path, and may be beside another with the latest commits. \
+             Mount the whole folder, or import a copy that `VACUUM INTO` has made by the path which \
+             the database's program uses"
+        );
     } else {
         return Ok(());
     };
@@ -116,6 +124,25 @@ pub fn has_wal_elsewhere(file: &File, start: &[u8], path: &Path) -> bool {
     is_in_wal_mode(start)
         && !beside(path, "-wal").exists()
         && fcntl_getlk(file, &writer).is_ok_and(|rival| rival.is_some())
+}
+
+/// A program that has died holds no lock, so only the file's other paths hint at its `-wal`.
+fn may_have_wal_elsewhere(start: &[u8], path: &Path) -> bool {
+    is_in_wal_mode(start)
+        && !beside(path, "-wal").exists()
+        && (path.metadata().is_ok_and(|file| file.nlink() > 1) || is_mounted(path))
+}
+
+#[cfg(target_os = "linux")]
+fn is_mounted(path: &Path) -> bool {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|file| file.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_mounted(_: &Path) -> bool {
+    false
 }
 
 /// A file beside `path` that SQLite would apply to the database when it opens it.
