@@ -222,13 +222,43 @@ def test_nor_if_a_copy_of_another_table_fires_the_trigger_that_makes_it(commands
     assert commands.values(CENTS) == [101]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the statement reads no table")
-def test_nor_if_a_trigger_has_made_the_copy(commands):
+SAVING = """CREATE TABLE weeks(n UNIQUE); CREATE TABLE months(n); INSERT INTO weeks VALUES (1);
+    CREATE TRIGGER saving UPDATE ON weeks BEGIN INSERT INTO kept SELECT cents FROM prices; END;
+    CREATE TRIGGER month INSERT ON months BEGIN UPDATE weeks SET n = n + 1; END;"""
+
+
+@pytest.mark.parametrize(
+    ("copy", "clear"),
+    [
+        ("UPDATE weeks SET n = 2;", "DELETE FROM prices;"),
+        ("UPDATE weeks SET n = 2;", "DROP TABLE prices;"),
+        ("DELETE FROM kept; INSERT INTO months VALUES (1);", "INSERT INTO closings VALUES (1);"),
+        ("INSERT INTO weeks VALUES (1) ON CONFLICT DO UPDATE SET n = 2;", "DELETE FROM prices;"),
+    ],
+    ids=["deleted", "dropped", "nested", "upsert"],
+)
+def test_nor_if_a_trigger_has_made_the_copy(commands, copy, clear):
     link(commands)
-    commands.values("""CREATE TRIGGER saving AFTER INSERT ON days
-        BEGIN INSERT INTO kept SELECT cents FROM prices; END""")
-    sell_during_a_pause(commands, "INSERT INTO days VALUES (2);", "DELETE FROM prices;")
+    commands.values(SAVING)
+    code, errors = sell_during_a_pause(commands, copy, clear)
     assert commands.values(CENTS) == [101]
+    assert code == 1 and "in an earlier request" in errors
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("INSERT INTO weeks VALUES (2);", "DELETE FROM prices;"),
+        ("INSERT INTO ends VALUES (1);",) * 2,
+    ],
+    ids=["not fired", "whole move"],
+)
+def test_a_trigger_that_leaves_no_move_half_done_stops_no_script(commands, first, second):
+    link(commands)
+    commands.values(f"""{SAVING} CREATE TABLE ends(n); CREATE TRIGGER moving INSERT ON ends
+        BEGIN INSERT INTO kept SELECT cents FROM prices; DELETE FROM prices WHERE day = 2; END""")
+    code, errors = sell_during_a_pause(commands, first, second)
+    assert code == 0, errors
 
 
 @pytest.mark.parametrize(

@@ -72,24 +72,28 @@ impl Definitions {
         all
     }
 
-    /// The names after the first `FROM` of each trigger on the table that the statement writes.
-    pub fn read_by_triggers(&self, sql: &str) -> Vec<String> {
-        let triggers = target(sql).and_then(|(_, table)| self.triggers.get(&table));
-        triggers.into_iter().flatten().flat_map(|trigger| names_after_from(trigger)).collect()
-    }
-
     /// What the statement clears of each table, also by triggers and by cascades.
     pub fn clearings(&self, sql: &str) -> Vec<(String, Clearing)> {
-        let (mut all, mut next, mut seen) = (Vec::new(), vec![sql.to_owned()], BTreeSet::new());
-        while let Some(sql) = next.pop() {
-            if starts_with(&sql, &["ALTER"]) {
-                all.extend(dropped_column(&sql));
-            }
-            let Some((verb, table)) = target(&sql) else { continue };
-            all.extend(own_clearings(&sql, verb, &table).into_iter().map(|it| (table.clone(), it)));
+        let (mut all, caused) = (Vec::new(), self.caused_by(sql));
+        if starts_with(sql, &["ALTER"]) {
+            all.extend(dropped_column(sql));
+        }
+        for sql in caused.iter().map(String::as_str).chain([sql]) {
+            let Some((verb, table)) = target(sql) else { continue };
+            all.extend(own_clearings(sql, verb, &table).into_iter().map(|it| (table.clone(), it)));
+        }
+        all
+    }
+
+    /// The statements that triggers and cascades may run for this one.
+    pub fn caused_by(&self, sql: &str) -> Vec<String> {
+        let (mut all, mut seen) = (Vec::<String>::new(), BTreeSet::new());
+        let mut writes = Vec::from_iter(events(sql));
+        while let Some((verb, table)) = writes.pop() {
             if !seen.insert((verb, table.clone())) {
                 continue;
             }
+            let mut next = Vec::new();
             let children = self.children.get(&table).filter(|_| verb == "DELETE");
             next.extend(children.into_iter().flatten().map(|it| format!("DELETE FROM [{it}]")));
             for trigger in self.triggers.get(&table).into_iter().flatten() {
@@ -100,9 +104,18 @@ impl Definitions {
                     next.extend(words.split(|word| *word == ";").map(|words| words.join(" ")));
                 }
             }
+            writes.extend(next.iter().flat_map(|sql| events(sql)));
+            all.extend(next);
         }
         all
     }
+}
+
+/// The kinds of trigger that a statement may fire, each with its table. An upsert fires two.
+fn events(sql: &str) -> impl Iterator<Item = (&'static str, String)> {
+    let own = target(sql);
+    let upsert = own.clone().filter(|(verb, _)| *verb == "INSERT" && has("UPDATE", sql));
+    own.into_iter().chain(upsert.map(|(_, table)| ("UPDATE", table)))
 }
 
 /// The words that may name a table or a column. A name before a dot only says whose the next is.

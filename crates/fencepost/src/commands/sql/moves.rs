@@ -37,8 +37,7 @@ struct Copy {
 impl Moves {
     /// Takes a statement that writes what it reads after `FROM`.
     pub fn note_copy(&mut self, sql: &str, statement: usize) {
-        let read = names_after_from(sql).chain(self.definitions.read_by_triggers(sql));
-        let tables = self.definitions.expand(read);
+        let tables = self.definitions.expand(names_after_from(sql));
         self.columns.extend(names_read(sql).into_iter().chain(tables.iter().cloned()));
         self.note(tables.into_iter().map(Source::Table), statement);
     }

@@ -31,6 +31,10 @@ pub struct Rebuilds {
     /// Whether a table has been defined or dropped in this piece, with no row written since.
     has_defined: bool,
     moves: Moves,
+    /// Whether it has been given the volume's schema.
+    has_definitions: bool,
+    /// Until then, the only statement that has written. Its triggers may have copied rows.
+    first_write: Option<(String, usize)>,
 }
 
 impl Rebuilds {
@@ -80,16 +84,11 @@ impl Rebuilds {
     /// The same for a statement that clears what an earlier one has copied.
     fn follow_move(&mut self, sql: &str) -> Result<usize> {
         self.moves.definitions.note(sql);
-        let (target, mut sources) = (target(sql), Vec::new());
-        if !self.moves.is_empty() {
-            let is_in_use = |table: &String| !self.is_set_aside(&Some(table.clone()));
-            for (table, clearing) in self.moves.definitions.clearings(sql) {
-                if is_in_use(&table) {
-                    sources.extend(self.moves.sources(table, clearing));
-                }
-            }
+        let target = target(sql);
+        if !self.has_definitions && target.is_some() {
+            self.first_write = Some((sql.into(), self.last));
         }
-        let first = self.moves.note_cleared(&sources);
+        let first = self.note_effects(sql, self.last);
         ensure!(
             first.is_none_or(|first| first > self.sent),
             "no rows are deleted or overwritten, and no column is dropped, after they were copied in \
@@ -102,9 +101,37 @@ impl Rebuilds {
         Ok(first.map_or(0, |first| self.last - first))
     }
 
-    /// Takes the definition of a table, view or trigger that the volume has.
-    pub fn note_definition(&mut self, sql: &str) {
-        self.moves.definitions.note(sql);
+    /// Notes what the statement's triggers copy, and then what it clears. Gives the first copy of that.
+    fn note_effects(&mut self, sql: &str, statement: usize) -> Option<usize> {
+        for copy in self.moves.definitions.caused_by(sql).iter().filter(|it| copies_rows(it)) {
+            self.copies.entry(only_source(copy)).or_insert(statement);
+            self.moves.note_copy(copy, statement);
+        }
+        let mut sources = Vec::new();
+        if !self.moves.is_empty() {
+            let is_in_use = |table: &String| !self.is_set_aside(&Some(table.clone()));
+            for (table, clearing) in self.moves.definitions.clearings(sql) {
+                if is_in_use(&table) {
+                    sources.extend(self.moves.sources(table, clearing));
+                }
+            }
+        }
+        self.moves.note_cleared(&sources)
+    }
+
+    /// Whether it must have the volume's schema before this statement. A lone write needs none.
+    pub fn needs_definitions(&self, sql: &str) -> bool {
+        let may_clear = || target(sql).is_some() || alters(sql);
+        !self.has_definitions && (copies_rows(sql) || (self.first_write.is_some() && may_clear()))
+    }
+
+    /// Takes the definitions of the volume's tables, views and triggers.
+    pub fn note_definitions<'a>(&mut self, all: impl Iterator<Item = &'a str>) {
+        all.for_each(|sql| self.moves.definitions.note(sql));
+        self.has_definitions = true;
+        if let Some((sql, statement)) = self.first_write.take() {
+            self.note_effects(&sql, statement);
+        }
     }
 
     /// Whether the script has made up this table's name, so that no till writes to it.
@@ -135,7 +162,7 @@ pub fn may_start_rebuild(sql: &str) -> bool {
     alters(sql) || starts_with(sql, &["CREATE", "TABLE"])
 }
 
-pub fn copies_rows(sql: &str) -> bool {
+fn copies_rows(sql: &str) -> bool {
     (writes_rows(sql) || may_start_rebuild(sql)) && has("FROM", sql)
 }
 

@@ -9,7 +9,7 @@ use fencepost_sql::hrana::{Stmt, Value};
 use fencepost_sql_client::{Splitter, Stream, is_needless_in_a_dump};
 
 use super::print::Printer;
-use super::rebuilds::{Rebuilds, copies_rows};
+use super::rebuilds::Rebuilds;
 use super::script::{ABORTED, Script, Statement, is_note};
 use crate::commands::connect::{OUTPUT_LOST, Refusal};
 use crate::commands::output::{printable, remark};
@@ -34,8 +34,6 @@ pub struct Shell {
     partial: Splitter,
     whole: Vec<Statement>,
     rebuilds: Rebuilds,
-    /// Whether it has been given the volume's schema, which it needs from the first copy on.
-    has_definitions: bool,
     /// Those that statements may have made since the last look.
     indexes: Vec<String>,
 }
@@ -43,8 +41,8 @@ pub struct Shell {
 impl Shell {
     pub fn new(stream: Stream, printer: Printer, is_interactive: bool) -> Self {
         let script = Script::new(stream, printer);
-        let (line, partial, whole, rebuilds, has_definitions, indexes) = Default::default();
-        Self { script, is_interactive, line, partial, whole, rebuilds, has_definitions, indexes }
+        let (line, partial, whole, rebuilds, indexes) = Default::default();
+        Self { script, is_interactive, line, partial, whole, rebuilds, indexes }
     }
 
     pub async fn run(mut self, input: impl Read) -> Result<()> {
@@ -138,7 +136,7 @@ impl Shell {
                 "SQL over HTTP cannot write to sqlite_schema, as the dump of a virtual table does; \
                  load the dump into a file, and use `fencepost import`"
             );
-            if !self.has_definitions && copies_rows(&sql) {
+            if self.rebuilds.needs_definitions(&sql) {
                 self.fetch_definitions().await?;
             }
             tied = self.rebuilds.follow(&sql)?;
@@ -152,12 +150,11 @@ impl Shell {
 
     async fn fetch_definitions(&mut self) -> Result<()> {
         let results = self.script.stream.another().query(&[Stmt::new(DEFINITIONS, true)]).await?;
-        for value in results.iter().flat_map(|result| &result.rows).flat_map(|row| &row.values) {
-            if let Value::Text { value } = value {
-                self.rebuilds.note_definition(value);
-            }
-        }
-        self.has_definitions = true;
+        let values = results.iter().flat_map(|result| &result.rows).flat_map(|row| &row.values);
+        self.rebuilds.note_definitions(values.filter_map(|value| match value {
+            Value::Text { value } => Some(&**value),
+            _ => None,
+        }));
         Ok(())
     }
 
