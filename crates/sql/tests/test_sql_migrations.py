@@ -278,6 +278,39 @@ def test_nor_does_it_stop_a_rebuild_in_one_request_or_the_drop_of_a_later_table(
     assert sales.one("SELECT count(*) FROM sqlite_schema WHERE name = 'sales'") == 0
 
 
+SPARE = "CREATE TABLE spare AS SELECT * FROM sales"
+# What comes before a sale, and after it. No node but the first knows that these are copies.
+UNNAMED_COPIES = {
+    "whole": ([SPARE], [PUSH[2]]),
+    "with a condition": ([f"{SPARE} WHERE id > 0"], [PUSH[2]]),
+    "among others": ([SPARE, "CREATE TABLE staff(id, name)"], [PUSH[2]]),
+    "renamed first": (
+        [SPARE],
+        ["ALTER TABLE sales RENAME TO old", "ALTER TABLE spare RENAME TO sales", "DROP TABLE old"],
+    ),
+}
+
+
+@pytest.mark.parametrize("copy", UNNAMED_COPIES)
+@pytest.mark.parametrize("sale", ["INSERT INTO sales(id) VALUES (3)", "SELECT 1"])
+def test_a_copy_is_known_by_its_rows_on_every_node(sales, stream, copy, sale):
+    before, (*after, drop) = UNNAMED_COPIES[copy]
+    for sql in *before, sale, *after:
+        stream(1).run(sql)
+    if sale.startswith("INSERT"):
+        with pytest.raises(SqlError, match="was not dropped"):
+            sales.run(drop)
+    else:
+        sales.run(drop)
+
+
+def test_a_table_with_the_same_columns_and_other_rows_is_no_copy(sales):
+    sales.run("CREATE TABLE refunds(id, item, pence, gone)")
+    sales.run("INSERT INTO refunds VALUES (1, 'jam', '250', 0)")
+    sales.run(PUSH[2])
+    assert sales.one("SELECT count(*) FROM sqlite_schema WHERE name = 'sales'") == 0
+
+
 UNKNOWN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one node knows it")
 
 

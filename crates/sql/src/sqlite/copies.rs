@@ -3,9 +3,9 @@
 //! Programs such as `drizzle-kit push` send each statement in a request of its own: they copy the
 //! table, drop it, and rename the copy. So a node remembers what such a copy has read, and refuses the
 //! `DROP` if that has changed. Another node may get the `DROP`, so a copy is also known by its usual
-//! names, and the two tables are then compared.
+//! names or by its rows, and the two tables are then compared.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -25,6 +25,9 @@ const KEPT_TIME: Duration = Duration::from_secs(3600);
 const KEPT_MAX: usize = 4096;
 /// A copy's names take at most this much memory. If its columns' are longer, all columns count.
 const NAMES_BYTES_MAX: usize = 1024;
+/// So many of the newest tables are searched for a copy, each by so many of its first rows.
+const SEARCHED_TABLES: usize = 16;
+const SAMPLE_ROWS: usize = 256;
 
 /// The latest copy of each volume's table. Any of the volume's connections may get the `DROP`.
 static COPIES: Mutex<BTreeMap<(VolumeName, String), Copy>> = Mutex::new(BTreeMap::new());
@@ -124,13 +127,49 @@ impl Connection {
             return Err(refusal(table, "has changed since it was copied to", name));
         }
         if !has_written
-            && let Some(name) = self.named_like_a_copy(table)?
+            && let Some(name) = self.likely_copy(table)?
             && known.is_none_or(|copy| copy.name != name)
             && self.differs(table, &name)?
         {
             return Err(refusal(table, "differs from what seems to be its copy,", &name));
         }
         Ok(())
+    }
+
+    fn likely_copy(&mut self, table: &str) -> Result<Option<String>, Stop> {
+        if let Some(name) = self.named_like_a_copy(table)? {
+            return Ok(Some(name));
+        }
+        let newest = format!(
+            "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0
+            AND name NOT GLOB 'sqlite_*' ORDER BY rowid DESC LIMIT {SEARCHED_TABLES}"
+        );
+        let newest: Vec<[Value; 1]> = self.rows(&newest)?;
+        let names = newest.iter().map(|[name]| text(name).to_ascii_lowercase());
+        for name in names.take_while(|name| name != table) {
+            if name == copy_of(table) || self.shares_a_row(table, &name)? {
+                // One with the usual name has been compared already.
+                return Ok(Some(name).filter(|name| *name != copy_of(table)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the two tables share most of their columns, and one of their first rows is alike in those.
+    fn shares_a_row(&mut self, table: &str, other: &str) -> Result<bool, Stop> {
+        let tables = [table, other].map(quoted);
+        let widths = [self.column_types(&tables[0])?.len(), self.column_types(&tables[1])?.len()];
+        let terms = self.shared_values(&tables)?;
+        // One column is alike in any two tables that number their rows.
+        if terms.len() < 2 || widths.iter().any(|width| 2 * terms.len() < *width) {
+            return Ok(false);
+        }
+        let (terms, mut samples) = (terms.join(", "), [BTreeSet::new(), BTreeSet::new()]);
+        for (name, sample) in tables.iter().zip(&mut samples) {
+            let first = format!("SELECT {terms} FROM main.{name} NOT INDEXED LIMIT {SAMPLE_ROWS}");
+            self.hash_rows(&first, |hash| _ = sample.insert(hash))?;
+        }
+        Ok(!samples[0].is_disjoint(&samples[1]))
     }
 
     /// The newest table, if it has that table's name with a word such as `new` before or after it.
@@ -174,10 +213,16 @@ impl Connection {
 
     /// Whether the two tables differ in the columns that they share.
     fn differs(&mut self, table: &str, copy: &str) -> Result<bool, Stop> {
-        let (old, new) = (quoted(table), quoted(copy));
-        let kept = self.column_types(&new)?;
-        let mut terms = vec!["x''".to_owned()];
-        for (name, old_type) in self.column_types(&old)? {
+        let tables = [table, copy].map(quoted);
+        let terms = [vec!["x''".to_owned()], self.shared_values(&tables)?].concat().join(", ");
+        let [old, new] = tables.map(|it| format!("SELECT {terms} FROM main.{it}"));
+        Ok(self.digest(&old)? != self.digest(&new)?)
+    }
+
+    /// For each column that both tables have, an expression that gives its value as a blob.
+    fn shared_values(&mut self, [old, new]: &[String; 2]) -> Result<Vec<String>, Stop> {
+        let (kept, mut terms) = (self.column_types(new)?, Vec::new());
+        for (name, old_type) in self.column_types(old)? {
             let Some(new_type) = kept.get(&name) else { continue };
             let mut value = quoted(&name);
             // A change of the column's type may have converted between numbers and text.
@@ -188,14 +233,20 @@ impl Connection {
             }
             terms.push(format!("CAST({value} AS BLOB)"));
         }
-        let [old, new] = [old, new].map(|it| format!("SELECT {} FROM main.{it}", terms.join(", ")));
-        Ok(self.digest(&old)? != self.digest(&new)?)
+        Ok(terms)
     }
 
     /// Of a query's rows of blobs, in any order. Sorting a large table would pass a request's memory.
     fn digest(&mut self, query: &str) -> Result<Digest, Stop> {
         let mut digest = Digest::default();
-        let Some(mut query) = self.prepare(query)?.0 else { return Ok(digest) };
+        self.hash_rows(query, |hash| {
+            digest = Digest { rows: digest.rows + 1, sum: digest.sum.wrapping_add(hash) };
+        })?;
+        Ok(digest)
+    }
+
+    fn hash_rows(&mut self, query: &str, mut take: impl FnMut(u64)) -> Result<(), Stop> {
+        let Some(mut query) = self.prepare(query)?.0 else { return Ok(()) };
         while self.step(&mut query)? {
             let mut row = DefaultHasher::new();
             for column in 0..query.column_count() {
@@ -205,9 +256,9 @@ impl Connection {
                 }
                 .hash(&mut row);
             }
-            digest = Digest { rows: digest.rows + 1, sum: digest.sum.wrapping_add(row.finish()) };
+            take(row.finish());
         }
-        Ok(digest)
+        Ok(())
     }
 
     fn column_types(&mut self, quoted_table: &str) -> Result<BTreeMap<String, String>, Stop> {
