@@ -175,6 +175,26 @@ def test_a_second_query_gives_the_chains_totals_or_nothing(cluster, commands, vo
     assert code == 1 and "other columns" in printed and "tea" not in printed
 
 
+def test_a_column_in_double_quotes_that_a_shop_lacks_is_no_text(cluster, commands, volume):
+    cluster.run("sql", f"{volume}-1", "CREATE TABLE t AS SELECT 5 pence")
+    ask = ["sql", "--prefix", volume, "--csv", 'SELECT sum("pence") FROM "t"']
+    assert commands.run(*ask) == (0, f'volume,"sum(""pence"")"\n{volume}-1,5\n')
+    cluster.run("sql", f"{volume}-2", "CREATE TABLE t AS SELECT 7 price")
+    code, printed = commands.run(*ask, "--then", "SELECT * FROM results")
+    assert code == 1 and "no such column: pence" in printed
+
+
+def test_an_empty_prefix_changes_no_shop(start_cluster, commands):
+    cluster = start_cluster(nodes=1)
+    commands.env = cluster.env | {"FENCEPOST_NODE": cluster.urls[0]}
+    cluster.run("sql", "shop", "CREATE TABLE t AS SELECT 1 n")
+    (script := commands.folder / "1.sql").write_text("DELETE FROM t")
+    for command in ["migrate", script], ["revert", "--note", "1"]:
+        code, printed = commands.run(*command, "--prefix", "")
+        assert code == 2 and "cannot be empty" in printed
+    assert cluster.run("sql", "shop", "SELECT n FROM t", "--csv") == "n\n1\n"
+
+
 def test_csv_keeps_any_text_and_tells_null_from_empty(cluster, commands, volume):
     row = """'a,"b"' || char(10) || 'c' [x,y], '' e, NULL n, 1.5 r, x'ff' b"""
     cluster.run("sql", volume, f"CREATE TABLE t AS SELECT {row}")

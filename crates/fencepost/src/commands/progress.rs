@@ -17,7 +17,7 @@ use super::{signals::interruption, values};
 #[derive(clap::Args)]
 pub struct Chain {
     /// Every volume whose name starts with this.
-    #[arg(long, env = "FENCEPOST_PREFIX", value_parser = values::prefix, required_unless_present = "volume")]
+    #[arg(long, env = "FENCEPOST_PREFIX", value_parser = prefix, required_unless_present = "volume")]
     prefix: Option<String>,
     /// A volume. Repeat the option, or separate names by commas.
     #[arg(long, env = "FENCEPOST_VOLUME", value_delimiter = ',', conflicts_with = "prefix")]
@@ -30,6 +30,12 @@ pub struct Chain {
     /// Works on a fork of each volume, counts the rows that change, and deletes the fork.
     #[arg(long, env = "FENCEPOST_DRY_RUN", value_parser = clap::builder::BoolishValueParser::new())]
     pub dry_run: bool,
+}
+
+/// An empty prefix would cover every volume, and is far more often a shell's variable that is not set.
+fn prefix(text: &str) -> Result<String> {
+    anyhow::ensure!(!text.is_empty(), "give the start of the volumes' names; it cannot be empty");
+    Ok(values::prefix(text)?)
 }
 
 impl Chain {

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, iter::once, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use fencepost::{At, Client, Follow, Head, Timestamp, VolumeName};
+use fencepost_dbfile::words::{pieces, quoted, starts_with_any, tokens, unquoted};
 use fencepost_history::Periods;
 use fencepost_sql::PAST_ONLY_READS;
 use fencepost_sql::hrana::{Stmt, StmtResult};
@@ -138,9 +139,20 @@ async fn deleted(
 }
 
 async fn query(mut stream: Stream, sql: String) -> Result<StmtResult> {
-    let mut results = stream.query(&[Stmt::new(sql, true)]).await?;
+    let check = check_of_names(&sql).map(|check| Stmt::new(check, false));
+    let statements = Vec::from_iter(check.into_iter().chain([Stmt::new(sql, true)]));
+    let mut results = stream.query(&statements).await?;
     stream.note_done();
     Ok(results.pop().unwrap_or_default())
+}
+
+/// SQLite takes a name in double quotes for a text if there is no such column, and the sum of a text
+/// is 0. This gives a statement that fails then. The query itself keeps its quotes, for its headings.
+fn check_of_names(sql: &str) -> Option<String> {
+    let is_in_quotes = |word: &str| word.starts_with('"');
+    let name = |word| if is_in_quotes(word) { quoted(&unquoted(word)) } else { word.into() };
+    (starts_with_any(sql, &["SELECT", "WITH", "VALUES"]) && tokens(sql).any(is_in_quotes))
+        .then(|| format!("EXPLAIN {}", String::from_iter(pieces(sql).map(|it| name(it.text)))))
 }
 
 fn report(volume: &VolumeName, error: &anyhow::Error, is_json: bool) {
