@@ -1,7 +1,9 @@
 """Clients that stay open while the bucket goes back to an earlier state."""
 
 import json
+import sqlite3
 import subprocess
+from contextlib import closing
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
@@ -60,6 +62,8 @@ def test_the_library_goes_on_only_from_states_that_were_kept(start_cluster, tmp_
             lambda: client.follow(feed.cursors),
             lambda: client.save_cursors("audit", feed.cursors),
             lambda: list(client.log("shop", lost.state.cursor)),
+            lambda: client.snapshot("shop", lost.state.cursor),
+            lambda: client.diff("shop", lost.state.cursor, 3),
             lambda: lost.read(0),
             lambda: lost.export(tmp_path / "shop"),
         ):
@@ -76,6 +80,23 @@ def test_the_library_goes_on_only_from_states_that_were_kept(start_cluster, tmp_
             with client.follow({"shop": cursor}) as resumed:
                 assert next(resumed).lsn == cursor + 1
         assert set_stock(client, kept.state.cursor, 9) == 4
+
+
+def test_a_cursor_opens_no_database_of_another_history(start_cluster, extension):
+    cluster = start_cluster(nodes=1)
+    with fencepost.Client(cluster.urls) as client:
+        cluster.run("sql", "shop", "CREATE TABLE t AS SELECT 'lost' a")
+        lost = client.head("shop").cursor
+        for process in (*cluster.nodes, cluster.store):
+            process.kill()
+        for process in (cluster.store, *cluster.nodes):
+            process.start()
+        cluster.run("sql", "shop", "CREATE TABLE t AS SELECT 'new' a")
+        new = client.head("shop").cursor
+    with pytest.raises(sqlite3.OperationalError):
+        fencepost.connect("shop", cluster.urls, lsn=lost)
+    with closing(fencepost.connect("shop", cluster.urls, lsn=new)) as db:
+        assert db.execute("SELECT a FROM t").fetchall() == [("new",)]
 
 
 def test_so_do_http_and_the_command(start_cluster, binary):

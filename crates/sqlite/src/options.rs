@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Display, str::FromStr, time::Duration};
 
 use bytesize::ByteSize;
-use fencepost_client::{At, Lsn, VolumeName};
+use fencepost_client::{At, Checksum, Lsn, VolumeName};
 
 use crate::{
     fault::{Fault, Result},
@@ -22,6 +22,8 @@ pub struct Options {
     pub client: fencepost_client::Options,
     /// Anything but the head is read-only.
     pub at: At,
+    /// The one that the state at that LSN must have. It has another in a bucket that was put back.
+    pub checksum: Option<Checksum>,
     pub page_cache: ByteSize,
     /// How long a write transaction may keep other writers waiting.
     pub turn: Duration,
@@ -54,6 +56,10 @@ impl Options {
             (None, Some(time)) => At::Time(time),
             (Some(_), Some(_)) => return Err(Fault::refused("give lsn or time, not both")),
         };
+        let checksum = given.take("checksum")?;
+        if checksum.is_some() && !matches!(at, At::Lsn(_)) {
+            return Err(Fault::refused("give checksum only with lsn"));
+        }
         let mut client = fencepost_client::Options::default();
         client.token = given.setting("token")?;
         client.ca_file = given.setting("ca_file")?;
@@ -63,6 +69,7 @@ impl Options {
             nodes: given.setting("node")?.unwrap_or_else(|| NODE_DEFAULT.into()),
             client,
             at,
+            checksum,
             page_cache: given.setting("page_cache")?.unwrap_or(PAGE_CACHE_DEFAULT),
             turn: given.setting("turn")?.map_or(TURN_DEFAULT, |Seconds(time)| time),
             shows_unsaved: given.take("unsaved")?.is_some_and(|Switch(is_on)| is_on),
@@ -94,8 +101,8 @@ impl Parameters {
         let harmless = |key: &String| key.starts_with('_') || SQLITES_OWN.contains(&key.as_str());
         self.0.into_keys().find(|key| !harmless(key)).map_or(Ok(()), |key| {
             Err(Fault::refused(format!(
-                "a volume has no parameter {key:?}; it takes node, lsn, time, token, ca_file, \
-                 timeout, turn, unsaved, page_cache and mode"
+                "a volume has no parameter {key:?}; it takes node, lsn, checksum, time, token, \
+                 ca_file, timeout, turn, unsaved, page_cache and mode"
             )))
         })
     }

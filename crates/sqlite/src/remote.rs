@@ -7,7 +7,7 @@ use std::{
 };
 
 use fencepost_client::{
-    At, Attempt, Client, Error, ErrorKind, Head, Lsn, PAGE_BYTES, PageNo, View,
+    At, Attempt, Client, Cursor, Error, ErrorKind, Head, Lsn, PAGE_BYTES, PageNo, View,
 };
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -99,6 +99,7 @@ impl Remote {
     /// cached with a head, and start with the first page.
     pub fn state(&mut self, wanted: &[PageNo]) -> Result<Durable> {
         let (at, name) = (self.options.at, self.options.volume.clone());
+        let checksum = self.options.checksum;
         let (view, first) = self.call(async |client, volume| {
             let mut view = match at {
                 At::Head => client
@@ -107,6 +108,7 @@ impl Remote {
                     .or_else(|error| absent(error).map(|head| client.view_at(&name, head)))?,
                 _ => client.view_at(&name, head(client, volume, at).await?),
             };
+            Cursor { lsn: view.head().lsn, checksum }.check(&name, &view.head())?;
             let first = view.read(&[0]).await?.remove(0);
             Ok((view, first))
         })?;

@@ -116,14 +116,20 @@ class Client:
         return self.snapshot(volume).state
 
     def snapshot(self, volume: str, at: int | datetime | None = None) -> Snapshot:
-        """The volume at an LSN, as of a time, or else at its head."""
+        """The volume at an LSN, as of a time, or else at its head.
+
+        A `Cursor` of another history raises `Diverged`.
+        """
         request = pb.HeadRequest(volume=volume)
         if isinstance(at, datetime):
             request.time_us = microseconds(at)
         elif at is not None:
             request.lsn = at
         state = state_of(self._nodes.call("Head", request, pb.VolumeState))
-        return Snapshot(self._nodes, volume, state)
+        snapshot = Snapshot(self._nodes, volume, state)
+        if isinstance(at, int) and (checksum := checksum_of(at)):
+            snapshot._check(checksum)
+        return snapshot
 
     def volumes(self, prefix: str = "", *, partial: bool = False) -> Iterator[tuple[str, State]]:
         """The volumes whose names start with `prefix`, in name order.
@@ -154,6 +160,8 @@ class Client:
         """The pages whose content differs between two LSNs."""
         request = pb.DiffRequest(volume=volume, to=second, **{"from": first})
         reply = self._nodes.insist(lambda node: node.call("Diff", request, pb.DiffReply), stay=True)
+        for cursor in filter(checksum_of, (first, second)):
+            self.snapshot(volume, cursor)
         return pages_of(reply.pages)
 
     def restore(self, volume: str, lsn: int, *, base: int | None = None) -> int:
@@ -185,7 +193,8 @@ class Client:
 
         The name must be new or deleted.
         """
-        state = self.snapshot(parent, at).state.cursor
+        # The node compares a cursor's checksum, as it makes the fork.
+        state = self.snapshot(parent, int(at) if isinstance(at, int) else at).state.cursor
         base, exists = self._last(volume)
         if exists:
             raise Invalid(f"{volume} exists; a fork needs a new or deleted name")

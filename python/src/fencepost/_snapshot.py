@@ -59,14 +59,18 @@ class Snapshot:
             partial.replace(target)
 
     def _pages_of(self, reply: pb.ReadReply) -> Iterable[bytes]:
-        if reply.HasField("state") and reply.state.checksum.hex() != self.state.checksum:
+        if reply.HasField("state"):
+            self._check(reply.state.checksum)
+        return reply.pages
+
+    def _check(self, checksum: bytes) -> None:
+        if checksum.hex() != self.state.checksum:
             error = Diverged(
                 f"LSN {self.lsn} of {self.volume} no longer has the checksum that it had, as "
                 "happens when a bucket is put back from a copy; take a new snapshot"
             )
             error.volume, error.lsn = self.volume, self.lsn
             raise error
-        return reply.pages
 
     def _download(self, node: Node, path: Path) -> None:
         request = pb.HeadRequest(volume=self.volume, lsn=self.lsn)

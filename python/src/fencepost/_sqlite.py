@@ -11,6 +11,7 @@ from urllib.parse import quote, urlencode
 
 from ._connection import Connection
 from ._errors import Invalid
+from ._values import Cursor
 
 _LIBRARY = "libfencepost_sqlite"
 
@@ -41,6 +42,7 @@ def sqlite_uri(volume: str, nodes: str | Iterable[str] | None = None, **paramete
     """Loads the extension, and gives the URI by which SQLite opens a volume.
 
     `parameters` are those of the URI, such as `lsn` or `mode`. One that is None is left out.
+    An `lsn` that is a `Cursor` opens only a state with its checksum.
     """
     # SQLite would open a database of its own for these, and ask no node.
     if volume.partition("\0")[0] in ("", ":memory:"):
@@ -49,7 +51,9 @@ def sqlite_uri(volume: str, nodes: str | Iterable[str] | None = None, **paramete
         raise Invalid("a volume's mode is ro, rw or rwc")
     _load_extension()
     node = nodes if nodes is None or isinstance(nodes, str) else ",".join(nodes)
-    given = {"vfs": "fencepost", "node": node, **parameters}
+    lsn = parameters.get("lsn")
+    checksum = lsn.checksum if isinstance(lsn, Cursor) else None
+    given = {"vfs": "fencepost", "node": node, "checksum": checksum or None, **parameters}
     query = {name: value for name, value in given.items() if value is not None}
     return f"file:{quote(volume, safe='')}?{urlencode(query, quote_via=quote)}"
 
