@@ -152,7 +152,8 @@ def test_an_empty_list_of_tables_does_not_stand_for_all(sink, volume, tables):
 
 
 @pytest.mark.parametrize(
-    "mistake", [["127.0.0.1:9/rows"], ["erp.example/rows", "--authorization", "Bearer secret"]]
+    "mistake",
+    [["127.0.0.1:9/rows"], ["erp/rows", "--authorization", "Bearer x"], ["erp.example/rows"]],
 )
 def test_a_hook_without_its_scheme_is_no_folder(cluster, binary, volume, tmp_path, mistake):
     cluster.run("sql", volume, SHOP)

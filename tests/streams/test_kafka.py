@@ -138,6 +138,17 @@ def test_a_shop_keeps_its_partition_when_the_topic_gains_more(cluster, broker, s
     assert max(broker.records) >= 3
 
 
+def test_so_it_does_if_the_consumer_is_removed_under_its_sink(cluster, broker, sink, volume):
+    broker.partitions, process = 3, sink()
+    until(lambda: broker.records)
+    cluster.run("consumers", volume, "--remove")
+    until(lambda: len(cluster.keys(f"partitions/{volume}/")) == 2)
+    process.terminate()
+    ends(process)
+    broker.partitions = 16
+    assert "keeps to the first 3" in ends(sink("--once"))
+
+
 def test_a_topic_with_fewer_partitions_than_before_gets_no_row(cluster, broker, sink, volume):
     broker.partitions = 3
     ends(sink("--once"))

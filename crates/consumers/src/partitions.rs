@@ -25,6 +25,10 @@ pub async fn fix(
     offered: NonZeroU32,
 ) -> Result<NonZeroU32> {
     let key = key(name, removals);
+    // Every running sink asks every few seconds, and a get costs far less than a put.
+    if let Some((Partitions(count), _)) = store.load(&key).await? {
+        return Ok(count);
+    }
     match store.create(&key, Partitions(offered).seal()).await? {
         Race::Won(_) => Ok(offered),
         Race::Lost(found) => Ok(Partitions::open(&key, &found.bytes)?.0),

@@ -27,7 +27,8 @@ mod stream;
 mod table;
 mod target;
 
-use std::{path::PathBuf, time::Duration};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fencepost_client::{
@@ -158,9 +159,12 @@ impl Settings {
             "{target} would get files, and some options are only for Kafka or a web hook; {advice}"
         );
         let text = self.target.to_string_lossy();
-        let port = text.split('/').next().and_then(|host| host.rsplit_once(':'));
+        let host = text.split('/').next().unwrap_or_default();
+        let has_port = host.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        let is_host = host.eq_ignore_ascii_case("localhost") || host.find('.') > Some(0);
+        let would_move_cursors = self.consumer.is_some() && !Path::new(host).is_dir();
         ensure!(
-            port.is_none_or(|(_, port)| port.parse::<u16>().is_err()),
+            !(has_port || is_host && would_move_cursors),
             "{target} looks like an address; {advice}, or a folder's name with ./"
         );
         Ok(())

@@ -118,8 +118,12 @@ pub async fn run(
         };
         let relayed = async {
             let (name, target) = (consumer.as_str(), &mut sender.target);
-            partitions::fix(settings, client, name, target, &interrupted).await?;
-            relay.run(&mut sender, &interrupted).await
+            let count = partitions::fix(settings, client, name, target, &interrupted).await?;
+            tokio::select! {
+                biased;
+                end = relay.run(&mut sender, &interrupted) => end,
+                error = partitions::keep(client, name, count) => Err(error),
+            }
         };
         let relayed = relayed.await;
         let left = relay.worker.leave().await;

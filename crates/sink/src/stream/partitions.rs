@@ -3,25 +3,30 @@
 //! Readers get partitions in any order, and drop a row that is older than the last of its volume.
 //! So if a volume moved when the topic gained partitions, they would drop rows that they never had.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
 use fencepost_client::{Client, Error, ErrorKind};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{Settings, Target};
 
+const OFFER_GAP: Duration = Duration::from_secs(5);
+
 /// Has the target keep to the consumer's count. A consumer without one, as of 0.6, takes the
-/// topic's. A web hook has none.
+/// topic's. Gives that count. A web hook has none.
 pub async fn fix(
     settings: &Settings,
     client: &Client,
     consumer: &str,
     target: &mut Target,
     interrupted: &CancellationToken,
-) -> Result<()> {
-    let Target::Kafka(kafka) = target else { return Ok(()) };
+) -> Result<Option<u32>> {
+    let Target::Kafka(kafka) = target else { return Ok(None) };
     let offered = kafka.partitions();
     let store = async || client.fix_partitions(consumer, offered).await.map_err(explain);
-    let Some(stored) = settings.persist(interrupted, store).await? else { return Ok(()) };
+    let Some(stored) = settings.persist(interrupted, store).await? else { return Ok(None) };
     if stored < offered {
         tracing::info!(
             "The topic has {offered} partitions. This consumer keeps to the first {stored}, so \
@@ -29,7 +34,26 @@ pub async fn fix(
         );
     }
     kafka.keep_to(stored);
-    Ok(())
+    Ok(Some(stored))
+}
+
+/// Offers the count again and again. If the consumer is removed, the sink's next save makes it anew,
+/// and a restart must not find that one without a count. It ends only if another count is stored.
+pub async fn keep(client: &Client, consumer: &str, count: Option<u32>) -> anyhow::Error {
+    let Some(count) = count else { return std::future::pending().await };
+    loop {
+        sleep(OFFER_GAP).await;
+        // The feed reports an outage, and the next offer makes up for this one.
+        if let Ok(stored) = client.fix_partitions(consumer, count).await
+            && stored != count
+        {
+            return anyhow!(
+                "the consumer was removed, and another sink now spreads its volumes over {stored} \
+                 partitions, where this one used {count}; readers may have dropped rows, so start \
+                 again with a new consumer and --snapshot"
+            );
+        }
+    }
 }
 
 /// A node of 0.6 lacks the call, which to the client looks like a node that fails.
