@@ -47,6 +47,8 @@ tests:
         values: 0+60x60
       - series: 'fencepost_consumer_diverged{job="fencepost",instance="a",consumer="audit"}'
         values: 1x60
+      - series: 'fencepost_consumer_lag_unknown{job="fencepost",instance="a"}'
+        values: 1x60
       - series: 'fencepost_log_bucket_away_seconds{job="fencepost",instance="a"}'
         values: 0+60x60
       - series: 'fencepost_backup_lag_seconds{job="fencepost",instance="a"}'
@@ -76,6 +78,7 @@ tests:
           - {labels: '{alertname="FencepostTakeovers",severity="warning"}', value: 1}
           - {labels: '{alertname="FencepostConsumerBehind",severity="warning"}', value: 1}
           - {labels: '{alertname="FencepostConsumerDiverged",severity="critical"}', value: 1}
+          - {labels: '{alertname="FencepostConsumerLagUnknown",severity="warning"}', value: 1}
           - {labels: '{alertname="FencepostLogBucketAway",severity="critical"}', value: 1}
           - {labels: '{alertname="FencepostBackupBehind",severity="critical"}', value: 1}
           - {labels: '{alertname="FencepostBackupFailing",severity="critical"}', value: 1}

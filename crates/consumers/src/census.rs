@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use fencepost_bucket::{Listed, Store, Version};
-use fencepost_core::Result;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use fencepost_core::{Error, Result};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -48,7 +48,7 @@ struct Known {
     /// By key.
     objects: BTreeMap<String, Object>,
     names: NameLists,
-    /// Those for which there was no room.
+    /// Those for which there was no room, and those that are damaged.
     others: Vec<Listed>,
 }
 
@@ -105,14 +105,35 @@ impl Census {
         let mut bytes: usize = kept.chain(names.iter().map(|list| list.len())).sum();
         let mut reads = self.read(store, listed.clone());
         while bytes < self.bytes_max
-            && let Some((Listed { key, version, .. }, mut standing)) = reads.try_next().await?
+            && let Some(read) = reads.next().await
         {
+            // One that is damaged stays among the others, and fails only those who read it.
+            if matches!(read, Err(Error::Damaged { .. })) {
+                continue;
+            }
+            let (Listed { key, version, .. }, mut standing) = read?;
             bytes += standing.as_mut().map_or(0, |it| it.share_names(names) + it.own_bytes());
             objects.insert(key, Object { version, standing: standing.map(Arc::new) });
         }
         listed.retain(|entry| !objects.contains_key(&entry.key));
         *others = listed;
         Ok(())
+    }
+
+    /// An error for each of these objects that is damaged, and then the consumers of the others.
+    pub async fn roll(&self, store: &Store, objects: Vec<Listed>) -> Vec<Result<Roll>> {
+        let (mut reads, mut roll, mut parts) = (self.read(store, objects), Roll::new(), Vec::new());
+        while let Some(read) = reads.next().await {
+            match read {
+                Ok((Listed { key, .. }, standing)) => {
+                    roll.extend(standing.map(|it| (key[FOLDER.len()..].into(), Arc::new(it))));
+                }
+                Err(error @ Error::Damaged { .. }) => parts.push(Err(error)),
+                Err(error) => return vec![Err(error)],
+            }
+        }
+        parts.push(Ok(roll));
+        parts
     }
 
     /// Each object with its consumer, unless that was removed.

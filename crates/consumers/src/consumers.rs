@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fencepost_bucket::{Listed, Store, Urgency};
+use fencepost_bucket::{Store, Urgency};
 use fencepost_core::{
     Cursor, Error, Gap, Result, Share, Timestamp, VolumeName, limits::REQUEST_TIME_MAX,
 };
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::join_all, future::ready};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::join_all};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -377,26 +377,26 @@ impl Consumers {
     /// Every consumer, in name order. It costs a listing, and a read for each consumer that has
     /// changed since the last call.
     pub async fn list(&self) -> Result<Roll> {
-        match self.census.take(&self.store).await? {
-            (all, others) if others.is_empty() => Ok(all),
-            _ => Err(Error::TooLarge(
-                "this node has too little memory for the cursors of all consumers; ask for one by \
-                 its name, or use a node with more memory"
-                    .into(),
-            )),
+        let (all, others) = self.census.take(&self.store).await?;
+        if others.is_empty() {
+            return Ok(all);
         }
+        // That fails if they are missing for damage, and not for want of room.
+        self.census.read(&self.store, others).try_next().await?;
+        Err(Error::TooLarge(
+            "this node has too little memory for the cursors of all consumers; ask for one by its \
+             name, or use a node with more memory"
+                .into(),
+        ))
     }
 
-    /// The same in parts and in any order, however little memory there is.
+    /// The same in parts and in any order, however little memory there is. Each consumer that is
+    /// damaged gives an error, after which the others still come.
     pub fn rolls(&self) -> BoxStream<'_, Result<Roll>> {
         let rolls = self.census.take(&self.store).map_ok(move |(kept, others)| {
-            let entry = |(object, standing): (Listed, Option<_>)| {
-                ready(Ok(standing.map(|it| (object.key[FOLDER.len()..].into(), Arc::new(it)))))
-            };
-            let read =
-                move |some| self.census.read(&self.store, some).try_filter_map(entry).try_collect();
-            stream::iter([Ok(kept)])
-                .chain(stream::iter(others).chunks(ROLL_CONSUMERS_MAX).then(read))
+            let read = move |some| self.census.roll(&self.store, some);
+            let others = stream::iter(others).chunks(ROLL_CONSUMERS_MAX).then(read);
+            stream::iter([Ok(kept)]).chain(others.flat_map(stream::iter))
         });
         rolls.try_flatten_stream().boxed()
     }

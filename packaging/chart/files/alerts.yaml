@@ -97,6 +97,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The bucket was put back or copied, and a consumer's feed fails.
+      - alert: FencepostConsumerLagUnknown
+        expr: fencepost_consumer_lag_unknown == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Some consumer's lag cannot be measured. `fencepost status` says why.
       - alert: FencepostLogBucketAway
         expr: fencepost_log_bucket_away_seconds > 60
         labels: {severity: critical}

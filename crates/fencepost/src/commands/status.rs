@@ -232,8 +232,9 @@ fn fullest(report: &Report) -> String {
 }
 
 fn lag(title: &str, lag: &Lag) -> String {
-    if let Some(error) = &lag.error {
-        return format!("{title}: unknown, as {}", printable(error));
+    let error = lag.error.as_deref().map(printable);
+    if let Some(error) = error.as_ref().filter(|_| lag.count == 0) {
+        return format!("{title}: unknown, as {error}");
     }
     let title = match lag.age_s {
         ..=CURRENT_AGE_MAX_S => title.into(),
@@ -249,5 +250,6 @@ fn lag(title: &str, lag: &Lag) -> String {
         [printable(&each.name), each.volumes.to_string(), commits, worst.into(), seconds]
     });
     let rows = table(["NAME", "VOLUMES", "COMMITS BEHIND", "MOST IN", "SECONDS BEHIND"], rows);
-    format!("{title}: {}\n{rows}", lag.count)
+    let rest = error.map(|error| format!("\nOthers are unknown, as {error}")).unwrap_or_default();
+    format!("{title}: {}\n{rows}{rest}", lag.count)
 }

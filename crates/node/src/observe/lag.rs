@@ -3,9 +3,9 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use fencepost_consumers::{Backlog, Consumers, Standing};
-use fencepost_core::{Result, Share, Timestamp};
+use fencepost_core::{Error, Result, Share, Timestamp};
 use fencepost_service::Service;
-use futures::TryStreamExt;
+use futures::StreamExt;
 
 use super::{Behind, Lag, subscribers::Subscribers};
 
@@ -36,8 +36,13 @@ pub async fn of_subscribers(
 pub async fn of_consumers(service: Arc<dyn Service>, consumers: Consumers) -> Result<Lag> {
     // Taken first, as the cursors may move while they are listed.
     let now = consumers.now();
-    let (mut rolls, mut measured) = (consumers.rolls(), Vec::new());
-    while let Some(roll) = rolls.try_next().await? {
+    let (mut rolls, mut measured, mut damage) = (consumers.rolls(), Vec::new(), None);
+    while let Some(roll) = rolls.next().await {
+        if let Err(error @ Error::Damaged { .. }) = &roll {
+            damage = Some(error.to_string());
+            continue;
+        }
+        let roll = roll?;
         let (copy, backlog) =
             (consumers.unconfirmed().await?, Backlog::of(&*service, &roll, now).await?);
         for (name, packed) in roll {
@@ -49,7 +54,7 @@ pub async fn of_consumers(service: Arc<dyn Service>, consumers: Consumers) -> Re
     }
     // One that has stopped in a quiet volume is few commits behind.
     measured.sort_by_key(|each| Reverse((each.diverged, each.seconds, each.commits)));
-    Ok(shorten(measured, CONSUMERS_SHOWN_MAX))
+    Ok(Lag { error: damage, ..shorten(measured, CONSUMERS_SHOWN_MAX) })
 }
 
 fn behind(name: &str, standing: &Standing, backlog: &Backlog) -> Behind {

@@ -249,6 +249,8 @@ impl Sheet {
             self.gauges("consumer_lag_seconds", "Age of the oldest of those", "consumer", each);
             let each = lag.furthest.iter().map(|each| (&each.name, usize::from(each.diverged)));
             self.gauges("consumer_diverged", "Whether it waits for an operator", "consumer", each);
+            let is_unknown = usize::from(lag.error.is_some());
+            self.gauge("consumer_lag_unknown", "Whether some lag cannot be measured", is_unknown);
         }
     }
 

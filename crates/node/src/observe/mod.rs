@@ -157,7 +157,7 @@ impl Observer {
         let is_first = cluster.lanes.first().is_some_and(|lane| lane.sequencer == cluster.address);
         let (subscribers, consumers) =
             tokio::join!(self.subscriber_lag.get(METRICS_LAG_AGE_MAX), async {
-                if is_first { self.consumer_lag.get(METRICS_LAG_AGE_MAX).await.ok() } else { None }
+                if is_first { Some(self.consumer_lag.get(METRICS_LAG_AGE_MAX).await) } else { None }
             });
         self.meters.encode(&metrics::Readings {
             cluster,
@@ -175,7 +175,7 @@ impl Observer {
             uptime: self.started.elapsed(),
             subscribers: self.subscribers.count(),
             subscriber_lag: subscribers.ok().map(|(lag, _)| lag),
-            consumer_lag: consumers.map(|(lag, _)| lag),
+            consumer_lag: consumers.map(Lag::dated),
         })
     }
 }

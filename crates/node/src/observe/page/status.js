@@ -116,6 +116,7 @@ function trouble(status) {
   }
   if (!status.lanes.length) return "No lane has a sequencer yet";
   if (cut.length) return `No direct link to the sequencer of lane ${cut.join(", ")}`;
+  if (status.consumers.error && status.consumers.count) return "A consumer is damaged: run fencepost verify";
   if (status.consumers.error) return "The object store or a sequencer is not answering";
   return null;
 }
