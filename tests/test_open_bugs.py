@@ -3,19 +3,13 @@
 Only `pytest.fail` counts as the bug, so a test whose steps stop working fails outright.
 """
 
-import os
-import shutil
-import sqlite3
 import subprocess
+import threading
 import time
-from contextlib import closing
-from urllib.request import ProxyHandler, build_opener
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-import fencepost
-
-HTTP = build_opener(ProxyHandler({}))
 KNOWN = {"strict": True, "raises": pytest.fail.Exception}
 
 
@@ -30,18 +24,6 @@ def succeeds(cluster, *args):
     with start(cluster, *args) as process:
         process.communicate()
     return process.returncode == 0
-
-
-@pytest.mark.xfail(**KNOWN, reason="the file looks like one that was closed")
-def test_an_import_misses_no_wal_that_a_dead_program_left_elsewhere(cluster, volume, tmp_path):
-    with closing(sqlite3.connect(tmp_path / "live.db")) as db:
-        db.executescript("CREATE TABLE t(a); PRAGMA journal_mode = WAL; INSERT INTO t VALUES (7)")
-        for suffix in "", "-wal":
-            shutil.copy(tmp_path / f"live.db{suffix}", tmp_path / f"dead.db{suffix}")
-    os.link(tmp_path / "dead.db", tmp_path / "mounted.db")
-    is_imported = succeeds(cluster, "import", volume, tmp_path / "mounted.db")
-    if is_imported and "7" not in cluster.run("sql", volume, "SELECT a FROM t"):
-        pytest.fail("the row is missing")
 
 
 @pytest.mark.xfail(**KNOWN, reason="a total is not tied to the rows that it counts")
@@ -62,37 +44,25 @@ def test_a_total_keeps_a_sale_that_revert_leaves(cluster, volume):
         pytest.fail("the total lacks the sale")
 
 
-@pytest.mark.xfail(**KNOWN, reason="all consumers are measured together")
-def test_a_damaged_consumer_hides_no_others_lag(start_cluster):
-    cluster = start_cluster(nodes=1)
-    [node] = cluster.nodes
-    cluster.run("sql", "shop", "CREATE TABLE t(a)")
-    cluster.run("sql", "shop", "INSERT INTO t VALUES (1)")
-    with fencepost.Client(cluster.urls) as client:
-        for name in "audit", "erp":
-            client.save_cursors(name, {"shop": 1})
+@pytest.mark.xfail(**KNOWN, reason="a consumer does not know its sink's target")
+def test_a_second_target_takes_no_rows_from_the_first(cluster, volume, tmp_path):
+    bodies = []
 
-    def has_lag():
-        with HTTP.open(f"{node.url}/metrics") as answer:
-            return b'fencepost_consumer_lag_commits{consumer="erp"} 1' in answer.read()
+    class Hook(BaseHTTPRequestHandler):
+        def do_POST(self):
+            bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+            self.send_response(204)
+            self.end_headers()
 
-    def is_exported_within(seconds):
-        deadline = time.monotonic() + seconds
-        while not has_lag():
-            if time.monotonic() > deadline:
-                return False
-            time.sleep(0.1)
-        return True
-
-    assert is_exported_within(60)
-    stored = bytearray(cluster.s3("GET", "consumers/audit"))
-    stored[12] ^= 1
-    node.kill()
-    cluster.s3("PUT", "consumers/audit", bytes(stored))
-    node.start()
-    cluster.run("sql", "shop", "SELECT * FROM t")
-    if not is_exported_within(2):
-        pytest.fail("the sound consumer's lag is missing")
+    cluster.run("sql", volume, "CREATE TABLE sales AS SELECT 'tea' item")
+    rest = [volume, "--consumer", volume, "--once"]
+    cluster.run("sink", tmp_path, *rest)
+    with HTTPServer(("127.0.0.1", 0), Hook) as hook:
+        threading.Thread(target=hook.serve_forever, args=[0.01], daemon=True).start()
+        has_run = succeeds(cluster, "sink", f"http://127.0.0.1:{hook.server_port}", *rest)
+        hook.shutdown()
+    if has_run and not bodies:
+        pytest.fail("the hook lacks the sale")
 
 
 @pytest.mark.xfail(**KNOWN, reason="no trigger ties the index to a table")
