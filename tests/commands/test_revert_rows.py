@@ -441,11 +441,31 @@ def test_a_key_that_one_commit_gave_to_another_row_on_purpose_is_not_trusted(sho
     assert shop.sql("SELECT state FROM t WHERE who = 'Bob'") == ["paid"]
 
 
+@pytest.mark.parametrize(
+    ("later", "is_converted"),
+    [
+        (["cents = cents * 100"], True),
+        (["cents = cents / 100.0"], True),
+        (["cents = cents * 100", "cents = cents / 100"], False),
+        (["cents = cents * 100 WHERE item = 'jam'"], False),
+        (["cents = cents * 1.1"], False),
+    ],
+    ids=["pence", "pounds", "and back", "one row", "price rise"],
+)
+def test_no_old_value_goes_into_a_column_whose_unit_has_changed(shop, later, is_converted):
+    shop.sql(STOCK + "INSERT INTO stock VALUES ('oil', 325, 1), ('bag', 0, 1), ('box', NULL, 1)")
+    shop.push("DELETE FROM stock WHERE item = 'tea'")
+    for change in later:
+        shop.sql(f"UPDATE stock SET {change}")
+    assert shop.revert()[2] == [("stock", "tea", "changed")] * is_converted
+    assert (100 in shop.sql(PRICES)) != is_converted
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the pages show no conversion")
 @pytest.mark.parametrize(
     ("slip", "later"),
     [
-        ("DELETE FROM stock WHERE item = 'tea'", "UPDATE stock SET cents = cents * 100"),
+        ("DELETE FROM stock WHERE item = 'tea'", "UPDATE stock SET cents = cents * 1.17"),
         (
             "UPDATE stock SET cents = 0",
             rebuild("item TEXT PRIMARY KEY, cents, count", "item, cents * 100, count"),

@@ -12,6 +12,7 @@ use fencepost_dbfile::words::quoted;
 
 use super::history::{Place, Span};
 use super::redefinition;
+use super::scaling::{Scaling, Scalings};
 use super::schema::query;
 use super::state::{Link, State};
 use super::table::{RowId, Table, digest};
@@ -67,6 +68,10 @@ struct Watched {
     top_ids: BTreeSet<i64>,
     /// The places of the columns in which a change of schema has changed values, as from pounds to pence.
     converted: BTreeSet<usize>,
+    /// By the column's place, the power of ten by which plain updates have multiplied all its numbers.
+    powers: BTreeMap<usize, i32>,
+    /// The commits that may have done so, each with the column. Their states have yet to be read.
+    scalings: Vec<(Place, usize, Scaling)>,
 }
 
 /// One table's rows in the later commit that is being read.
@@ -77,6 +82,7 @@ struct Seen {
     /// The highest ids of those that it wrote.
     written_ids: BTreeSet<i64>,
     has_inserts: bool,
+    scalings: Scalings,
 }
 
 pub struct Later<'a> {
@@ -111,7 +117,8 @@ impl<'a> Later<'a> {
                     format!("SELECT {id} FROM {} t ORDER BY 1 DESC LIMIT {TOP_IDS}", quoted(&name));
                 top_ids.extend(query::<(i64,)>(&made.db, &sql, [])?.into_iter().map(|(id,)| id));
             }
-            tables.insert(name, Watched { table, top_ids, converted: BTreeSet::new() });
+            let (converted, powers, scalings) = Default::default();
+            tables.insert(name, Watched { table, top_ids, converted, powers, scalings });
         }
         let (commit, unread) = (made.place.clone(), spans.into());
         Ok(Self { link, commit, unread, tables, rows, chains: BTreeMap::new(), last_undo: None })
@@ -122,9 +129,10 @@ impl<'a> Later<'a> {
         &self.rows[row]
     }
 
-    /// Whether a change of schema has changed values of this column, so that an old one may not fit it.
+    /// Whether a later commit seems to have converted this column, so that an old value may not fit it.
     pub fn is_converted(&self, table: &str, place: usize) -> bool {
-        self.tables[table].converted.contains(&place)
+        let Watched { converted, powers, .. } = &self.tables[table];
+        converted.contains(&place) || powers.get(&place).is_some_and(|power| *power != 0)
     }
 
     /// Reads up to a commit of its spans, or to a later one of the volume. Fails if a table's names no
@@ -175,6 +183,7 @@ impl<'a> Later<'a> {
                 let names = names.iter().map(|it| &**it).chain([crate::rows::RECORD]);
                 link.follow(&Span { after, last }, names, take)?;
             }
+            self.check_scalings()?;
             after = span.after.at(last);
             if let Some(commit) = open {
                 self.check_tables(&after, &seen)?;
@@ -189,6 +198,7 @@ impl<'a> Later<'a> {
         let Some(Watched { table, top_ids, .. }) = self.tables.get_mut(&row.table) else { return };
         let (seen, id) = (seen.entry(row.table.clone()).or_default(), RowId::of(row));
         seen.has_inserts |= row.before.is_none();
+        seen.scalings.note(table, row);
         if let (true, [Value::Integer(id)]) = (table.reuses_keys, &row.key.values[..]) {
             top_ids.remove(id);
             keep_top(&mut seen.written_ids, row.after.as_ref().map(|_| *id));
@@ -201,6 +211,17 @@ impl<'a> Later<'a> {
                 }
             }
         }
+    }
+
+    fn check_scalings(&mut self) -> Result<()> {
+        for Watched { table, powers, scalings, .. } in self.tables.values_mut() {
+            for (commit, at, scaling) in std::mem::take(scalings) {
+                if scaling.is_whole(&State::open(self.link, &commit.previous())?, table, at)? {
+                    *powers.entry(at).or_default() += scaling.power;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn check_tables(&mut self, commit: &Place, seen: &BTreeMap<Arc<str>, Seen>) -> Result<()> {
@@ -227,7 +248,7 @@ impl<'a> Later<'a> {
         if is_own {
             self.last_undo = Some(place.clone());
         }
-        let this = Some(place).filter(|_| !commit.note.is_empty());
+        let this = Some(place.clone()).filter(|_| !commit.note.is_empty());
         // A commit and its undo cancel each other, and the undo of that stands for the commit again.
         let count = |commits: &mut Commits| {
             if undone.is_none() {
@@ -236,8 +257,11 @@ impl<'a> Later<'a> {
                 commits.insert(if takes_back { this.clone() } else { first.clone() });
             }
         };
-        for (name, Seen { rows, written_ids, has_inserts }) in seen {
-            let Watched { table, top_ids, .. } = self.tables.get_mut(&name).expect("it is watched");
+        for (name, Seen { rows, written_ids, has_inserts, scalings: found }) in seen {
+            let Watched { table, top_ids, scalings, .. } =
+                self.tables.get_mut(&name).expect("it is watched");
+            let found = found.found().filter(|_| !is_own && !redefines);
+            scalings.extend(found.map(|(at, scaling)| (place.clone(), at, scaling)));
             let highest_left_alone = top_ids.last().copied();
             keep_top(top_ids, written_ids);
             for (id, [old, new]) in rows {

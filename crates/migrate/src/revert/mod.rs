@@ -30,6 +30,7 @@ mod plan;
 mod proof;
 mod redefinition;
 mod references;
+mod scaling;
 mod schema;
 mod state;
 mod table;
