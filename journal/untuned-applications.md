@@ -26,24 +26,24 @@ A client gives up after ten tries, as in the manual's recipe. Commas separate ru
 
 | server and mode | application | a second | p50 | p99 | retries | gave up |
 |---|---|---|---|---|---|---|
-| eab9980c, `BEGIN` | shop | 314, 285 | 42, 40 | 813, 834 | 0, 0 | 0, 0 |
-| 0.7.0, `BEGIN` | shop | 125, 122 | 78, 139 | 2735, 3230 | 5, 2 | 0, 0 |
-| eab9980c, `BEGIN IMMEDIATE` | shop | 226, 184 | 230, 288 | 438, 539 | 0, 0 | 0, 0 |
-| 0.7.0, `BEGIN IMMEDIATE` | shop | 74, 57 | 700, 837 | 1857, 1774 | 0, 0 | 0, 0 |
-| PostgreSQL, `READ COMMITTED` | shop | 456, 422 | 54, 56 | 2373, 2362 | 0, 0 | 0, 0 |
-| PostgreSQL, `SERIALIZABLE` | shop | 200, 198 | 55, 55 | 729, 697 | 5168, 5494 | 400, 438 |
-| eab9980c, `BEGIN` | bookings | 46, 59 | 1176, 989 | 1757, 1466 | 0, 0 | 0, 0 |
-| 0.7.0, `BEGIN` | bookings | 36, 35 | 1660, 1766 | 3307, 2545 | 19, 4 | 0, 0 |
-| eab9980c, `BEGIN IMMEDIATE` | bookings | 50, 49 | 952, 980 | 1309, 1375 | 0, 0 | 0, 0 |
-| 0.7.0, `BEGIN IMMEDIATE` | bookings | 28, 32 | 1667, 1560 | 2757, 3227 | 0, 0 | 0, 0 |
-| PostgreSQL, `READ COMMITTED` | bookings | 484, 544 | 55, 54 | 2198, 1485 | 0, 0 | 0, 0 |
-| PostgreSQL, `SERIALIZABLE` | bookings | 554, 459 | 54, 56 | 571, 602 | 4431, 4735 | 172, 210 |
-| eab9980c, `BEGIN` | helpdesk | 189, 144 | 224, 297 | 993, 1146 | 116, 87 | 0, 0 |
-| 0.7.0, `BEGIN` | helpdesk | 37, 56 | 591, 601 | 6664, 4430 | 349, 429 | 7, 32 |
-| eab9980c, `BEGIN IMMEDIATE` | helpdesk | 151, 116 | 352, 397 | 705, 1033 | 0, 0 | 0, 0 |
-| 0.7.0, `BEGIN IMMEDIATE` | helpdesk | 74, 53 | 588, 768 | 2033, 3129 | 23, 45 | 0, 0 |
-| PostgreSQL, `READ COMMITTED` | helpdesk | 775, 834 | 55, 54 | 518, 416 | 0, 0 | 0, 0 |
-| PostgreSQL, `SERIALIZABLE` | helpdesk | 188, 253 | 64, 55 | 691, 638 | 5502, 6069 | 356, 339 |
+| eab9980c, `BEGIN` | shop | 314, 285, 268 | 42, 40, 40 | 813, 834, 965 | 0, 0, 0 | 0, 0, 0 |
+| 0.7.0, `BEGIN` | shop | 125, 122, 163 | 78, 139, 86 | 2735, 3230, 2345 | 5, 2, 0 | 0, 0, 0 |
+| eab9980c, `BEGIN IMMEDIATE` | shop | 226, 184, 184 | 230, 288, 275 | 438, 539, 493 | 0, 0, 0 | 0, 0, 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | shop | 74, 57, 77 | 700, 837, 721 | 1857, 1774, 1135 | 0, 0, 0 | 0, 0, 0 |
+| PostgreSQL, `READ COMMITTED` | shop | 456, 422, 447 | 54, 56, 55 | 2373, 2362, 2174 | 0, 0, 0 | 0, 0, 0 |
+| PostgreSQL, `SERIALIZABLE` | shop | 200, 198, 198 | 55, 55, 54 | 729, 697, 735 | 5168, 5494, 5387 | 400, 438, 412 |
+| eab9980c, `BEGIN` | bookings | 46, 59, 59 | 1176, 989, 1028 | 1757, 1466, 1553 | 0, 0, 0 | 0, 0, 0 |
+| 0.7.0, `BEGIN` | bookings | 36, 35, 36 | 1660, 1766, 1653 | 3307, 2545, 2543 | 19, 4, 8 | 0, 0, 0 |
+| eab9980c, `BEGIN IMMEDIATE` | bookings | 50, 49, 45 | 952, 980, 964 | 1309, 1375, 1411 | 0, 0, 0 | 0, 0, 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | bookings | 28, 32, 36 | 1667, 1560, 1298 | 2757, 3227, 2309 | 0, 0, 0 | 0, 0, 0 |
+| PostgreSQL, `READ COMMITTED` | bookings | 484, 544, 599 | 55, 54, 53 | 2198, 1485, 1483 | 0, 0, 0 | 0, 0, 0 |
+| PostgreSQL, `SERIALIZABLE` | bookings | 554, 459, 487 | 54, 56, 55 | 571, 602, 570 | 4431, 4735, 4927 | 172, 210, 199 |
+| eab9980c, `BEGIN` | helpdesk | 189, 144, 137 | 224, 297, 344 | 993, 1146, 1242 | 116, 87, 107 | 0, 0, 0 |
+| 0.7.0, `BEGIN` | helpdesk | 37, 56, 31 | 591, 601, 658 | 6664, 4430, 5977 | 349, 429, 399 | 7, 32, 23 |
+| eab9980c, `BEGIN IMMEDIATE` | helpdesk | 151, 116, 146 | 352, 397, 337 | 705, 1033, 680 | 0, 0, 0 | 0, 0, 0 |
+| 0.7.0, `BEGIN IMMEDIATE` | helpdesk | 74, 53, 67 | 588, 768, 757 | 2033, 3129, 2178 | 23, 45, 6 | 0, 0, 0 |
+| PostgreSQL, `READ COMMITTED` | helpdesk | 775, 834, 762 | 55, 54, 57 | 518, 416, 577 | 0, 0, 0 | 0, 0, 0 |
+| PostgreSQL, `SERIALIZABLE` | helpdesk | 188, 253, 240 | 64, 55, 62 | 691, 638, 675 | 5502, 6069, 5721 | 356, 339, 302 |
 
 On a serial volume, with `BEGIN IMMEDIATE`, eab9980c made 28, 31 and 24 a second in the shop, the bookings and the help desk.
 
@@ -98,10 +98,10 @@ A run has only a few pauses, so these figures vary widely. In the void run, Post
 ## What it shows
 
 - With near clients, eab9980c is faster than 0.7.0 in every case, on a third of the CPU or so. But PostgreSQL at `READ COMMITTED` is about 1.5 times as fast in the shop, 5 times in the help desk, and 10 times in the bookings.
-- eab9980c waits, and does not compute: its nodes used at most 0.7 cores. On average 26-38 of the 40 clients were in the wait that the metrics call `gate`. The exception is the bookings under a plain `BEGIN`, where 30-37 waited for `locks`.
+- eab9980c waits, and does not compute: its nodes used at most 0.7 cores. On average 25-38 of the 40 clients were in the wait that the metrics call `gate`. The exception is the bookings under a plain `BEGIN`, where 27-37 waited for `locks`.
 - The waits are not confined to busy rows. In the bookings, a top-up of one guest among 5,000 takes about a second, as long as buying the busiest event's seats. On PostgreSQL, the slow kinds are those that touch the busy rows.
 - Ten distant clients cost eab9980c 30-90% of its rate, and the prompt clients' p99 rises to 2.5-4.5 s. It is then little faster than 0.7.0.
-- PostgreSQL has its own troubles. At `READ COMMITTED`, the p99 of a checkout or of buying tickets is about 5 s. At `SERIALIZABLE` it gives up 4-25% of its transactions, which flatters its rate, as those are the contended ones.
+- PostgreSQL has its own troubles. At `READ COMMITTED`, the p99 of a checkout or of buying tickets is 4-6 s. At `SERIALIZABLE` it gives up 4-21% of its transactions, which flatters its rate, as those are the contended ones.
 
 ## What it does not show
 
