@@ -56,11 +56,6 @@ impl Changes {
         })
     }
 
-    /// Whether one of the last `commits` may have changed anything that `claims` read.
-    pub fn are_among_last(&self, claims: &Claims, commits: u64) -> bool {
-        self.outdate(claims, Lsn(self.latest.0.saturating_sub(commits)))
-    }
-
     pub fn entries(&self) -> usize {
         self.newer.len() + self.older.len()
     }

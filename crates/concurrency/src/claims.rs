@@ -1,10 +1,8 @@
-//! What a transaction asks to lock, and the table of who holds what.
+//! What a transaction asks to lock.
 
 use std::ops::BitOr;
 
 use rustc_hash::FxHashMap;
-
-use crate::{Shape, TransactionNo};
 
 /// The root page of a table or an index.
 pub type Tree = u32;
@@ -22,10 +20,6 @@ const ITEMS_MAX: usize = 2048;
 /// What can be locked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Item {
-    /// A writer takes this first. Those that are likely to deadlock take it alone, and others share it.
-    Gate,
-    /// The gate's part for the transactions that begin with one statement. They read it, and their rivals write it.
-    Program(Shape),
     /// All who lock anything share this. One that must be the only one open takes it alone.
     Volume,
     /// The schema, and what else SQLite keeps for itself.
@@ -91,14 +85,10 @@ impl Item {
     pub(crate) fn is_hold(self) -> bool {
         matches!(self, Self::Hold(..) | Self::Holds(_))
     }
-
-    pub(crate) fn is_of_gate(self) -> bool {
-        matches!(self, Self::Gate | Self::Program(_))
-    }
 }
 
 /// Sets of an item's columns. Two writes do not clash, since each is made again in its replay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Claim {
     /// Its client was told of these.
     pub read: u64,
@@ -110,7 +100,7 @@ pub struct Claim {
 
 impl Claim {
     /// Whether two transactions cannot hold these at once.
-    fn clashes(self, other: Self, on: Item) -> bool {
+    pub(crate) fn clashes(self, other: Self, on: Item) -> bool {
         if on == Item::Question {
             let answers = |one: Self, two: Self| one.write & two.read != 0;
             return self.read != other.read && answers(self, other) && answers(other, self);
@@ -235,7 +225,7 @@ impl Claims {
         }
     }
 
-    fn merge(&mut self, item: Item, claim: Claim) {
+    pub(crate) fn merge(&mut self, item: Item, claim: Claim) {
         let own = self.items.entry(item).or_default();
         *own = own.and(claim);
     }
@@ -284,6 +274,11 @@ impl Claims {
         self.items.retain(|item, claim| keeps(*item, *claim));
     }
 
+    /// Takes some out, and gives them.
+    pub(crate) fn extract(&mut self, is_it: impl Fn(Item, Claim) -> bool) -> Vec<(Item, Claim)> {
+        self.items.extract_if(|item, claim| is_it(*item, *claim)).collect()
+    }
+
     /// Drops those that `held` has already.
     pub(crate) fn drop_covered(&mut self, held: &Self) {
         self.items
@@ -298,96 +293,5 @@ impl Claims {
         for (item, claim) in std::mem::take(&mut self.items) {
             self.widen(item, claim);
         }
-    }
-}
-
-/// The claims that are granted.
-#[derive(Default)]
-pub(crate) struct Locks {
-    by_item: FxHashMap<Item, Vec<(TransactionNo, Claim)>>,
-    by_holder: FxHashMap<TransactionNo, Claims>,
-}
-
-impl Locks {
-    pub fn of(&self, holder: TransactionNo) -> Option<&Claims> {
-        self.by_holder.get(&holder)
-    }
-
-    /// The others whose locks clash with `wanted`, each with the item.
-    pub fn blockers(
-        &self,
-        asker: TransactionNo,
-        wanted: &Claims,
-    ) -> impl Iterator<Item = (TransactionNo, Item)> {
-        wanted.iter().flat_map(move |(item, claim)| {
-            let holders = self.by_item.get(&item).into_iter().flatten();
-            holders
-                .filter(move |(it, held)| *it != asker && held.clashes(claim, item))
-                .map(move |it| (it.0, item))
-        })
-    }
-
-    pub fn holders(&self, item: Item) -> impl Iterator<Item = TransactionNo> {
-        self.by_item.get(&item).into_iter().flatten().map(|it| it.0)
-    }
-
-    pub fn grant(&mut self, holder: TransactionNo, claims: &Claims) {
-        let is_held = |it: &(Item, Claim)| !matches!(it.0, Item::Margin(..)) || it.1.read == 0;
-        for (item, claim) in claims.iter().filter(is_held) {
-            let holders = self.by_item.entry(item).or_default();
-            match holders.iter_mut().find(|it| it.0 == holder) {
-                Some((_, held)) => *held = held.and(claim),
-                None => holders.push((holder, claim)),
-            }
-            self.by_holder.entry(holder).or_default().merge(item, claim);
-        }
-    }
-
-    /// Whether its part of the gate is just this.
-    pub fn has_gate(&self, holder: TransactionNo, gate: &Claims) -> bool {
-        let held = self.of(holder).into_iter().flat_map(Claims::iter);
-        let mut held = held.filter(|(item, _)| item.is_of_gate()).peekable();
-        held.peek().is_some() && held.all(|(item, claim)| gate.of(item) == claim)
-    }
-
-    /// Says whether it had any.
-    pub fn release_some(
-        &mut self,
-        holder: TransactionNo,
-        is_it: impl Fn(Item, Claim) -> bool,
-    ) -> bool {
-        let Some(held) = self.by_holder.get_mut(&holder) else { return false };
-        let some = Vec::from_iter(held.items.extract_if(|item, claim| is_it(*item, *claim)));
-        some.iter().for_each(|(item, _)| self.remove(holder, *item));
-        !some.is_empty()
-    }
-
-    /// Others may now be told of what it has read, unless it changes that.
-    pub fn share(&mut self, holder: TransactionNo) {
-        let held = self.by_holder.get_mut(&holder).into_iter().flat_map(|it| &mut it.items);
-        for (item, claim) in held.filter(|(item, claim)| item.is_stored() && claim.exclusive != 0) {
-            claim.exclusive = 0;
-            let holders = self.by_item.get_mut(item).expect("both maps have each lock");
-            holders.iter_mut().filter(|it| it.0 == holder).for_each(|it| it.1 = *claim);
-        }
-    }
-
-    /// Gives what it held.
-    pub fn release(&mut self, holder: TransactionNo) -> Claims {
-        let held = self.by_holder.remove(&holder).unwrap_or_default();
-        held.iter().for_each(|(item, _)| self.remove(holder, item));
-        held
-    }
-
-    fn remove(&mut self, holder: TransactionNo, item: Item) {
-        let holders = self.by_item.get_mut(&item).expect("both maps have each lock");
-        holders.retain(|it| it.0 != holder);
-        if holders.is_empty() {
-            self.by_item.remove(&item);
-        }
-    }
-
-    pub fn entries(&self) -> usize {
-        self.by_item.len() + self.by_holder.len()
     }
 }

@@ -14,7 +14,8 @@
 //! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
 //! | margins | Blind changes of one row pass each other only while all of them fit its `CHECK`. |
 //! | [`Scheduler`] | All waits are in one wait-for graph. It breaks deadlocks, and evicts silent clients. |
-//! | [`Habits`] | What a statement has led to may add to its locks, and decides who takes the gate. |
+//! | [`Habits`] | What a statement has led to may add to its locks. |
+//! | the gate | Transactions that are likely to deadlock do not run side by side. |
 //!
 //! `journal/locks-and-ids.md` has the reasons, and `tests/scheduler/` checks the rules.
 
@@ -22,18 +23,18 @@ mod admission;
 mod changes;
 mod claims;
 mod demand;
-mod exposure;
+mod gate;
 mod habits;
 mod ids;
+mod locks;
 mod margins;
 mod order;
 mod recent;
-mod rivals;
+mod risks;
 mod scheduler;
 
 pub use admission::{Admission, Errand};
 pub use claims::{Claim, Claims, Item, MEMBERS, Question, Tree};
-pub use exposure::Exposure;
 pub use habits::Habits;
 pub use ids::{Refusal, Used};
 pub use margins::Take;

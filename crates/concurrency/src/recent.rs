@@ -5,16 +5,16 @@ use rustc_hash::FxHashMap;
 /// The hash of a statement's text without its values.
 pub type Shape = u64;
 
-/// With half this many shapes, those that have not been changed since the last such time are forgotten.
 const SHAPES_MAX: usize = 1024;
 
+/// With half of `MAX` shapes, those that have not been changed since the last such time are forgotten.
 #[derive(Default)]
-pub struct Recent<T> {
+pub struct Recent<T, const MAX: usize = SHAPES_MAX> {
     newer: FxHashMap<Shape, T>,
     older: FxHashMap<Shape, T>,
 }
 
-impl<T: Default> Recent<T> {
+impl<T: Default, const MAX: usize> Recent<T, MAX> {
     pub fn get(&self, shape: Shape) -> Option<&T> {
         self.newer.get(&shape).or_else(|| self.older.get(&shape))
     }
@@ -26,7 +26,7 @@ impl<T: Default> Recent<T> {
 
     pub fn entry(&mut self, shape: Shape) -> &mut T {
         let older = self.older.remove(&shape);
-        if self.newer.len() >= SHAPES_MAX / 2 && !self.newer.contains_key(&shape) {
+        if self.newer.len() >= MAX / 2 && !self.newer.contains_key(&shape) {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.entry(shape).or_insert_with(|| older.unwrap_or_default())

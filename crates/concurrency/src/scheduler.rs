@@ -6,25 +6,27 @@
 
 mod deadlocks;
 mod holds;
+mod silence;
+mod waits;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fencepost_core::Lsn;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::changes::Changes;
-use crate::claims::Locks;
-use crate::exposure::{self, LockOrder, Position};
+use crate::gate::Gate;
 use crate::ids::Ids;
+use crate::locks::{Locks, Table};
 use crate::margins::Margins;
 use crate::order::{Order, Place};
-use crate::rivals::Rivals;
-use crate::{Claims, Exposure, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
+use crate::risks::{Program, Trace};
+use crate::{Claims, Item, Refusal, Shape, Take, Tip, TransactionNo, Tree, Used};
 
 /// A deadlock's victim is of the first kind that it has. Of those it is the youngest, unless that may have acted on a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     /// It came as one request, so it can run again unseen.
     Batch,
@@ -37,7 +39,10 @@ pub enum Kind {
 /// What a transaction must have before it goes on.
 #[derive(Clone, Debug)]
 pub enum Need {
-    /// It holds them until it ends. It has the gate and its holds only until its commit is sent.
+    /// It is unlikely to deadlock with those who have passed the gate, given its first statement. It must ask for
+    /// this before its first lock or place.
+    Gate(Shape),
+    /// It holds them until it ends. It has its holds only until its commit is sent.
     Locks(Claims),
     /// All that are ahead of it in the order have sent their commits.
     Front,
@@ -56,7 +61,7 @@ impl Need {
     /// One word for an operator.
     pub fn name(&self) -> &'static str {
         match self {
-            Self::Locks(wanted) if wanted.of(Item::Gate).read != 0 => "gate",
+            Self::Gate(_) => "gate",
             Self::Locks(_) => "locks",
             Self::Front => "order",
             Self::Block(_) => "ids",
@@ -90,53 +95,51 @@ pub enum Standing {
 pub struct Scheduler {
     last: u64,
     transactions: FxHashMap<TransactionNo, Transaction>,
-    /// Those that wait for locks, from the oldest. So one that must ask again keeps its place in the line.
-    queue: Vec<TransactionNo>,
+    /// The locks that are waited for. The oldest transaction comes first, so one that must ask again keeps its place.
+    queue: Table,
     /// Those that wait for blocks of ids.
-    block_queue: Vec<TransactionNo>,
+    block_queue: BTreeSet<TransactionNo>,
+    /// Those whose waits may have ended.
+    woken: BTreeSet<TransactionNo>,
     verdicts: VecDeque<(TransactionNo, Verdict)>,
     locks: Locks,
     changes: Changes,
     order: Order,
     ids: Ids,
     margins: Margins,
-    lock_order: LockOrder,
-    rivals: Rivals,
+    gate: Gate,
     grants_all: bool,
 }
 
 struct Transaction {
     kind: Kind,
-    /// Its first statement, if it has come to the gate.
-    first: Option<Shape>,
+    /// Set once it has come to the gate.
+    program: Option<Program>,
+    /// Kept until it sends its commit.
+    trace: Option<Trace>,
     place: Option<Place>,
     /// Whether anything that it drew in that place has left the node.
     is_place_told: bool,
     /// Whether it has lost a place, or locks on which its client counts.
     is_ousted: bool,
     is_sent: bool,
-    /// The last of its locks, in the order in which they are best taken.
-    last_lock: Option<Position>,
     need: Option<Need>,
     /// Whether it may pass older ones in the queue, as one of them waits for it.
     passes_queue: bool,
-    exposure: Exposure,
+    /// Those who wait for locks, and were last found to be blocked by it.
+    watchers: Vec<TransactionNo>,
     is_committing: bool,
     /// Whether it has ever sent its commit, though that may be lost.
     has_sent: bool,
     /// While its client has not sent its next request: until when others wait for that.
     awaited_until: Option<Duration>,
-    /// The same for those who wait only at the gate, if that is sooner.
-    gate_until: Option<Duration>,
+    /// When it was first seen to have had no answer since its last one, or since it passed the gate.
+    stalled_since: Option<Duration>,
 }
 
 impl Transaction {
-    fn is_overdue(&self, now: Duration) -> bool {
-        self.awaited_until.is_some_and(|until| now >= until)
-    }
-
-    fn loses_gate(&self, now: Duration) -> bool {
-        self.is_overdue(now) || self.gate_until.is_some_and(|it| it <= now)
+    fn waits_in_order(&self) -> bool {
+        matches!(self.need, Some(Need::Front | Need::Block(_)))
     }
 }
 
@@ -151,51 +154,22 @@ impl Scheduler {
         self.last += 1;
         let transaction = Transaction {
             kind,
-            first: None,
+            program: None,
+            trace: (kind != Kind::Batch).then(Trace::default),
             place: None,
             is_place_told: false,
             is_sent: false,
-            last_lock: None,
             is_ousted: false,
             need: None,
             passes_queue: false,
-            exposure: Exposure::None,
+            watchers: Vec::new(),
             is_committing: false,
             has_sent: false,
             awaited_until: None,
-            gate_until: None,
+            stalled_since: None,
         };
         self.transactions.insert(TransactionNo(self.last), transaction);
         TransactionNo(self.last)
-    }
-
-    /// What a writer asks for before its `first` statement. It gives up any other part of the gate.
-    pub fn gate(&mut self, asker: TransactionNo, first: Shape, is_alone: bool) -> Need {
-        let mut gate = Claims::default();
-        gate.read(Item::Gate, 1, is_alone);
-        gate.read(Item::Program(first), 1, false);
-        self.rivals.of(first, self.last).for_each(|rival| gate.write(Item::Program(rival), 1));
-        self.get(asker).first = Some(first);
-        if !self.locks.has_gate(asker, &gate)
-            && self.locks.release_some(asker, |item, _| item.is_of_gate())
-        {
-            self.grant_all();
-        }
-        Need::Locks(gate)
-    }
-
-    /// Those that begin with `first`, and still wait to take the gate alone, will share it.
-    pub fn share_gate(&mut self, first: Shape) {
-        for waiter in &self.queue {
-            let own = self.transactions.get_mut(waiter).expect("it has not ended");
-            if let Some(Need::Locks(wanted)) =
-                own.need.as_mut().filter(|_| own.first == Some(first))
-                && wanted.has(Item::Gate)
-            {
-                wanted.retain(|item, _| item != Item::Gate);
-                wanted.read(Item::Gate, 1, false);
-            }
-        }
     }
 
     /// Says whether the need is met at once. If not, [`poll`](Self::poll) will give its verdict.
@@ -204,6 +178,7 @@ impl Scheduler {
     /// deadlock. So it must then draw afresh whatever it has drawn since its last answer.
     pub fn ask(&mut self, asker: TransactionNo, mut need: Need) -> bool {
         match &mut need {
+            Need::Gate(first) => return self.ask_gate(asker, *first),
             Need::Locks(wanted) => {
                 wanted.add_intentions();
                 // A commit that is sent again comes before those who have taken its holds since.
@@ -218,9 +193,10 @@ impl Scheduler {
                 if wanted.is_empty() {
                     return true;
                 }
-                self.queue.insert(self.queue.partition_point(|it| *it < asker), asker);
+                wanted.iter().for_each(|(item, claim)| self.queue.add(asker, item, claim));
+                self.get(asker).trace.iter_mut().for_each(|trace| trace.note(wanted));
             }
-            Need::Block(_) => self.block_queue.push(asker),
+            Need::Block(_) => _ = self.block_queue.insert(asker),
             Need::Front => {}
         }
         let own = self.get(asker);
@@ -229,53 +205,53 @@ impl Scheduler {
         let is_held_up = self.holders(asker).next().is_some();
         let leaves_place =
             is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker);
-        let if_waiting = self.expose(asker);
         let is_granted = self.try_grant(asker) || {
             self.break_deadlocks(asker);
-            let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
-            granted.filter(|_| !leaves_place).and_then(|at| self.verdicts.remove(at)).is_some()
+            !leaves_place && self.take_grant(asker)
         };
-        if is_held_up || !is_granted {
-            let own = self.get(asker);
-            own.exposure = own.exposure.max(if_waiting);
-        }
-        if leaves_place {
+        if leaves_place || !self.woken.is_empty() {
             self.grant_all();
         }
         is_granted
     }
 
-    /// Notes whether it asks for locks out of their order, and gives what a wait for them would be.
-    fn expose(&mut self, asker: TransactionNo) -> Exposure {
-        let company = self.transactions.len() as u64 - 1;
-        let own = self.transactions.get_mut(&asker).expect("it has not ended");
-        let Some(Need::Locks(wanted)) = &own.need else { return Exposure::None };
-        let held =
-            own.place.filter(|_| own.is_place_told).map(|_| exposure::LAST).or(own.last_lock);
-        let span = self.lock_order.span(wanted);
-        let first_hold = self.locks.of(asker).and_then(|it| self.lock_order.first_hold(wanted, it));
-        if own.kind == Kind::Immediate && first_hold.is_some() && held > first_hold {
-            own.exposure = Exposure::Held;
+    fn ask_gate(&mut self, asker: TransactionNo, first: Shape) -> bool {
+        let is_empty_handed = self.locks.of(asker).is_none() && !self.has_place(asker);
+        let own = self.get(asker);
+        let program = *own.program.get_or_insert(Program(first, own.kind));
+        if self.gate.is_inside(asker, program) {
+            return true;
         }
-        let Some((first, last)) = span else {
-            let writes = wanted.iter().any(|(item, _)| item.is_stored());
-            return if writes && held.is_some() { Exposure::Waited } else { Exposure::None };
-        };
-        own.last_lock = own.last_lock.max(Some(last));
-        if held < Some(first) {
-            return Exposure::None;
+        // Nobody may wait for one that is in the line.
+        if self.grants_all || !is_empty_handed {
+            self.gate.enter(asker, program);
+            return true;
         }
-        let is_risk = |item: Item| matches!(item, Item::Schema | Item::Tree(_) | Item::Row(..));
-        if wanted.iter().any(|(item, it)| it.exclusive != 0 && is_risk(item)) {
-            // At the gate it meets nobody. Without that, as many would be open as have just committed.
-            let exposure = match company {
-                0 => Exposure::Untried,
-                _ if self.changes.are_among_last(wanted, company) => Exposure::Waited,
-                _ => Exposure::Locked,
-            };
-            own.exposure = own.exposure.max(exposure);
+        self.get(asker).need = Some(Need::Gate(first));
+        self.gate.join_line(asker, program);
+        self.grant_all();
+        self.take_grant(asker)
+    }
+
+    /// Says whether it has just been granted its need, and then takes that verdict back.
+    fn take_grant(&mut self, asker: TransactionNo) -> bool {
+        let granted = self.verdicts.iter().position(|it| *it == (asker, Verdict::Granted));
+        granted.and_then(|at| self.verdicts.remove(at)).is_some()
+    }
+
+    fn leave_gate(&mut self, transaction: TransactionNo) -> bool {
+        self.get(transaction).program.is_some_and(|it| self.gate.leave(transaction, it))
+    }
+
+    /// It will ask for no more, so the gate learns from what it has asked for.
+    fn close_trace(&mut self, transaction: TransactionNo) {
+        let own = self.get(transaction);
+        // One that ends in the line has shown nothing.
+        let program = own.program.filter(|_| !matches!(own.need, Some(Need::Gate(_))));
+        if let Some((program, mut trace)) = program.zip(own.trace.take()) {
+            trace.note_place(own.place.is_some());
+            self.gate.risks.note(program, trace);
         }
-        Exposure::Waited
     }
 
     /// Notes its takes of rows' margins, unless one might not hold after those that it cannot see. Then it
@@ -433,11 +409,6 @@ impl Scheduler {
         may
     }
 
-    /// For [`Habits::note_end`](crate::Habits::note_end).
-    pub fn exposure(&self, transaction: TransactionNo) -> Exposure {
-        self.transactions[&transaction].exposure
-    }
-
     /// Whether it may commit on `tip`. This must be asked of each tip before it does.
     pub fn standing_on(&mut self, transaction: TransactionNo, tip: Tip) -> Standing {
         self.order.note_tip(tip);
@@ -459,8 +430,11 @@ impl Scheduler {
             self.order.note_sent(place, made);
             self.ids.note_sent(place, made.state.lsn);
         }
-        self.locks.release_some(transaction, |item, _| item.is_of_gate() || item.is_hold());
+        self.locks.release_some(transaction, |item, _| item.is_hold());
         self.locks.share(transaction);
+        self.close_trace(transaction);
+        self.leave_gate(transaction);
+        self.wake_watchers(transaction);
         self.grant_all();
     }
 
@@ -472,54 +446,10 @@ impl Scheduler {
         }
     }
 
-    /// Its client has been answered. Others wait for it `until` then, however many requests it sends meanwhile.
-    pub fn note_silent(&mut self, transaction: TransactionNo, until: Duration) {
-        let own = self.get(transaction);
-        own.awaited_until = Some(until);
-        own.is_place_told |= own.place.is_some();
-    }
-
-    /// It keeps the gate only `until` then if its client stays silent, unless it has come near a deadlock.
-    pub fn limit_gate(&mut self, transaction: TransactionNo, until: Duration) {
-        let own = self.get(transaction);
-        own.gate_until = (own.exposure == Exposure::None).then_some(until);
-    }
-
-    /// Its client has sent its next request. Says whether it may go on, which it may not once it has been
-    /// evicted from a place or from `BEGIN IMMEDIATE`.
-    pub fn resume(&mut self, transaction: TransactionNo, now: Duration) -> bool {
-        // Those who wait may never look between two of its requests.
-        if self.get(transaction).is_overdue(now) {
-            self.evict_silent(now);
-        }
-        let own = self.get(transaction);
-        (own.awaited_until, own.gate_until) = (None, None);
-        !own.is_ousted
-    }
-
-    /// Takes the locks and the place of each silent transaction that keeps another waiting, and says
-    /// how many those were. It must be called now and then while any waits.
-    pub fn evict_silent(&mut self, now: Duration) -> usize {
-        let is_silent = |it: &Transaction| it.is_overdue(now);
-        if !self.transactions.values().any(|it| it.loses_gate(now)) {
-            return 0;
-        }
-        // The gate promises nothing, so one that keeps others only from that goes on without it.
-        for (number, _) in self.transactions.iter().filter(|(_, it)| it.loses_gate(now)) {
-            self.locks.release_some(*number, |item, _| item.is_of_gate());
-        }
-        self.grant_all();
-        let blockers = self.transactions.keys().flat_map(|waiter| self.blockers(*waiter));
-        let silent: FxHashSet<_> =
-            blockers.filter(|it| is_silent(&self.transactions[it])).collect();
-        silent.iter().for_each(|it| _ = self.release(*it));
-        self.grant_all();
-        silent.len()
-    }
-
     /// It is over, and gets no more verdicts. `saved` is its commit, if it is known to have one.
     pub fn end(&mut self, transaction: TransactionNo, saved: Option<Lsn>) {
         self.get(transaction).place.inspect(|place| self.ids.leave(*place, saved.is_some()));
+        self.close_trace(transaction);
         let held = self.release(transaction);
         saved.inspect(|saved| self.changes.note(&held, *saved));
         self.margins.end(transaction, saved);
@@ -533,32 +463,12 @@ impl Scheduler {
         self.grant_all();
     }
 
-    /// Those for whom a transaction waits. One may come up several times.
-    pub fn blockers(&self, waiter: TransactionNo) -> Vec<TransactionNo> {
-        let own = &self.transactions[&waiter];
-        match (&own.need, own.place) {
-            (Some(Need::Locks(_)), _) => {
-                self.holders(waiter).map(|it| it.0).chain(self.queued_before(waiter)).collect()
-            }
-            (Some(Need::Front | Need::Block(_)), Some(place)) => {
-                // One that also waits for the front stands for all that are ahead of it.
-                let mut is_covered = false;
-                let ahead = self.order.ahead(place).rev().map(|it| it.1);
-                let needs_front = |it: &_| {
-                    matches!(self.transactions[it].need, Some(Need::Front | Need::Block(_)))
-                };
-                ahead
-                    .take_while(|it| !std::mem::replace(&mut is_covered, needs_front(it)))
-                    .collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
     /// How much it remembers of transactions. That is nothing once all have ended.
     pub fn entries(&self) -> usize {
         let own = self.transactions.len()
-            + self.queue.len()
+            + self.queue.entries()
+            + self.gate.entries()
+            + self.woken.len()
             + self.block_queue.len()
             + self.verdicts.len();
         own + self.locks.entries()
@@ -590,79 +500,14 @@ impl Scheduler {
         true
     }
 
-    fn wanted_by(&self, transaction: TransactionNo) -> Option<&Claims> {
-        let Some(Need::Locks(wanted)) = &self.transactions[&transaction].need else { return None };
-        Some(wanted)
-    }
-
-    /// Those whose locks it waits for, each with the item. It may change what one has read that has sent its
-    /// commit and is ahead in the order, as that stays ahead even if it must be replayed.
-    fn holders(&self, waiter: TransactionNo) -> impl Iterator<Item = (TransactionNo, Item)> {
-        let place = self.transactions[&waiter].place;
-        self.wanted_by(waiter).into_iter().flat_map(move |wanted| {
-            self.locks.blockers(waiter, wanted).filter(move |(holder, item)| {
-                let holder = &self.transactions[holder];
-                let is_passed = holder.is_sent && holder.place.is_some() && holder.place < place;
-                !is_passed || wanted.of(*item).read != 0
-            })
-        })
-    }
-
-    /// Older ones that wait for locks which clash. Without this, readers could starve a writer.
-    fn queued_before(&self, waiter: TransactionNo) -> impl Iterator<Item = TransactionNo> {
-        let wanted = self.wanted_by(waiter).filter(|_| !self.transactions[&waiter].passes_queue);
-        let earlier = self.queue.iter().copied().take_while(move |it| *it != waiter);
-        earlier.filter(move |it| wanted.zip(self.wanted_by(*it)).is_some_and(|(a, b)| a.clash(b)))
-    }
-
-    fn has_block(&self, tree: Tree, place: Place) -> bool {
-        self.ids.has_block(tree, place, self.order.ahead(place).map(|it| it.0))
-    }
-
-    fn try_grant(&mut self, waiter: TransactionNo) -> bool {
-        let own = &self.transactions[&waiter];
-        let blocker = match &own.need {
-            Some(Need::Locks(_)) => {
-                self.holders(waiter).map(|it| it.0).chain(self.queued_before(waiter)).next()
-            }
-            Some(Need::Block(tree)) if own.place.is_some_and(|it| self.has_block(*tree, it)) => {
-                None
-            }
-            Some(Need::Front | Need::Block(_)) => {
-                own.place.and_then(|it| Some(self.order.ahead(it).next()?.1))
-            }
-            None => return false,
-        };
-        if blocker.is_some() {
-            return false;
-        }
-        if let Some(Need::Locks(wanted)) = self.get(waiter).need.take() {
-            self.locks.grant(waiter, &wanted);
-        }
-        self.queue.retain(|it| *it != waiter);
-        self.block_queue.retain(|it| *it != waiter);
-        true
-    }
-
-    /// One pass is enough, since a grant frees nothing: its locks block all that its need did.
-    fn grant_all(&mut self) {
-        let front = self.order.front().filter(|it| self.wanted_by(*it).is_none());
-        let waiters = self.queue.iter().chain(&self.block_queue).copied().chain(front);
-        for waiter in Vec::from_iter(waiters) {
-            if self.try_grant(waiter) {
-                self.verdicts.push_back((waiter, Verdict::Granted));
-            }
-        }
-    }
-
     /// Takes its wait, its place and its locks, and gives the locks.
     fn release(&mut self, transaction: TransactionNo) -> Claims {
         let had_place = self.leave_place(transaction);
         let own = self.get(transaction);
-        own.need = None;
         own.is_ousted |= had_place || own.kind == Kind::Immediate;
-        self.queue.retain(|it| *it != transaction);
-        self.block_queue.retain(|it| *it != transaction);
+        self.end_wait(transaction);
+        self.leave_gate(transaction);
+        self.wake_watchers(transaction);
         self.locks.release(transaction)
     }
 }

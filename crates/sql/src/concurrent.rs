@@ -114,7 +114,7 @@ struct State {
     has_written: bool,
     /// The same in the present run.
     is_writing: bool,
-    /// Whether it has begun by reading, and has locked nothing yet.
+    /// Whether it has only read, and must come to the gate before its next lock.
     is_before_gate: bool,
     /// How long after `began` it was first answered under a lock.
     locked_after: Option<Duration>,
@@ -193,11 +193,7 @@ impl Concurrent {
         };
         let reservation = volume.reservation.get_or_init(|| Reservation::new(remote.clone()));
         let (volume, reservation) = (volume.clone(), reservation.clone());
-        let this = Arc::new(Self { volume, reservation, member, kind, state: state.into() });
-        if kind == Kind::Immediate && run_no_query(&request.requests) {
-            Box::pin(this.await_line()).await;
-        }
-        Some(this)
+        Some(Arc::new(Self { volume, reservation, member, kind, state: state.into() }))
     }
 
     /// The transaction that a request goes on with, unless that is an ordinary one. If it must start
@@ -219,6 +215,7 @@ impl Concurrent {
             && (count_statements(&request.requests) == 1 || run_no_query(&request.requests));
         if state.reads_until().is_some_and(|until| until <= Instant::now()) {
             state.footprint.become_reader();
+            state.is_before_gate = true;
         }
         if state.membership == Membership::None {
             state.began = Instant::now();
@@ -411,7 +408,6 @@ impl Concurrent {
         }
         let until = state.reads_until().map_or(until, |it| it.min(until));
         self.volume.concurrency.note_silent(state.number, until);
-        self.limit_gate(state);
         self.note_silent(state, until);
     }
 
@@ -483,8 +479,8 @@ impl State {
 
 impl Drop for Concurrent {
     fn drop(&mut self) {
-        let State { number, footprint, saved, .. } = self.state.get_mut();
-        self.volume.concurrency.end(*number, self.kind, footprint.first(), *saved);
+        let State { number, saved, .. } = self.state.get_mut();
+        self.volume.concurrency.end(*number, self.kind, *saved);
         self.reservation.leave(self.member);
     }
 }

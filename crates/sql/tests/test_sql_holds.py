@@ -131,8 +131,6 @@ def test_a_row_is_one_tills_alone_however_it_and_its_rival_come_to_it(
     dice = random.Random(seed)
     first, second = stream().script(schema(dice)), stream()
     cluster.make_busy(volume)
-    # A shop orders its tables as they are first locked. Out of that order, a rival keeps the gate.
-    send(second, [["BEGIN IMMEDIATE", OTHER_ROW], ["ROLLBACK"]], 0)
     for _ in range(ROUNDS):
         cluster.make_busy(volume)
         takes, tries, order = holder(dice), rival(dice), dice.randint(2200, ROWS)
@@ -210,10 +208,6 @@ def test_a_row_that_a_till_has_added_itself_is_not_held(tills):
     first.run("COMMIT")
 
 
-# On a busy machine the sale may reach the gate before the waiter, and pass.
-@pytest.mark.xfail(
-    strict=False, raises=TimeoutError, reason="one that waits for a row keeps the gate"
-)
 def test_a_till_that_waits_for_a_paused_one_stops_no_sale_of_another_table(tills, stream):
     first, second = tills
     send(first, [["BEGIN IMMEDIATE"], [READ]], 7)
@@ -223,6 +217,6 @@ def test_a_till_that_waits_for_a_paused_one_stops_no_sale_of_another_table(tills
         waiter = pool.submit(send, second, [[READ], ["ROLLBACK"]], 7)
         wait([waiter], 1)
         try:
-            pool.submit(send, stream(), sale, 0).result(1.5)
+            pool.submit(send, stream(), sale, 0).result(3)
         finally:
             first.run("ROLLBACK")

@@ -273,7 +273,9 @@ def test_a_program_that_reads_before_it_writes_takes_the_gate_too(shop):
     till = shop()
     first, second = till(), till()
     # Otherwise a pause of this test would free the gate.
-    transact(first, IS_PAID, count(1)[0])
+    for items in [(1, 2), (2, 1)]:
+        for sql in ["BEGIN", IS_PAID, *count(items[0]), *count(items[1]), "ROLLBACK"]:
+            first.run(sql)
     for it, item in [(first, 1), (second, 2)]:
         it.run("BEGIN", IS_PAID, count(item)[0])
     first.run(count(1)[1])
@@ -287,22 +289,6 @@ def test_a_program_that_reads_before_it_writes_takes_the_gate_too(shop):
         wait([late], 0.2)
         go_on(first, count(2)[0])
     late.result()
-
-
-def test_a_lone_begin_immediate_does_some_of_the_waiting_in_a_long_line(shop):
-    till = shop()
-    holder = till()
-    holder.run("BEGIN IMMEDIATE", IS_PAID)
-    # With this it is out of order, and keeps the gate.
-    holder.run(*count(1))
-    with ThreadPoolExecutor(7) as pool:
-        line = [pool.submit(transact, till(), DELIVER) for _ in range(6)]
-        time.sleep(2)
-        late = pool.submit(transact, opener := till(), SELL)
-        wait([late], 0.2)
-        assert opener.home is None, "its BEGIN was answered"
-        holder.run("COMMIT")
-    assert [it.result() for it in [*line, late]] == [None] * 7
 
 
 @pytest.mark.xfail(strict=True, raises=SqlError, reason="its first row shows nothing of its second")

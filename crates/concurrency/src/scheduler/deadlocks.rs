@@ -11,6 +11,7 @@ impl Scheduler {
     pub(super) fn break_deadlocks(&mut self, asker: TransactionNo) {
         // Waits in the order alone make no cycle.
         while !self.queue.is_empty()
+            && (self.has_place(asker) || self.keeps_from_locks(asker))
             && let Some(cycle) = self.cycle_through(asker)
         {
             let edges = cycle.iter().copied().zip(cycle.iter().copied().cycle().skip(1));
@@ -19,6 +20,7 @@ impl Scheduler {
             };
             if let Some((waiter, _)) = edges.clone().find(only_queues) {
                 self.get(waiter).passes_queue = true;
+                self.woken.insert(waiter);
             } else if !edges.clone().any(|(waiter, holder)| self.give_way(waiter, holder)) {
                 let victim = self.victim_of(&cycle);
                 self.release(victim);
@@ -57,10 +59,10 @@ impl Scheduler {
             |it: &_| (self.transactions[it].kind, !is_short(it), may_have_acted(it), Reverse(*it));
         let victim = pairs.iter().flatten().copied().min_by_key(cost);
         let victim = victim.expect("a cycle has a wait for a lock");
-        if self.transactions[&victim].kind != Kind::Batch && !is_short(&victim) {
+        if self.transactions[&victim].kind == Kind::Immediate && !is_short(&victim) {
             for pair in pairs {
-                if let [Some(one), Some(other)] = pair.map(|it| self.transactions[&it].first) {
-                    self.rivals.note([one, other], self.last);
+                if let [Some(one), Some(other)] = pair.map(|it| self.transactions[&it].program) {
+                    self.gate.risks.note_deadlock(one, other);
                 }
             }
         }

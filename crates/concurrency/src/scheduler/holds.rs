@@ -11,9 +11,10 @@ impl Scheduler {
     /// Its client has asked to commit, and all that it writes is locked.
     pub fn note_committing(&mut self, holder: TransactionNo) {
         self.get(holder).is_committing = true;
-        if self.locks.release_some(holder, |item, claim| item.is_hold() && claim.write == 0) {
-            self.grant_all();
-        }
+        self.locks.release_some(holder, |item, claim| item.is_hold() && claim.write == 0);
+        self.leave_gate(holder);
+        self.wake_watchers(holder);
+        self.grant_all();
     }
 
     /// Ends the wait of `waiter` for `holder`, if no client counts on what that has. Says whether so.
@@ -30,6 +31,7 @@ impl Scheduler {
             // It asks again for what it only heeds, before it commits.
             clashes.iter().all(|it| it.is_hold() && (is_committing || held.of(*it).read == 0))
         };
+        self.wake_watchers(holder);
         may && self.locks.release_some(holder, |item, _| clashes.contains(&item))
     }
 

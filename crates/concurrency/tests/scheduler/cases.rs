@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Exposure, Item, Kind, Need, Question, Refusal, Scheduler, Standing, Tip, TransactionNo,
-    Verdict,
+    Claims, Item, Kind, Need, Question, Refusal, Scheduler, Standing, Tip, TransactionNo, Verdict,
 };
 use fencepost_core::Lsn;
 
@@ -33,7 +32,6 @@ fn a_holder_passes_those_who_wait_for_it_and_nobody_fails() {
     written.write(Item::Row(STOCK, 1), 1);
     assert!(scheduler.ask(holder, exclusive(1)) && !scheduler.ask(waiter, exclusive(1)));
     assert!(scheduler.ask(holder, Need::Locks(written)) && scheduler.poll().is_none());
-    assert_eq!(scheduler.exposure(holder), Exposure::None);
 }
 
 #[test]
@@ -244,31 +242,12 @@ fn one_that_must_ask_again_keeps_its_place_in_the_line() {
 }
 
 #[test]
-fn a_hold_out_of_the_order_is_a_risk_though_nobody_else_is_there() {
-    let take = |row| {
-        locks(|it| {
-            it.read(Item::Row(STOCK, row), 1, false);
-            it.hold(Item::Row(STOCK, row));
-        })
-    };
-    let cases = [(take(3), false), (take(1), true), (heed(2), false), (heed(1), true)];
-    for (at, (next, is_risk)) in cases.into_iter().enumerate() {
-        let mut scheduler = Scheduler::default();
-        let sale = scheduler.begin(Kind::Immediate);
-        let gate = scheduler.gate(sale, 0, true);
-        assert!([gate, take(2), next].into_iter().all(|need| scheduler.ask(sale, need)));
-        assert_eq!(scheduler.exposure(sale) == Exposure::Held, is_risk, "case {at}");
-    }
-}
-
-#[test]
 fn one_whose_time_is_over_loses_what_others_wait_for_though_it_is_never_silent() {
     for needs_row in [false, true] {
         let mut scheduler = Scheduler::default();
         let [job, sale] = [(); 2].map(|()| scheduler.begin(Kind::Immediate));
-        let [alone, shared] = [(job, true), (sale, false)].map(|it| scheduler.gate(it.0, 0, it.1));
-        assert!(scheduler.ask(job, alone) && scheduler.ask(job, hold(1)));
-        assert!(!scheduler.ask(sale, if needs_row { hold(1) } else { shared }));
+        assert!(scheduler.ask(job, Need::Gate(0)) && scheduler.ask(job, hold(1)));
+        assert!(!scheduler.ask(sale, if needs_row { hold(1) } else { Need::Gate(0) }));
         scheduler.note_silent(job, Duration::from_secs(5));
         assert!(scheduler.resume(job, Duration::from_secs(4)) && scheduler.poll().is_none());
         scheduler.note_silent(job, Duration::from_secs(5));
@@ -309,16 +288,65 @@ fn a_migration_waits_for_all_but_those_who_wait_for_it() {
     assert_eq!((scheduler.poll(), scheduler.poll()), (Some((migration, Verdict::Granted)), None));
 }
 
+/// Takes its rows in two requests, and commits.
+fn transfer(scheduler: &mut Scheduler, it: TransactionNo, rows: [u64; 2]) {
+    for row in rows {
+        assert!(scheduler.ask(it, hold(row)));
+        scheduler.note_silent(it, Duration::MAX);
+    }
+    scheduler.end(it, None);
+}
+
+fn at_gate(scheduler: &mut Scheduler, kind: Kind, first: u64) -> (TransactionNo, bool) {
+    let it = scheduler.begin(kind);
+    (it, scheduler.ask(it, Need::Gate(first)))
+}
+
 #[test]
-fn the_line_at_the_gate_goes_in_together_once_its_program_is_known_to_be_harmless() {
+fn a_line_at_the_gate_goes_in_by_growing_crowds_unless_its_program_would_deadlock() {
+    for (kind, is_risky, rounds_expected) in
+        [(Kind::Deferred, false, 6), (Kind::Immediate, false, 21), (Kind::Immediate, true, 200)]
+    {
+        let mut scheduler = Scheduler::default();
+        let line = [(); 200].map(|()| at_gate(&mut scheduler, kind, 0));
+        let (mut inside, mut rounds) = (vec![line[0].0], 0);
+        while !inside.is_empty() {
+            let rows = if is_risky && rounds % 2 == 1 { [2, 1] } else { [1, 2] };
+            inside.into_iter().for_each(|it| transfer(&mut scheduler, it, rows));
+            inside = std::iter::from_fn(|| Some(scheduler.poll()?.0)).collect();
+            rounds += 1;
+        }
+        assert_eq!((rounds, scheduler.entries()), (rounds_expected, 0), "{kind:?}");
+    }
+}
+
+#[test]
+fn one_that_has_stalled_keeps_out_only_those_with_whom_it_is_known_to_deadlock() {
     let mut scheduler = Scheduler::default();
-    let [holder, line @ ..] = [(); 4].map(|()| {
-        let it = scheduler.begin(Kind::Deferred);
-        let gate = scheduler.gate(it, 0, true);
-        scheduler.ask(it, gate);
-        it
-    });
-    scheduler.share_gate(0);
-    scheduler.end(holder, None);
-    assert_eq!(line.map(|_| scheduler.poll()), line.map(|it| Some((it, Verdict::Granted))));
+    for rows in [[1, 2], [2, 1]] {
+        let (it, _) = at_gate(&mut scheduler, Kind::Immediate, 0);
+        transfer(&mut scheduler, it, rows);
+    }
+    let [paused, sale, rival] = [0, 1, 0].map(|it| at_gate(&mut scheduler, Kind::Immediate, it));
+    assert_eq!([paused.1, sale.1, rival.1], [true, false, false]);
+    assert_eq!([0, 500].map(|ms| scheduler.evict_silent(Duration::from_millis(ms))), [0, 0]);
+    assert_eq!(scheduler.poll(), Some((sale.0, Verdict::Granted)));
+    scheduler.end(sale.0, None);
+    assert_eq!(scheduler.poll(), None);
+}
+
+#[test]
+fn each_of_a_crowd_on_one_row_waits_only_for_its_holder_and_for_the_one_before() {
+    let mut scheduler = Scheduler::default();
+    let dead = scheduler.begin(Kind::Immediate);
+    scheduler.note_silent(dead, Duration::ZERO);
+    // Work that grew with the square of the crowd would not end.
+    let crowd = Vec::from_iter((0..20_000).map(|_| scheduler.begin(Kind::Immediate)));
+    assert_eq!(crowd.iter().filter(|it| scheduler.ask(**it, hold(1))).count(), 1);
+    assert_eq!(scheduler.blockers(crowd[99]), [crowd[98], crowd[0]]);
+    assert_eq!(scheduler.evict_silent(Duration::from_secs(1)), 0);
+    for pair in crowd.windows(2) {
+        scheduler.end(pair[0], None);
+        assert_eq!((scheduler.poll(), scheduler.poll()), (Some((pair[1], Verdict::Granted)), None));
+    }
 }

@@ -22,7 +22,7 @@ fn anything(dice: &mut SmallRng) -> Vec<Step> {
         800..803 => Step::Insert { table: dice.random_range(2..7), rows: 30 },
         803..805 => Step::Stall,
         805..830 => Step::RollBack,
-        830..850 => Step::Gate { first: dice.random_range(0..2), is_alone: dice.random() },
+        830..850 => Step::Gate(dice.random_range(0..2)),
         850..860 => Step::Elsewhere,
         860..900 => Step::Sell { amount: dice.random_range(1..60) },
         900..905 => Step::Deliver,
@@ -104,9 +104,7 @@ fn the_gate_keeps_transfers_in_any_order_from_deadlocking() {
         reads.into_iter().chain(rows.map(|row| Step::Write { row })).collect()
     }
     assert!(World::run(0, transfer, false, 3000).deadlocks > 0);
-    let gated = |dice: &mut SmallRng| {
-        [vec![Step::Gate { first: 0, is_alone: true }], transfer(dice)].concat()
-    };
+    let gated = |dice: &mut SmallRng| [vec![Step::Gate(0)], transfer(dice)].concat();
     assert_eq!(World::run(0, gated, false, 3000).deadlocks, 0);
 }
 
@@ -158,11 +156,7 @@ fn lines_that_come_one_by_one_get_blocks_and_uneven_ones_fail_only_at_first() {
 #[test]
 fn a_rare_program_that_adds_many_rows_never_fails_among_sales() {
     let script = |dice: &mut SmallRng| match dice.random_ratio(1, 300) {
-        true => [
-            vec![Step::Gate { first: 1, is_alone: false }],
-            vec![Step::Insert { table: 3, rows: 9 }; 9],
-        ]
-        .concat(),
+        true => [vec![Step::Gate(1)], vec![Step::Insert { table: 3, rows: 9 }; 9]].concat(),
         false => sale(dice),
     };
     assert_eq!(sum(script, |it| it.without_room), 0);
@@ -178,30 +172,40 @@ fn the_last_items_are_promised_to_one_till_only() {
     assert_eq!(sum(script, |it| it.deadlocks), 0);
 }
 
-#[test]
-fn only_locks_that_are_taken_out_of_order_count_as_a_risk() {
-    fn basket(rows: impl Iterator<Item = u64>) -> Vec<Step> {
-        let steps =
-            rows.flat_map(|row| [Step::Read { row, is_exclusive: true }, Step::Write { row }]);
-        steps.chain([Step::Insert { table: 2, rows: 1 }]).collect()
-    }
-    let sorted = |dice: &mut SmallRng| basket((0..9).filter(|_| dice.random_ratio(1, 3)));
-    assert_eq!(sum(sorted, |it| it.deadlocks + it.waits_out_of_order), 0);
-    let unsorted = |dice: &mut SmallRng| basket((0..3).map(|_| dice.random_range(0..9)));
-    assert!(World::run(0, unsorted, false, 5000).waits_out_of_order > 100);
-    // The one before each is saved by the time that it locks.
-    let gated = |dice: &mut SmallRng| {
-        let first = vec![Step::Gate { first: 0, is_alone: true }, Step::Travel];
-        [first, basket((0..3).map(|_| dice.random_range(0..9)))].concat()
-    };
-    assert!(World::run(0, gated, false, 5000).waits_out_of_order > 50);
+fn basket(rows: impl Iterator<Item = u64>) -> Vec<Step> {
+    let steps = rows.flat_map(|row| [Step::Read { row, is_exclusive: true }, Step::Write { row }]);
+    [Step::Gate(0)].into_iter().chain(steps).chain([Step::Insert { table: 2, rows: 1 }]).collect()
 }
 
 #[test]
-fn two_programs_that_have_deadlocked_are_kept_apart() {
+fn baskets_that_are_sorted_or_seldom_meet_soon_cease_to_wait_at_the_gate() {
+    let sorted = |dice: &mut SmallRng| basket((0..9).filter(|_| dice.random_ratio(1, 3)));
+    let scattered = |dice: &mut SmallRng| basket((0..3).map(|_| dice.random_range(0..20_000)));
+    for (seed, script) in (0..10).zip([sorted, scattered].into_iter().cycle()) {
+        let tally = World::run(seed, script, false, 10_000);
+        assert!(
+            tally.deadlocks == 0 && tally.waits_at_gate < 60 && tally.commits > 400,
+            "{tally:?}"
+        );
+    }
+}
+
+#[test]
+fn unsorted_baskets_deadlock_less_than_once_in_1000_however_often_they_meet() {
+    fn unsorted<const ROWS: u64>(dice: &mut SmallRng) -> Vec<Step> {
+        basket((0..3).map(|_| dice.random_range(0..ROWS)))
+    }
+    for script in [unsorted::<9>, unsorted::<40>, unsorted::<150>, unsorted::<600>] {
+        let tally = World::run(0, script, false, 40_000);
+        assert!(1000 * tally.deadlocks < tally.commits, "{tally:?}");
+    }
+}
+
+#[test]
+fn a_program_that_inserts_first_is_kept_from_one_that_inserts_last() {
     let script = |dice: &mut SmallRng| {
         let (first, row) = (dice.random_range(0..2), dice.random_range(0..20));
-        let (gate, write) = (Step::Gate { first, is_alone: false }, Step::Write { row });
+        let (gate, write) = (Step::Gate(first), Step::Write { row });
         let insert = Step::Insert { table: 2, rows: 1 };
         match first {
             0 => vec![gate, insert, write],
@@ -210,7 +214,7 @@ fn two_programs_that_have_deadlocked_are_kept_apart() {
     };
     for seed in 0..10 {
         let tally = World::run(seed, script, false, 20_000);
-        assert!((1..=4).contains(&tally.deadlocks) && tally.later_deadlocks == 0, "{tally:?}");
-        assert!(tally.commits > 2000, "{tally:?}");
+        assert!(tally.deadlocks <= 1 && tally.commits > 2000, "{tally:?}");
+        assert!(tally.longest_wait_ms < 20 * PUT_MS, "{tally:?}");
     }
 }

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Exposure, Item, Kind, Need, Refusal, Scheduler, Shape, Standing, Take, Tip,
-    TransactionNo, Used, Verdict,
+    Claims, Item, Kind, Need, Refusal, Scheduler, Shape, Standing, Take, Tip, TransactionNo, Used,
+    Verdict,
 };
 use fencepost_core::{Checksum, Head, Lsn, Tenure};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -24,10 +24,7 @@ const DELIVERY: i64 = 100;
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
     /// It names its program, which is 0 otherwise.
-    Gate {
-        first: Shape,
-        is_alone: bool,
-    },
+    Gate(Shape),
     Read {
         row: u64,
         is_exclusive: bool,
@@ -48,8 +45,6 @@ pub enum Step {
     /// It writes a time that it is not told, and which its commit takes.
     Stamp,
     Stall,
-    /// It is far away, but not silent.
-    Travel,
     RollBack,
     /// It waits for all others that can finish before it.
     Migrate,
@@ -83,7 +78,6 @@ struct Open {
     /// Whether it ever has, though that commit may be lost.
     has_sent: bool,
     holds: bool,
-    is_after_deadlock: bool,
 }
 
 #[derive(Clone, Default)]
@@ -101,9 +95,7 @@ struct State {
 pub struct Tally {
     pub commits: usize,
     pub deadlocks: usize,
-    /// Those whose victims began after the first.
-    pub later_deadlocks: usize,
-    pub waits_out_of_order: usize,
+    pub waits_at_gate: usize,
     pub without_room: usize,
     pub sold_out: usize,
     pub gaps: i64,
@@ -188,7 +180,7 @@ impl World {
 
     fn begin(&mut self) -> Open {
         let mut steps = (self.script)(&mut self.dice);
-        let is_immediate = matches!(steps[0], Step::Gate { .. }) || self.dice.random();
+        let is_immediate = matches!(steps[0], Step::Gate(_)) || self.dice.random();
         let kind = if is_immediate { Kind::Immediate } else { Kind::Deferred };
         steps.reverse();
         Open {
@@ -203,7 +195,6 @@ impl World {
             sent: None,
             has_sent: false,
             holds: is_immediate,
-            is_after_deadlock: self.tally.deadlocks > 0,
         }
     }
 
@@ -215,8 +206,6 @@ impl World {
             let since = client.as_mut().and_then(|it| it.waits_since.take()).expect("it waited");
             self.tally.longest_wait_ms = self.tally.longest_wait_ms.max(self.now - since);
             if verdict == Verdict::Deadlock {
-                let is_later = client.as_ref().is_some_and(|it| it.is_after_deadlock);
-                self.tally.later_deadlocks += usize::from(is_later);
                 (*client, self.tally.deadlocks) = (None, self.tally.deadlocks + 1);
                 self.scheduler.end(number, None);
             }
@@ -226,8 +215,6 @@ impl World {
     fn has(&mut self, open: &mut Open, need: Need) -> bool {
         let is_granted = self.scheduler.ask(open.number, need);
         open.waits_since = (!is_granted).then_some(self.now);
-        self.tally.waits_out_of_order +=
-            usize::from(self.scheduler.exposure(open.number) >= Exposure::Waited);
         if is_granted {
             // It may have the locks of a deadlock's victim.
             self.take_verdicts();
@@ -249,10 +236,10 @@ impl World {
         let Some(step) = open.steps.last().copied() else { return self.commit(open) };
         let mut pause = self.dice.random_range(1..4);
         match step {
-            Step::Gate { first, is_alone } => {
+            Step::Gate(first) => {
                 open.program = first;
-                let gate = self.scheduler.gate(open.number, first, is_alone);
-                if !self.has(&mut open, gate) {
+                if !self.has(&mut open, Need::Gate(first)) {
+                    self.tally.waits_at_gate += 1;
                     return Some(open);
                 }
             }
@@ -313,7 +300,6 @@ impl World {
             Step::Stall => (pause, open.may_be_evicted) = (STALL_MS, true),
             Step::Migrate if !self.has(&mut open, Need::volume()) => return Some(open),
             Step::Migrate => {}
-            Step::Travel => pause = 2 * PUT_MS,
             Step::RollBack => return self.fail(&open),
             Step::Elsewhere => {
                 self.time_elsewhere = 10 * self.now as i64;

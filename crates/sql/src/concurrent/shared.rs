@@ -1,35 +1,35 @@
 //! A volume's scheduler, and the waking of those who wait in it.
 
 use std::env::var_os;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fencepost_concurrency::{Habits, Kind, Need, Scheduler, Shape, TransactionNo, Verdict};
+use fencepost_concurrency::{Habits, Kind, Need, Scheduler, TransactionNo, Verdict};
 use fencepost_core::Lsn;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::meters::METERS;
 
-/// How often one who waits looks for silent clients.
+/// How often a volume looks for silent clients, while any transaction waits.
 const EVICTION_GAP: Duration = Duration::from_millis(25);
 
 /// One volume's. It takes no memory until its first concurrent transaction.
-#[derive(Default)]
-pub struct Concurrency(OnceLock<Box<Mutex<Shared>>>);
+#[derive(Clone, Default)]
+pub struct Concurrency(OnceLock<Arc<Mutex<Shared>>>);
 
 pub struct Shared {
     pub scheduler: Scheduler,
     pub habits: Habits,
     waiters: FxHashMap<TransactionNo, Waiter>,
-    /// Those who wait for the gate in a lone `BEGIN IMMEDIATE`, and since when.
-    pub early: FxHashMap<TransactionNo, Instant>,
+    /// Whether a task looks for silent clients.
+    is_watched: bool,
     /// The transactions that are not batches.
     interactive: usize,
     /// The scheduler's times count from this.
-    pub origin: Instant,
+    origin: Instant,
 }
 
 struct Waiter {
@@ -52,12 +52,12 @@ impl Concurrency {
             let has_locks = !cfg!(debug_assertions) || var_os("FENCEPOST_TEST_NO_LOCKS").is_none();
             let scheduler =
                 if has_locks { Scheduler::default() } else { Scheduler::without_locks() };
-            let (habits, waiters, early, interactive) = Default::default();
+            let (habits, waiters, is_watched, interactive) = Default::default();
             Mutex::new(Shared {
                 scheduler,
                 habits,
                 waiters,
-                early,
+                is_watched,
                 interactive,
                 origin: Instant::now(),
             })
@@ -96,25 +96,25 @@ impl Concurrency {
         })
     }
 
-    pub(super) async fn verdict(&self, mut wait: oneshot::Receiver<Verdict>) -> Verdict {
-        loop {
-            match timeout(EVICTION_GAP, &mut wait).await {
-                Ok(verdict) => return verdict.expect("a transaction does not end while it waits"),
-                Err(_) => _ = self.with(|it| it.scheduler.evict_silent(it.origin.elapsed())),
-            }
+    pub(super) async fn verdict(&self, wait: oneshot::Receiver<Verdict>) -> Verdict {
+        if !self.with(|it| std::mem::replace(&mut it.is_watched, true)) {
+            tokio::spawn(self.clone().evict_while_any_waits());
         }
+        wait.await.expect("a transaction does not end while it waits")
     }
 
-    /// How many are ahead of it in the line at the gate, and the longest of their waits.
-    pub(super) fn line_before(&self, later: TransactionNo) -> (usize, Duration) {
-        self.with(|it| {
-            let at_gate = || it.waiters.iter().filter(|(_, waiter)| waiter.need == "gate");
-            // Those who wait early must not keep each other waiting at a gate that is open.
-            let early = at_gate().take(1).flat_map(|_| &it.early);
-            let line = at_gate().map(|(number, waiter)| (number, &waiter.since)).chain(early);
-            let ahead = line.filter(|(number, _)| **number < later).map(|it| it.1.elapsed());
-            ahead.fold((0, Duration::ZERO), |(count, longest), it| (count + 1, longest.max(it)))
-        })
+    async fn evict_while_any_waits(self) {
+        loop {
+            sleep(EVICTION_GAP).await;
+            let goes_on = self.with(|it| {
+                it.is_watched = !it.waiters.is_empty();
+                it.scheduler.evict_silent(it.origin.elapsed());
+                it.is_watched
+            });
+            if !goes_on {
+                return;
+            }
+        }
     }
 
     /// Those who need its locks or its place wait for its client `until` then.
@@ -127,25 +127,10 @@ impl Concurrency {
         self.with(|it| it.scheduler.resume(transaction, it.origin.elapsed()))
     }
 
-    pub(super) fn end(
-        &self,
-        transaction: TransactionNo,
-        kind: Kind,
-        first: Option<Shape>,
-        saved: Option<Lsn>,
-    ) {
+    pub(super) fn end(&self, transaction: TransactionNo, kind: Kind, saved: Option<Lsn>) {
         self.with(|it| {
-            let exposure = it.scheduler.exposure(transaction);
-            if let Some(first) = first {
-                let was_gated = it.habits.takes_gate(first);
-                it.habits.note_end(first, exposure);
-                if was_gated && !it.habits.takes_gate(first) {
-                    it.scheduler.share_gate(first);
-                }
-            }
             it.scheduler.end(transaction, saved);
             it.waiters.remove(&transaction);
-            it.early.remove(&transaction);
             it.interactive -= usize::from(kind != Kind::Batch);
         });
     }

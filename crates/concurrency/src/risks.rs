@@ -1,0 +1,137 @@
+//! How likely two programs are to deadlock, if their transactions run side by side.
+//!
+//! Each transaction leaves a [`Trace`] of what it has locked in which request. That is compared with the last
+//! few traces, as if it had run beside each of them. So the estimate rests only on what programs lock. It is the
+//! same whether they ran alone or in a crowd, and however slow they were.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::recent::Recent;
+use crate::{Claim, Claims, Item, Kind, Shape};
+
+/// A trace is compared with so many before it.
+const TRACES_KEPT: usize = 64;
+/// A trace with more claims than this counts as locking the whole volume from then on.
+const CLAIMS_MAX: usize = 256;
+/// At so many samples a pair's counts are halved, so that it follows a change of the programs.
+const SAMPLES_MAX: f32 = 65_536.0;
+/// The deadlocks that each pair is presumed to have had. So a new program runs alone, and gets company as
+/// its samples grow.
+const PRESUMED: f32 = 0.05;
+/// The chance of a deadlock that one transaction may bring. About a third of those come true, since the
+/// estimate assumes the worst timing.
+const CHANCE_MAX: f32 = 0.03;
+/// The same if the loser would have begun with `BEGIN IMMEDIATE`, as such programs seldom try again.
+const IMMEDIATE_CHANCE_MAX: f32 = 0.001;
+const PAIRS_MAX: usize = 8192;
+
+/// The transactions that begin with one statement, after one kind of `BEGIN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Program(pub Shape, pub Kind);
+
+/// Counts a transaction's requests.
+type Step = u32;
+
+/// What one transaction has asked for.
+#[derive(Default)]
+pub struct Trace {
+    step: Step,
+    claims: Vec<(Item, Claim, Step)>,
+    /// When it took its place in the order of commits.
+    placed: Option<Step>,
+}
+
+impl Trace {
+    pub fn note(&mut self, wanted: &Claims) {
+        let room = CLAIMS_MAX.saturating_sub(self.claims.len());
+        let step = self.step;
+        self.claims.extend(wanted.iter().take(room).map(|(item, claim)| (item, claim, step)));
+        if self.claims.len() == CLAIMS_MAX {
+            self.claims.push((Item::Volume, Claim { read: 1, exclusive: 1, write: 0 }, step));
+        }
+    }
+
+    /// Its client is answered.
+    pub fn note_answer(&mut self, has_place: bool) {
+        self.note_place(has_place);
+        self.step += 1;
+    }
+
+    pub fn note_place(&mut self, has_place: bool) {
+        self.placed = self.placed.or(has_place.then_some(self.step));
+    }
+
+    /// Whether some timing would deadlock the two. `by_item` has this one's claims.
+    fn may_deadlock(&self, by_item: &FxHashMap<Item, Vec<(Claim, Step)>>, other: &Self) -> bool {
+        let mut firsts = None::<[(Step, Step); 2]>;
+        for (item, claim, step) in &other.claims {
+            let own = by_item.get(item).into_iter().flatten();
+            for (_, own_step) in own.filter(|it| it.0.clashes(*claim, *item)) {
+                let clash = [(*own_step, *step), (*step, *own_step)];
+                firsts = Some(firsts.map_or(clash, |it| [0, 1].map(|at| it[at].min(clash[at]))));
+            }
+        }
+        let Some([(own_first, met_at), (other_first, _)]) = firsts else { return false };
+        // If each first clashes with the other's first, the later one waits there, and holds nothing that
+        // matters. Unless it has a place by then, behind which the other must commit.
+        let places = self.placed.zip(other.placed);
+        met_at != other_first || places.is_some_and(|it| it.0 < own_first || it.1 < other_first)
+    }
+}
+
+/// One volume's.
+#[derive(Default)]
+pub struct Risks {
+    traces: VecDeque<(Program, Trace)>,
+    pairs: Recent<Pair, PAIRS_MAX>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Pair {
+    samples: f32,
+    deadlocks: f32,
+}
+
+impl Risks {
+    /// The transaction will ask for no more.
+    pub fn note(&mut self, program: Program, trace: Trace) {
+        let mut by_item = FxHashMap::<_, Vec<_>>::default();
+        for (item, claim, step) in &trace.claims {
+            by_item.entry(*item).or_default().push((*claim, *step));
+        }
+        for (earlier, its_trace) in &self.traces {
+            let pair = self.pairs.entry(key(program, *earlier));
+            pair.samples += 1.0;
+            pair.deadlocks += f32::from(trace.may_deadlock(&by_item, its_trace));
+            if pair.samples >= SAMPLES_MAX {
+                *pair = Pair { samples: pair.samples / 2.0, deadlocks: pair.deadlocks / 2.0 };
+            }
+        }
+        self.traces.truncate(TRACES_KEPT - 1);
+        self.traces.push_front((program, trace));
+    }
+
+    /// A transaction that seldom tries again has lost a real deadlock. That may have had more than two
+    /// parties, which no pair of traces shows. So these two are kept apart for a while.
+    pub fn note_deadlock(&mut self, one: Program, other: Program) {
+        let pair = self.pairs.entry(key(one, other));
+        pair.deadlocks = pair.deadlocks.max(2.0 * IMMEDIATE_CHANCE_MAX * (pair.samples + 1.0));
+    }
+
+    /// The chance that two transactions deadlock, as a share of what one may bring. With `is_seen_only`, nothing
+    /// is presumed.
+    pub fn between(&self, one: Program, other: Program, is_seen_only: bool) -> f32 {
+        let pair = self.pairs.get(key(one, other)).copied().unwrap_or_default();
+        let deadlocks = pair.deadlocks + if is_seen_only { 0.0 } else { PRESUMED };
+        let loser = one.1.min(other.1);
+        let most = if loser == Kind::Immediate { IMMEDIATE_CHANCE_MAX } else { CHANCE_MAX };
+        deadlocks / (pair.samples + 1.0) / most
+    }
+}
+
+fn key(one: Program, other: Program) -> u64 {
+    FxBuildHasher.hash_one((one.min(other), one.max(other)))
+}
