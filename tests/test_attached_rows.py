@@ -109,3 +109,84 @@ def test_the_first_sale_of_a_new_home_has_its_rows(start_cluster, tmp_path):
         before = next(it for it in map(sell, ["other"] * 20) if it["attached"])
         assert sell("shop") == before | {"attached": before["attached"] + 1}
         feed.close()
+
+
+def rows_of(url, volume, count, tables=(), after=1):
+    with (
+        fencepost.Client(url) as client,
+        client.follow({volume: after}, rows=True, tables=list(tables)) as feed,
+    ):
+        return [(it.lsn, it.origin, it.schema, it.rows) for it in islice(feed, count)]
+
+
+def decoded_afresh(cluster, *feed):
+    """No node keeps rows through a restart."""
+    for node in cluster.nodes:
+        node.kill()
+    cluster.nodes[0].start()
+    events = rows_of(cluster.urls[0], *feed)
+    assert counts(cluster.urls[0])["attached"] == 0
+    return events
+
+
+def execute(url, sql):
+    body = json.dumps({"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]})
+    with OPENER.open(f"{url}/v1/volumes/shop/sql/v3/pipeline", body.encode()) as answer:
+        assert json.load(answer)["results"][0]["type"] == "ok"
+
+
+def test_a_subscriber_that_comes_back_late_to_another_node_has_nothing_decoded(start_cluster):
+    """It stays away for more commits than get their rows attached."""
+    cluster, sales = start_cluster(nodes=3, latency="0", node_args=["--feed-window=1MiB"]), 1400
+    home, before, after = cluster.urls
+    execute(home, f"BEGIN; {SCHEMA}; COMMIT")
+    with fencepost.Client(before) as client, client.follow({"shop": 1}, rows=True) as feed:
+        for sql in statements(random.Random(3), 20):
+            execute(home, f"BEGIN; {sql}; COMMIT")
+            next(feed)
+    decoded = counts(home)["decoded"]
+    for number in range(sales):
+        execute(home, f"INSERT INTO sales(item, note) VALUES ({number % 40}, hex(randomblob(99)))")
+
+    feeds = [("shop", sales, tables, 21) for tables in ([], ["stock"])]
+    late = [rows_of(after, *feed) for feed in feeds]
+    assert counts(after)["decoded"] == 0
+    assert counts(home)["decoded"] == decoded
+    assert late == [decoded_afresh(cluster, *feed) for feed in feeds]
+
+
+def test_the_home_decodes_a_commit_of_many_rows_once_for_all_followers(start_cluster):
+    cluster = start_cluster(nodes=3)
+    home, *followers = cluster.urls
+    numbers = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1500)"
+    tables = [f"CREATE TABLE {it} AS {numbers} SELECT i, 'pear' name FROM n" for it in "ab"]
+    execute(home, f"BEGIN; {'; '.join(tables)}; COMMIT")
+    execute(home, "BEGIN; UPDATE a SET i = -i; UPDATE b SET name = 'plum'; COMMIT")
+
+    feeds = [("shop", 1, tables) for tables in ([], ["b"])]
+    taken = [rows_of(url, *feed) for url, feed in zip(followers, feeds, strict=True)]
+    assert [counts(url)["decoded"] for url in cluster.urls] == [1, 0, 0]
+    assert [len(events[0][-1]) for events in taken] == [3000, 1500]
+    assert taken == [decoded_afresh(cluster, *feed) for feed in feeds]
+
+
+def test_kept_rows_pass_to_no_other_history(start_cluster):
+    """A fork has the LSNs of its parent, and a restore brings its old states back."""
+    cluster, dice = start_cluster(nodes=2), random.Random(4)
+    home, follower = cluster.urls
+
+    def sell(volume):
+        for sql in statements(dice, 4):
+            cluster.run("sql", volume, f"BEGIN; {sql}; COMMIT", "--node", home)
+
+    execute(home, f"BEGIN; {SCHEMA}; COMMIT")
+    with fencepost.Client(home) as client, client.follow({"shop": 1}, rows=True):
+        sell("shop")
+        cluster.run("fork", "shop", "copy", "--lsn", "2")
+        sell("copy")
+        cluster.run("restore", "shop", "--lsn", "2")
+        sell("shop")
+    feeds = [("shop", 9), ("copy", 4)]
+    taken = [rows_of(follower, *feed) for feed in feeds]
+    assert counts(follower)["attached"] >= 12
+    assert taken == [decoded_afresh(cluster, *feed) for feed in feeds]

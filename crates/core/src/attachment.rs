@@ -61,6 +61,28 @@ impl Commit {
         }
     }
 
+    /// Puts a hash before bytes that were made for this commit, and travel apart from it. It also
+    /// covers how the writes lie in their buffer, to which the bytes may refer.
+    pub fn seal(&self, bytes: &[u8]) -> Vec<u8> {
+        [&self.seal_of(bytes), bytes].concat()
+    }
+
+    /// The bytes, if they were [sealed](Self::seal) for this very commit.
+    pub fn unseal<'a>(&self, sealed: &'a [u8]) -> Option<&'a [u8]> {
+        let (found, bytes) = sealed.split_first_chunk()?;
+        (*found == self.seal_of(bytes)).then_some(bytes)
+    }
+
+    fn seal_of(&self, bytes: &[u8]) -> Hash {
+        let both = [self.write_buffer(), bytes].map(|it| xxh3_128(it).to_le_bytes());
+        hash(&self.head, both.as_flattened())
+    }
+
+    /// The buffer of the writes that it carries.
+    pub fn write_buffer(&self) -> &[u8] {
+        if let Changes::Inline(writes) = &self.changes { writes.as_bytes() } else { &[] }
+    }
+
     fn attachment(&self) -> &[u8] {
         if let Changes::Inline(writes) = &self.changes { writes.attachment() } else { &[] }
     }

@@ -134,7 +134,9 @@ impl std::str::FromStr for Timestamp {
 }
 
 /// A 128-bit hash. Displays as hexadecimal.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Checksum(pub [u8; 16]);
 
 impl std::str::FromStr for Checksum {

@@ -45,7 +45,7 @@ pub struct Engine {
     pub(crate) replicas: Arc<Replicas>,
     reads: Arc<Reads>,
     pub(crate) pages: Arc<Pages>,
-    feeds: Arc<Feeds>,
+    pub(crate) feeds: Arc<Feeds>,
     transactions: Arc<Transactions>,
     homes: Directory,
 }
@@ -144,6 +144,9 @@ impl Engine {
     /// Drops from memory and disk every state of these volumes that the bucket has dropped.
     pub async fn forget_erased(self: Arc<Self>, volumes: Vec<VolumeName>) -> Result<()> {
         self.reads.forget_erased(&volumes).await?;
+        if let Some(keeper) = self.feeds.keepers.own() {
+            volumes.iter().for_each(|volume| keeper.forget(volume));
+        }
         self.pages.clear_disk_of(&volumes).await
     }
 
@@ -327,8 +330,21 @@ impl Service for Engine {
         self.replicas.want_rows(volume);
     }
 
-    fn rows_wanted_at(&self, volume: &VolumeName) -> Option<Lsn> {
+    fn rows_wanted_at(&self, volume: &VolumeName) -> Option<(Lsn, Duration)> {
         self.replicas.get(volume)?.rows_wanted_at()
+    }
+
+    fn serve_rows(&self, keeper: std::sync::Weak<dyn fencepost_service::RowKeeper>) {
+        self.feeds.keepers.set_own(keeper);
+    }
+
+    async fn find_rows(
+        &self,
+        volume: &VolumeName,
+        commits: &[(Lsn, fencepost_core::Checksum)],
+        may_decode: bool,
+    ) -> Vec<Option<bytes::Bytes>> {
+        self.feeds.keepers.find(volume, commits, may_decode).await
     }
 
     async fn await_spare_time(&self, work: fencepost_service::Deferrable<'_>) {

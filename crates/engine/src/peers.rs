@@ -74,6 +74,9 @@ impl Peer for Engine {
             Some(Call::Pages(volume, at, pages)) => {
                 encode(&self.pages.cached_pages(&volume, at, &pages).await)
             }
+            Some(Call::Rows { volume, commits, may_decode }) => {
+                encode(&self.feeds.keepers.answer(&volume, &commits, may_decode).await)
+            }
             Some(Call::History(question)) => self.env.history.answer(question).await,
         }
     }

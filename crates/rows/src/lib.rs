@@ -28,5 +28,5 @@ mod survey;
 mod walk;
 
 pub use pages::Source;
-pub use reader::{Reader, Tables, snapshot};
+pub use reader::{Reader, Tables, into_parts, snapshot};
 pub use schema::check_header;

@@ -124,6 +124,17 @@ impl Reader {
         self.hints.weight_bytes() + 8 * self.parsed.bytes + self.state.as_ref().map_or(0, weigh)
     }
 
+    /// Whether the last commit that it has read is the one before this.
+    pub fn is_before(&self, commit: &Commit) -> bool {
+        self.state.as_ref().is_some_and(|state| commit.follows(&state.head))
+    }
+
+    /// Whether the last commit was read to its end, and left the schema alone. A reader of fewer
+    /// tables would then give just those of its rows that are its tables'.
+    pub fn has_same_schema(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.has_same_schema)
+    }
+
     /// For a reader that skips a commit, after which its pages are of no use.
     pub fn forget_pages(&mut self) {
         self.state = None;
@@ -139,14 +150,12 @@ impl Reader {
     }
 
     /// A commit's rows, if they are one part, leave the schema alone, and take little work and no wait.
-    ///
-    /// A reader of fewer tables would give just those of them that are its tables'.
     pub fn brief_rows(&mut self, source: &dyn Source, commit: &Commit) -> Option<Rows> {
         let (rows, is_last) = {
             let mut parts = pin!(self.rows(source, commit));
             (0..=BRIEF_PAUSES).find_map(|_| parts.next().now_or_never())??.ok()?
         };
-        (is_last && self.state.as_ref()?.has_same_schema).then_some(rows)
+        (is_last && self.has_same_schema()).then_some(rows)
     }
 
     /// Reads at once the pages that the next commits write, so that each need not wait for its own.
@@ -227,6 +236,22 @@ impl Reader {
             yield (part, true);
         }
     }
+}
+
+/// Divides the rows of a commit that leaves the schema alone as [`Reader::rows`] does.
+pub fn into_parts(Rows { origin, rows, .. }: Rows) -> impl Iterator<Item = (Rows, bool)> {
+    let mut rest = Some(rows.into_iter());
+    std::iter::from_fn(move || {
+        let (mut part, mut bytes) = (Rows { origin, ..Rows::default() }, 0);
+        let rows = rest.as_mut()?;
+        while bytes < PART_BYTES
+            && let Some(row) = rows.next()
+        {
+            bytes += row.weight_bytes();
+            part.rows.push(row);
+        }
+        Some((part, rest.take_if(|rows| rows.len() == 0).is_some()))
+    })
 }
 
 async fn old_schema(

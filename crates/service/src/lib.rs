@@ -8,6 +8,7 @@
 mod homes;
 mod network;
 mod pauses;
+mod rows;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,7 @@ pub use fencepost_wire::{Activity, Versions, Zone, requests::Reserved};
 pub use homes::{Home, Homes};
 pub use network::{Connection, FRAME_BYTES_MAX, Network, OTHER_PROTOCOL, Peer};
 pub use pauses::Pauses;
+pub use rows::RowKeeper;
 pub use status::{LaneStatus, Member, Status};
 
 /// How long a node works on a request. The engine answers sooner, and the rest of 10 s is for
@@ -233,9 +235,23 @@ pub trait Service: Send + Sync {
     /// commits. The request may be lost.
     fn want_rows(&self, _volume: &VolumeName) {}
 
-    /// The volume's LSN when such a request last reached this node.
-    fn rows_wanted_at(&self, _volume: &VolumeName) -> Option<Lsn> {
+    /// The volume's LSN when such a request last reached this node, and how long ago that was.
+    fn rows_wanted_at(&self, _volume: &VolumeName) -> Option<(Lsn, Duration)> {
         None
+    }
+
+    /// Has `keeper` answer for this node in [`Service::find_rows`]. Call it once.
+    fn serve_rows(&self, _keeper: std::sync::Weak<dyn RowKeeper>) {}
+
+    /// For each commit, named by the state after it, the rows that a node which writes the volume has
+    /// for it. With `may_decode` its home decodes a few that none has. They are unchecked.
+    async fn find_rows(
+        &self,
+        _volume: &VolumeName,
+        _commits: &[(Lsn, Checksum)],
+        _may_decode: bool,
+    ) -> Vec<Option<bytes::Bytes>> {
+        Vec::new()
     }
 
     /// Waits until sales leave the node the time for this. Call it before the work holds anything

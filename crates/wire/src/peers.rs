@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use fencepost_core::{CommitId, Lane, Lsn, PageNo, Shard, VolumeName};
+use fencepost_core::{Checksum, CommitId, Lane, Lsn, PageNo, Shard, VolumeName};
 use serde::{Deserialize, Serialize};
 
 use crate::requests::{Reply, Request};
@@ -225,6 +225,9 @@ pub enum Call {
     Ping,
     /// Read from the bucket whether this id is banned. Answered by an `Option<bool>`. From protocol 7 on.
     IsBanned(CommitId),
+    /// Give the rows of the commits that led to these states. Answered by a `Vec<Option<Bytes>>`.
+    /// From protocol 8 on. The asker does not know the other's, and an older node answers nothing.
+    Rows { volume: VolumeName, commits: Vec<(Lsn, Checksum)>, may_decode: bool },
 }
 
 /// One node of the cluster.

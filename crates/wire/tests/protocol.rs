@@ -140,6 +140,7 @@ fn calls() -> Vec<Call> {
         Call::Pages(shop(), Lsn(4), vec![1, 7]),
         Call::Ping,
         Call::IsBanned(id()),
+        Call::Rows { volume: shop(), commits: vec![(Lsn(4), SUM)], may_decode: true },
     ]
 }
 

@@ -4,12 +4,13 @@
 //! volume go at its own pace, and [`partial`] leaves damaged shards out. A connection's [`table`] delivers
 //! for those of its feeds that are current. [`prefetch`] bounds the commits that all of them hold.
 //! [`quiet`] has the volumes of a very large feed while they do not move.
-//! [`pace`] has late feeds give way to sales.
+//! [`pace`] has late feeds give way to sales, and [`keepers`] finds the rows of their commits.
 
 mod catalog;
 mod cursors;
 mod fetch_size;
 mod held;
+mod keepers;
 mod pace;
 mod partial;
 mod portions;
@@ -47,6 +48,7 @@ pub struct Feeds {
     lent_bytes: Arc<AtomicUsize>,
     buffer: prefetch::PrefetchBuffer,
     pace: Arc<pace::Pace>,
+    pub keepers: keepers::Keepers,
 }
 
 impl Feeds {
@@ -63,6 +65,7 @@ impl Feeds {
         let buffer_bytes = buffer_bytes.min(env.config.tuning.fetch_bytes_max / 2);
         let buffer = prefetch::PrefetchBuffer::new(buffer_bytes);
         let pace = pace::Pace::new(env.host.clone());
+        let keepers = keepers::Keepers::new(env.clone(), routes.clone());
         Arc::new(Self {
             env,
             routes,
@@ -74,6 +77,7 @@ impl Feeds {
             lent_bytes,
             buffer,
             pace,
+            keepers,
         })
     }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::{cmp::Reverse, collections::BTreeSet, collections::VecDeque, time::Duration};
 
+use fencepost_core::attachment::WANTED_COMMITS;
 use fencepost_core::{Commit, Head, Lsn, Shard, VolumeName};
 use fencepost_sequencer::Request;
 use parking_lot::Mutex;
@@ -252,6 +253,11 @@ impl Followers for Replicas {
     fn follow_again(&self, shard: Shard, link: &Link) {
         for replica in self.shards[shard.index()].lock().values() {
             link.request(follow_from_head(replica));
+            // A new sequencer does not know, and a new home's first commits would go without rows.
+            let both = replica.head().zip(replica.rows_wanted_at());
+            if both.is_some_and(|(head, (at, _))| head.lsn.since(at) < WANTED_COMMITS) {
+                link.request(Request::WantRows(replica.volume.clone()));
+            }
         }
         // That news may have been missed too.
         if self.any_with_commits(shard).is_some() {

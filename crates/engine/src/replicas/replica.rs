@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fencepost_core::{Commit, Head, Lsn, Page, PageNo, Stretch, Timestamp, VolumeName, zero_page};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use super::{alerts::Alerts, predictor::ConflictPredictor, relay::Source};
 use crate::cache::{Ages, Behind, Budget, Cache, Listing, Stored, by_page};
@@ -59,8 +59,8 @@ struct State {
     is_read: bool,
     /// Since a client last used the replica.
     idle_seconds: u32,
-    /// The head when this node last heard that the volume's rows are wanted.
-    rows_wanted_at: Option<Lsn>,
+    /// The head and the time when this node last heard that the volume's rows are wanted.
+    rows_wanted_at: Option<(Lsn, Instant)>,
 }
 
 /// What a replica has after a cursor.
@@ -156,11 +156,13 @@ impl Replica {
 
     pub fn note_rows_wanted(&self) {
         let state = &mut *self.state.lock();
-        state.rows_wanted_at = state.window.as_ref().map(|window| window.end().lsn);
+        state.rows_wanted_at =
+            state.window.as_ref().map(|window| (window.end().lsn, Instant::now()));
     }
 
-    pub fn rows_wanted_at(&self) -> Option<Lsn> {
-        self.state.lock().rows_wanted_at
+    /// The head at that time, and how long ago it was.
+    pub fn rows_wanted_at(&self) -> Option<(Lsn, Duration)> {
+        self.state.lock().rows_wanted_at.map(|(lsn, at)| (lsn, at.elapsed()))
     }
 
     pub fn state_at(&self, lsn: Lsn) -> Option<Head> {

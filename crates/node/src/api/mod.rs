@@ -72,7 +72,7 @@ pub struct Node {
     kept: Arc<kept::KeptCommits>,
     diffs: jobs::Jobs<(VolumeName, Lsn, Lsn), Diff>,
     restores: jobs::Jobs<Restore, Lsn>,
-    decoders: rows::Decoders,
+    decoders: Arc<rows::Decoders>,
     shifted_pages: shifts::ShiftedPages,
     pub stopping: CancellationToken,
     /// The attempts that have a turn or wait for one. A node that is about to stop admits no more.
@@ -87,8 +87,11 @@ impl Node {
         starts: Arc<Starts>,
         stopping: CancellationToken,
     ) -> Self {
+        let decoders_bytes = budgets.decoders - budgets.shifted_pages();
+        let decoders =
+            rows::Decoders::new(service.clone(), observer.meters.clone(), decoders_bytes);
         Self {
-            service: service.clone(),
+            service,
             consumers: observer.consumers.clone(),
             observer,
             starts,
@@ -98,7 +101,7 @@ impl Node {
             kept: Arc::default(),
             diffs: Default::default(),
             restores: Default::default(),
-            decoders: rows::Decoders::new(service, budgets.decoders - budgets.shifted_pages()),
+            decoders,
             shifted_pages: shifts::ShiftedPages::new(budgets.shifted_pages()),
             stopping,
             turns: TaskTracker::new(),
@@ -107,8 +110,8 @@ impl Node {
 
     /// Attaches their rows to the commits of this node's SQL.
     pub fn attach(&self) -> Arc<fencepost_sql::Attach> {
-        let attacher = self.decoders.attacher.clone();
-        Arc::new(move |attempt, base, proposal| attacher.attach(attempt, base, proposal))
+        let decoders = self.decoders.clone();
+        Arc::new(move |attempt, base, proposal| decoders.attach(attempt, base, proposal))
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fencepost_consumers::Cursors;
 use fencepost_core::limits::NARROW_PAGES_MAX;
 use fencepost_core::{Changes, Cursor, Error, Lsn, Result, Share, VolumeName};
-use fencepost_proto::{self as proto, EventEncoder, FeedMessage, encode_rows, status_of};
+use fencepost_proto::{self as proto, EventEncoder, FeedMessage, status_of};
 use fencepost_rows::Tables;
 use fencepost_service::Follow;
 use futures::{StreamExt, stream};
@@ -17,13 +17,16 @@ use crate::api::{Caller, Detail, Part, RowOptions, Snapshots, Step, Wanted};
 const WRITE_BYTES: usize = 13;
 
 pub async fn follow(caller: Caller, request: proto::FollowRequest) -> Result<Replies<FeedMessage>> {
-    let (follow, consumer, wanted) = parse(&request)?;
+    let (follow, consumer, wanted) = parse(&request, false)?;
     let batches = caller.follow(follow, consumer, wanted).await?;
     Ok(batches.flat_map(|steps| stream::iter(messages(steps))).boxed())
 }
 
-/// What to follow, as which consumer, and in what detail.
-pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wanted)> {
+/// What to follow, as which consumer, and in what detail. With `is_encoded`, it is sent by [`encoded_event`].
+pub fn parse(
+    request: &proto::FollowRequest,
+    is_encoded: bool,
+) -> Result<(Follow, Option<&str>, Wanted)> {
     super::old_clients::refuse_rows(request)?;
     let detail = detail(request)?;
     let mut follow = Follow {
@@ -50,6 +53,7 @@ pub fn parse(request: &proto::FollowRequest) -> Result<(Follow, Option<&str>, Wa
             reports_troubles: filter.report_troubles,
             interleaves: filter.interleave,
             snapshots,
+            sends_protobuf: is_encoded,
         }
     });
     Ok((follow, consumer, Wanted { detail, rows }))
@@ -84,7 +88,7 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
                 });
             }
             Step::Part(part) => events.push(proto::Event {
-                rows: part.rows.as_ref().map(|part| (&part.rows).into()),
+                rows: part.rows.as_ref().map(|part| part.rows().into()),
                 ..without_rows(&part)
             }),
             Step::Trouble(volume, error) => events.push(trouble(volume, error)),
@@ -99,9 +103,7 @@ fn messages(steps: Vec<Step>) -> impl Iterator<Item = Result<FeedMessage, Status
 
 /// An event, encoded. Its rows are encoded once for all feeds, unless they came `attached` to its commit.
 pub fn encoded_event(part: &Part, attached: Option<&[u8]>, is_packed: bool) -> Bytes {
-    let own =
-        part.rows.as_ref().map(|it| &it.protobuf.get_or_init(|| encode_rows(&it.rows).into())[..]);
-    let rows = own.or(attached);
+    let rows = part.rows.as_ref().map(|it| it.protobuf()).or(attached);
     let writes_bytes: usize = part.writes().map(|write| WRITE_BYTES + write.data.len()).sum();
     let mut event = EventEncoder::new(
         &part.volume,

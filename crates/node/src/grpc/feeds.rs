@@ -115,7 +115,7 @@ impl Feeds {
             .open(number, Form { detail, is_packed, has_rows: request.rows.is_some() });
         let (caller, table) = (self.caller.clone(), self.table.clone().zip(Some(number)));
         let start = async move {
-            let (follow, consumer, wanted) = parse(&request)?;
+            let (follow, consumer, wanted) = parse(&request, true)?;
             caller.open_feed(follow, consumer, wanted, table).await
         };
         let (caller, outbox) = (self.caller.clone(), self.outbox.clone());

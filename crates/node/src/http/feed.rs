@@ -127,6 +127,7 @@ fn wanted(params: &mut Params) -> Result<Wanted> {
         // A commit's events come in a row.
         interleaves: false,
         snapshots: Snapshots { of_all, ..Snapshots::default() },
+        sends_protobuf: false,
     });
     Ok(Wanted { detail: detail(params)?, rows })
 }
@@ -282,7 +283,7 @@ impl Encoder {
         if part > 0 {
             let _ = write!(self.text, "\"part\":{part},");
         }
-        if let Some(RowPart { rows, .. }) = rows.as_deref() {
+        if let Some(rows) = rows.as_deref().map(RowPart::rows) {
             if let Some(origin) = rows.origin {
                 let _ = write!(self.text, "\"origin\":{},", json!(origin));
             }
@@ -299,8 +300,8 @@ impl Encoder {
     }
 
     fn rows(&mut self, part: &RowPart) {
-        if !part.rows.rows.is_empty() {
-            let encode = || serde_json::to_string(&part.rows.rows).expect("names are text");
+        if !part.rows().rows.is_empty() {
+            let encode = || serde_json::to_string(&part.rows().rows).expect("names are text");
             let (comma, list) = (self.comma(), part.json.get_or_init(encode));
             self.text.extend([comma, &list[1..list.len() - 1]]);
         }

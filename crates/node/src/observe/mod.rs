@@ -22,12 +22,11 @@ use fencepost_service::Service;
 use tokio::time::{Instant, MissedTickBehavior};
 
 pub use fill::Fill;
-pub(crate) use metrics::Operation;
+pub(crate) use metrics::{Meters, Operation};
 pub use report::{Behind, Lag, LogBucket, Report, Sample};
 pub(crate) use subscribers::Watch;
 
 use crate::peer::Membership;
-use metrics::Meters;
 use readiness::Readiness;
 use subscribers::Subscribers;
 use survey::Survey;
@@ -53,7 +52,7 @@ pub(crate) struct Observer {
     membership: Arc<Membership>,
     pub readiness: Readiness,
     started: Instant,
-    meters: Arc<Meters>,
+    pub meters: Arc<Meters>,
     timeline: Arc<Timeline>,
     subscribers: Subscribers,
     subscriber_lag: Survey<Lag>,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use fencepost_core::{Commit, Error, Lsn, Page, PageNo, Result};
-use fencepost_rows::{Reader, Source, Tables};
+use fencepost_core::{Commit, Error, Lsn, Page, PageNo, Result, rows::Rows};
+use fencepost_rows::{Reader, Source, Tables, into_parts};
 use futures::executor::block_on;
 
 use crate::rig::{Rig, Volume};
@@ -80,4 +80,23 @@ fn a_cold_page_costs_the_rows_only_if_it_is_their_tables_and_never_hides_one() {
         rows.inspect(|rows| assert_eq!(rows.rows.len(), 1)).is_none()
     }));
     assert!(needed.len() == 3 && !needed.iter().any(|page| items.contains(page)), "{needed:?}");
+}
+
+#[test]
+fn rows_that_another_node_has_decoded_are_divided_as_a_reader_of_their_tables_divides_them() {
+    let mut rig = Rig::new("");
+    let fill = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 2000)
+        SELECT n, zeroblob(n % 99) FROM r";
+    rig.commit(&format!("CREATE TABLE a AS {fill}; CREATE TABLE b AS {fill}; CREATE TABLE c(n)"));
+    let push = rig.commit("UPDATE a SET n = -n; UPDATE b SET n = -n");
+    let all = rig.volume.parts(&mut Reader::new(Tables::default()), &push).unwrap();
+    for (table, parts_min) in [("b", 2), ("c", 1)] {
+        let rows = all.iter().flat_map(|part| &part.rows).filter(|row| &*row.table == table);
+        let rows = Rows { rows: rows.cloned().collect(), ..all[0].clone() };
+        let (divided, are_last): (Vec<_>, Vec<_>) = into_parts(rows).unzip();
+        let mut reader = Reader::new(Tables::named(&[table.into()]));
+        assert!(divided == rig.volume.parts(&mut reader, &push).unwrap());
+        assert!(divided.len() >= parts_min);
+        assert_eq!(are_last.iter().position(|it| *it), Some(divided.len() - 1));
+    }
 }

@@ -16,6 +16,7 @@ mod feeds;
 mod forks;
 mod frozen;
 mod inbox;
+mod kept_rows;
 mod lanes;
 mod listings;
 mod locks;

@@ -144,6 +144,9 @@ impl Merge {
             let Some(item) = item else { continue };
             if let Ok(Item::Rows(.., part)) = &item {
                 self.bulk.note_taken(part.bytes);
+                if !self.options.sends_protobuf {
+                    part.decode()?;
+                }
             }
             match &item {
                 Ok(Item::Rows(_, _, part)) if !part.is_last && !self.options.interleaves => {

@@ -3,7 +3,9 @@
 mod attached;
 mod attaching;
 mod backlog;
+mod kept;
 mod merge;
+mod packing;
 mod shared;
 mod skips;
 mod snapshot;
@@ -17,6 +19,7 @@ use fencepost_core::rows::{Origin, Row, Rows};
 use fencepost_core::{
     Commit, Cursor, Error, Head, Lsn, PAGE_BYTES, Page, PageNo, Result, VolumeName,
 };
+use fencepost_proto::{RowDecoder, encode_rows};
 use fencepost_rows::{Reader, Source, Tables, check_header};
 use fencepost_service::{At, FeedItem};
 use futures::future::OptionFuture;
@@ -28,7 +31,7 @@ use tokio::{runtime::Handle, time::sleep};
 use super::Caller;
 use super::streams::{now_or_on, taken_by_client};
 use crate::bounds::Hold;
-pub use attaching::Attacher;
+use attaching::Attacher;
 pub use merge::Merge;
 use shared::Parts;
 pub use shared::{Decoders, is_old};
@@ -40,6 +43,8 @@ const ROOM_GAP: Duration = Duration::from_millis(250);
 const LARGE_COMMIT_BYTES: usize = 48 << 20;
 /// What it counts as at least, however small the volume is.
 const LARGE_COMMIT_BYTES_MIN: usize = 2 << 20;
+/// Rows take about so many times as much memory as their protobuf.
+const DECODED_FACTOR: usize = 3;
 
 /// Which rows a feed carries, and how.
 #[derive(Default)]
@@ -50,6 +55,8 @@ pub struct RowOptions {
     /// Whether other volumes' parts may come between those of one commit.
     pub interleaves: bool,
     pub snapshots: Snapshots,
+    /// Whether the feed needs only [`RowPart::protobuf`], and never [`RowPart::rows`].
+    pub sends_protobuf: bool,
 }
 
 impl RowOptions {
@@ -61,12 +68,13 @@ impl RowOptions {
 
 /// Some or all of a commit's rows. Feeds share it, and so its encodings too.
 pub struct RowPart {
-    pub rows: Rows,
+    /// This or `protobuf` is set from the start.
+    rows: OnceLock<Rows>,
     pub is_last: bool,
     /// Roughly the memory that the rows take.
     pub bytes: usize,
     pub json: OnceLock<String>,
-    pub protobuf: OnceLock<Box<[u8]>>,
+    protobuf: OnceLock<Box<[u8]>>,
 }
 
 /// One step of a feed with rows.
@@ -119,7 +127,32 @@ impl RowPart {
             rows.schema.iter().flat_map(|change| change.before.iter().chain(&change.after));
         let bytes =
             statements.map(String::len).chain(rows.rows.iter().map(Row::weight_bytes)).sum();
-        Arc::new(Self { rows, is_last, bytes, json: OnceLock::new(), protobuf: OnceLock::new() })
+        let (rows, (json, protobuf)) = (rows.into(), Default::default());
+        Arc::new(Self { rows, is_last, bytes, json, protobuf })
+    }
+
+    /// A part as another node has encoded it. Most feeds send it on like that.
+    fn encoded(protobuf: Vec<u8>, is_last: bool) -> Arc<Self> {
+        let (bytes, (rows, json)) = (DECODED_FACTOR * protobuf.len(), Default::default());
+        Arc::new(Self { rows, is_last, bytes, json, protobuf: protobuf.into_boxed_slice().into() })
+    }
+
+    fn decode(&self) -> Result<()> {
+        if self.rows.get().is_none() {
+            let unreadable = || Error::Unavailable("another node's rows cannot be read".into());
+            _ = self
+                .rows
+                .set(RowDecoder::default().decode(self.protobuf()).ok_or_else(unreadable)?);
+        }
+        Ok(())
+    }
+
+    pub fn rows(&self) -> &Rows {
+        self.rows.get().expect("a feed that needs them has had them decoded")
+    }
+
+    pub fn protobuf(&self) -> &[u8] {
+        self.protobuf.get_or_init(|| encode_rows(self.rows()).into())
     }
 }
 

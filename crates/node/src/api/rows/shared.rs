@@ -9,16 +9,18 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 use std::{collections::VecDeque, pin::pin};
 
-use fencepost_core::{Commit, Head, Lsn, Result, VolumeName};
+use fencepost_core::{Commit, Head, Lsn, Proposal, Result, VolumeName};
 use fencepost_rows::{Reader, Tables};
-use fencepost_service::{Deferrable, Service};
+use fencepost_service::{Deferrable, Service, Transaction};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use tokio::time::Instant;
 
-use super::{Attacher, Database, RowPart, attached::Followed, backlog::Backlog, large_bytes};
+use super::attached::{Fetched, Followed};
+use super::{Attacher, Database, RowPart, backlog::Backlog, large_bytes};
 use crate::api::{detached, streams::now_or_on};
+use crate::observe::Meters;
 
 /// Decoders for the same tables of one volume. One more replaces the one that was idle longest.
 const DECODERS_MAX: usize = 4;
@@ -34,8 +36,11 @@ const SHARED_BYTES_MAX: usize = 8 << 20;
 const RUN_BYTES: usize = 1 << 20;
 /// A decoder that is behind waits for spare time once for so many commits.
 const PACED_COMMITS: usize = 256;
-/// The [`Attacher`] has one in so many of the decoders' bytes.
+/// The [`Attacher`] has one in so many of the decoders' bytes for its readers.
 const ATTACHER_SHARE: usize = 8;
+/// The same for the rows that it keeps, but it takes their room only as they come, in steps.
+const KEPT_SHARE: usize = 2;
+const KEPT_STEP_BYTES: usize = 1 << 20;
 
 /// A commit's rows, as a feed holds them.
 pub enum Parts {
@@ -48,8 +53,10 @@ type Key = (VolumeName, Tables);
 
 pub struct Decoders {
     groups: Mutex<Cache<Key, Group, ByBytes>>,
+    /// For those and for kept rows.
+    bytes: usize,
     pub(super) backlog: Arc<Backlog>,
-    pub attacher: Arc<Attacher>,
+    attacher: Arc<Attacher>,
     pub(super) followed: Followed,
 }
 
@@ -64,7 +71,7 @@ struct Group {
 struct ByBytes;
 
 struct Decoder {
-    reader: tokio::sync::Mutex<Reader>,
+    reader: tokio::sync::Mutex<(Reader, Fetched)>,
     recent: Mutex<Recent>,
 }
 
@@ -120,11 +127,23 @@ impl Weighter<Key, Group> for ByBytes {
 
 impl Decoders {
     /// With `bytes` in all of them, those of the quietest volumes are dropped.
-    pub fn new(service: Arc<dyn Service>, bytes: usize) -> Self {
+    pub fn new(service: Arc<dyn Service>, meters: Arc<Meters>, bytes: usize) -> Arc<Self> {
         let (backlog, attacher_bytes) = (Arc::<Backlog>::default(), bytes / ATTACHER_SHARE);
-        let attacher = Attacher::new(service, backlog.clone(), attacher_bytes).into();
-        let groups = Mutex::new(Cache::with_weighter((bytes - attacher_bytes) as u64, ByBytes));
-        Self { groups, backlog, attacher, followed: Followed::default() }
+        let attacher =
+            Attacher::new(service, meters, backlog.clone(), attacher_bytes, bytes / KEPT_SHARE);
+        let bytes = bytes - attacher_bytes;
+        let groups = Mutex::new(Cache::with_weighter(bytes as u64, ByBytes));
+        Arc::new(Self { groups, bytes, backlog, attacher, followed: Followed::default() })
+    }
+
+    /// Finds the rows of a proposal of this node's SQL. `attempt` has made it, and sees the state `base`.
+    pub fn attach(&self, attempt: &dyn Transaction, base: Head, proposal: &mut Proposal) {
+        let Some(kept_bytes) = self.attacher.attach(attempt, base, proposal) else { return };
+        let room = self.bytes.saturating_sub(kept_bytes.next_multiple_of(KEPT_STEP_BYTES)) as u64;
+        // A sale waits for no feed. The next will find the lock free.
+        if let Some(mut groups) = self.groups.try_lock().filter(|it| it.capacity() != room) {
+            groups.set_capacity(room);
+        }
     }
 
     /// Of the decoders that have this commit or would read it next, the one that is furthest on.
@@ -143,7 +162,8 @@ impl Decoders {
         let (commits, next, used_at) = (VecDeque::new(), commit.lsn(), Instant::now());
         let recent =
             Mutex::new(Recent { commits, next, bytes: 0, reader_bytes: 0, paced: None, used_at });
-        let decoder = Arc::new(Decoder { reader: Reader::new(key.1.clone()).into(), recent });
+        let reader = (Reader::new(key.1.clone()), Fetched::default()).into();
+        let decoder = Arc::new(Decoder { reader, recent });
         decoders.push(decoder.clone());
         cache.insert(key.clone(), Group::weighed(decoders));
         decoder
@@ -234,18 +254,25 @@ impl Database {
         decoder: Arc<Decoder>,
         commits: Vec<Arc<Commit>>,
     ) -> Result<Vec<Parts>> {
-        let mut reader = decoder.reader.lock().await;
+        let mut alone = decoder.reader.lock().await;
         if decoder.recent.lock().next != commits[0].lsn() {
-            drop(reader);
+            drop(alone);
             return Ok(decoder.recent.lock().run(&commits));
         }
+        let ((reader, fetched), may_take) = (&mut *alone, self.tables.are_ordinary());
         let (mut run, mut dropped, mut bytes, mut read) = (Vec::new(), Vec::new(), 0, 0);
         while run.len() < commits.len() && bytes < RUN_BYTES {
             tokio::task::consume_budget().await;
             let rest = &commits[run.len()..];
-            let decoded = if let Some(rows) = self.attached(&rest[0]) {
+            if may_take && fetched.is_due(&rest[0], reader) {
+                if !run.is_empty() {
+                    break;
+                }
+                self.fetch_rows(rest, reader, fetched).await;
+            }
+            let decoded = if may_take && let Some(parts) = self.taken(&rest[0], fetched) {
                 reader.forget_pages();
-                Ok(Decoded::of(&rest[0], vec![RowPart::new((rows, true))]))
+                Ok(Decoded::of(&rest[0], parts))
             } else {
                 if is_old(&rest[0]) && !self.keep_pace(&decoder, rest, run.is_empty()).await {
                     break;
@@ -255,7 +282,7 @@ impl Database {
                     reader.read_ahead(&self, rest).await?;
                 }
                 read += 1;
-                self.decode(&mut reader, &rest[0]).await
+                self.decode(reader, &rest[0]).await
             };
             let decoded = match decoded {
                 Ok(decoded) => decoded,
@@ -271,7 +298,7 @@ impl Database {
             // This thread sets the pace of a feed that is behind, so another frees the old rows.
             self.runtime.spawn(async move { drop(dropped) });
         }
-        decoder.recent.lock().reader_bytes = reader.weight_bytes();
+        decoder.recent.lock().reader_bytes = reader.weight_bytes() + fetched.weight_bytes();
         self.caller.node().decoders.weigh_again((self.volume.clone(), self.tables.clone()));
         Ok(run)
     }
