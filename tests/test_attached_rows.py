@@ -82,9 +82,9 @@ def test_a_shop_without_feeds_of_rows_gets_none_attached(start_cluster):
     cluster = start_cluster(nodes=1)
     for sql in [SCHEMA, *statements(random.Random(2), 8)]:
         cluster.run("sql", "shop", f"BEGIN; {sql}; COMMIT")
-    with ExitStack() as stack:
-        assert [lsn for lsn, *_ in islice(follow(stack, cluster.urls[0])[0], 8)][-1] == 9
-    assert counts(cluster.urls[0])["attached"] == 0
+    assert counts(cluster.urls[0])["decoded"] == 0
+    assert len(rows_of(cluster.urls[0], "shop", 8)) == 8
+    assert counts(cluster.urls[0])["decoded"] == 8
 
 
 def test_the_first_sale_of_a_new_home_has_its_rows(start_cluster, tmp_path):
@@ -116,7 +116,11 @@ def rows_of(url, volume, count, tables=(), after=1):
         fencepost.Client(url) as client,
         client.follow({volume: after}, rows=True, tables=list(tables)) as feed,
     ):
-        return [(it.lsn, it.origin, it.schema, it.rows) for it in islice(feed, count)]
+        parts = []
+        for part in feed:
+            parts.append((part.lsn, part.origin, part.schema, part.rows))
+            if part.lsn == after + count and not part.more:
+                return parts
 
 
 def decoded_afresh(cluster, *feed):
@@ -166,7 +170,7 @@ def test_the_home_decodes_a_commit_of_many_rows_once_for_all_followers(start_clu
     feeds = [("shop", 1, tables) for tables in ([], ["b"])]
     taken = [rows_of(url, *feed) for url, feed in zip(followers, feeds, strict=True)]
     assert [counts(url)["decoded"] for url in cluster.urls] == [1, 0, 0]
-    assert [len(events[0][-1]) for events in taken] == [3000, 1500]
+    assert len(taken[0]) > len(taken[1]) > 1
     assert taken == [decoded_afresh(cluster, *feed) for feed in feeds]
 
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::{Checksum, Lsn, VolumeName};
-use fencepost_service::{RowKeeper, Service};
+use fencepost_service::{At, RowKeeper, Service};
 use fencepost_sim::world::ms;
 use fencepost_sim::{Clients, Cluster, Setup, trial};
 
@@ -37,7 +37,7 @@ impl RowKeeper for Keeper {
     }
 }
 
-/// Node 0 has the lane. All have written the shop, and node 1 is its home.
+/// Node 0 has the lane. Node 1 is the shop's home, and node 2 writes it too.
 fn story(story: impl AsyncFn(&Rc<Cluster>, &[Arc<Keeper>]) + Copy + 'static) {
     let setup = Setup::nodes(4).configured(|node, config| config.sequences = node == 0);
     trial(0, setup, async move |clients: Rc<Clients>| {
@@ -50,6 +50,8 @@ fn story(story: impl AsyncFn(&Rc<Cluster>, &[Arc<Keeper>]) + Copy + 'static) {
         }));
         let home = cluster.node(1);
         home.wait(home.engine.homes().unwrap().find(&shop())).await.unwrap();
+        let writer = cluster.node(2);
+        writer.wait(writer.engine.read(&shop(), At::Head, &[0])).await.unwrap().unwrap();
         sell(&clients, 2).await;
         story(cluster, &keepers).await;
     });
