@@ -25,6 +25,7 @@ mod running;
 mod scans;
 mod segment_errors;
 mod start;
+mod steady_clock;
 mod sweeps;
 mod transfers;
 mod unlocking;

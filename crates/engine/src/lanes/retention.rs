@@ -10,7 +10,7 @@ use futures::future::join;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Running, pins::Pins};
+use super::{Running, pins::Pins, steady_clock::SteadyClock};
 use crate::env::Env;
 
 /// A segment is stored after its commits, and the bucket's clock has whole seconds. So a merge that
@@ -28,6 +28,7 @@ pub struct Retention {
     consumers: Consumers,
     pub pins: Pins,
     known: Mutex<Option<(Instant, Look)>>,
+    clock: Mutex<SteadyClock>,
 }
 
 impl Retention {
@@ -35,7 +36,7 @@ impl Retention {
         let bytes = CONSUMERS_BYTES_MIN.max(env.config.cache_bytes / CONSUMERS_SHARE);
         let (consumers, pins) =
             (Consumers::within(env.store.clone(), bytes), Pins::new(env.clone()));
-        Self { consumers, pins, env, known: Mutex::default() }
+        Self { consumers, pins, env, known: Mutex::default(), clock: Mutex::default() }
     }
 
     /// The shards in which the last look has found an erasure. None while a look is under way.
@@ -176,6 +177,7 @@ impl Retention {
                 .ok()
                 .filter(|it| it.before.is_some())?;
             let store_time = self.env.store.time().await.ok()?;
+            let store_time = self.clock.lock().await.steady(store_time, self.env.host.uptime());
             // An erasure names an LSN, so a clock that is behind need not hold it up.
             if !horizon.periods.erased.is_empty() {
                 horizon.before = horizon.before.max(Some(store_time));

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fencepost_bucket::{
     Bucket, BucketError, Condition, Listed, MemoryBucket, Object, Pace, Version,
 };
+use fencepost_core::Timestamp;
 use futures::{FutureExt, future::pending};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -120,6 +121,8 @@ struct State {
     lacks_a_lock: bool,
     ignores_conditions: bool,
     servers: Option<Servers>,
+    /// When its clock has jumped ahead, and by how much.
+    jump: Option<(Timestamp, Duration)>,
 }
 
 /// The store that all nodes share.
@@ -181,6 +184,11 @@ impl SimStore {
     /// Makes the store check a put's condition some time before it writes, with no lock.
     pub fn lose_atomicity(&self) {
         self.state.lock().lacks_a_lock = true;
+    }
+
+    /// Dates all objects that are written from now on so much too late.
+    pub fn jump_clock(&self, by: Duration) {
+        self.state.lock().jump = Some((Process::true_time(), by));
     }
 
     /// Makes the store take every put.
@@ -322,7 +330,11 @@ impl Bucket for Reach {
         let owned = key.to_owned();
         let get = move |store: &SimStore| {
             let mut found = at_once(store.objects.get(&owned, range.clone()));
-            found.iter_mut().for_each(|it| it.modified.0 += super::process::CALENDAR_START_US);
+            if let Some(Object { modified, .. }) = &mut found {
+                modified.0 += super::process::CALENDAR_START_US;
+                let jump = store.state.lock().jump.filter(|(at, _)| at <= modified);
+                modified.0 += jump.map_or(0, |(_, by)| by.as_micros() as u64);
+            }
             trace::add("store: bytes read", found.as_ref().map_or(0, |o| o.bytes.len() as u64));
             let word = if found.is_some() { "found" } else { "missing" };
             (Ok(found), word)

@@ -62,6 +62,23 @@ fn commits_from_a_clock_that_was_behind_do_not_go_early() {
 }
 
 #[test]
+fn nor_do_any_when_the_buckets_clock_jumps_ahead_with_the_nodes() {
+    script(one_node, async move |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        set_retention(&cluster.operator(), Some(KEEP)).await.unwrap();
+        commit_five(&clients).await;
+        sleep(KEEP / 4).await;
+        cluster.store.jump_clock(Duration::from_hours(1));
+        cluster.process(0).skew_clock(HOUR_US);
+        sleep(KEEP / 2).await;
+        // A node that starts afterwards has nothing to tell the jump by.
+        set_retention(&cluster.operator(), None).await.unwrap();
+        assert!(is_kept(&clients).await);
+    });
+}
+
+#[test]
 fn a_longer_retention_stops_a_pass_that_is_writing_or_concluding() {
     for (folder, puts_before) in [(SEGMENTS, 0), ("expiry/", 1)] {
         script(one_node, async move |clients| {
