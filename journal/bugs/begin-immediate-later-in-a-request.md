@@ -5,4 +5,5 @@
 - **Cause:** The second transaction ran under the first one's lock on the volume, which ended with the request. And a commit gives up the turn, which the open transaction had read under.
 - **Fix:** The second transaction takes the lock over. A request that commits and then gives rows under `BEGIN IMMEDIATE` is refused, with nothing saved. To take a turn again would not do, as the rows may have changed by then, and half the request is saved.
 - **Test:** `test_a_transaction_that_begins_after_a_rollback_in_its_request_holds_its_rows` and `test_one_that_begins_after_a_commit_in_its_request_is_told_no_row`.
-- **Cost:** Such a program must start a new request at its `BEGIN`. An `UPDATE` in that place is not refused, and is no mutex until the next request.
+- **Cost:** Such a program must start a new request at its `BEGIN`.
+- **What the first fix missed:** An `UPDATE` or a `DELETE` in that place was no mutex either, and is now refused too (`test_no_mutex_is_taken_after_a_commit_in_its_request`).

@@ -8,7 +8,7 @@ mod state;
 use std::sync::Arc;
 
 use fencepost_core::Error;
-use fencepost_dbfile::words::tokens;
+use fencepost_dbfile::words::{starts_with_any, tokens};
 use fencepost_outcome::stream::{Event, Verb};
 use tokio::time::Instant;
 
@@ -426,10 +426,12 @@ impl Pipeline<'_> {
         let Session { transaction, connection, .. } = self.session;
         transaction.is_read_only |= statement.begins_read_only;
         transaction.is_immediate |= !was_open && connection.is_writing();
-        transaction.has_given_held_rows |= transaction.is_immediate
-            && wants_rows
-            && statement.column_count() > 0
-            && statement.shape().is_some();
+        let gives_rows = wants_rows && statement.column_count() > 0;
+        let may_be_mutex = || starts_with_any(&statement.sql(), &["UPDATE", "DELETE", "WITH"]);
+        transaction.has_given_held_rows = transaction.has_given_held_rows
+            || (transaction.is_immediate
+                && statement.shape().is_some()
+                && (gives_rows || (was_open && may_be_mutex())));
         let (changes, total) = self.session.connection.changes();
         // The total also counts what foreign keys have changed.
         if let Some(table) = &statement.cascades_from

@@ -96,7 +96,7 @@ pub struct Session {
 pub struct Transaction {
     /// Whether it began with `BEGIN READONLY`.
     pub is_read_only: bool,
-    /// Whether it began with `BEGIN IMMEDIATE`, and whether it has given rows since.
+    /// Whether it began with `BEGIN IMMEDIATE`, and whether it has given, updated or deleted rows since.
     pub is_immediate: bool,
     pub has_given_held_rows: bool,
     /// `None` if it cannot run again.

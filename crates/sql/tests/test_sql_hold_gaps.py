@@ -3,15 +3,18 @@
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from hrana import COUNT_TO
+from hrana import COUNT_TO, SqlError
 
 SHOP = f"""CREATE TABLE fees(id INTEGER PRIMARY KEY, code UNIQUE, state, n);
     CREATE INDEX by_state ON fees(code, state); CREATE TABLE tills(id INTEGER PRIMARY KEY, n);
+    CREATE UNIQUE INDEX due ON fees(code) WHERE state = 'due';
     {COUNT_TO.format(100)} INSERT INTO fees SELECT i, 'c' || i, 'due', 0 FROM n;
     INSERT INTO tills SELECT id, 0 FROM fees"""
-MUTEX = "UPDATE fees SET n = n + 1 WHERE id = {0}"
-IN_ROW = f"{MUTEX} AND state = 'due'"
-IN_INDEX = "UPDATE fees INDEXED BY by_state SET n = n + 1 WHERE code = 'c{0}' AND state = 'due'"
+TESTS = {
+    "in the row": "SET n = n + 1 WHERE id = {0}",
+    "in an index": "INDEXED BY by_state SET n = n + 1 WHERE code = 'c{0}'",
+    "in an index's WHERE": "INDEXED BY due SET n = n + 1 WHERE code = 'c{0}'",
+}
 # Each till first writes a row of its own, so that what follows is no mutex.
 FIRST, SECOND = (
     [["BEGIN IMMEDIATE"], [f"UPDATE tills SET n = n + 1 WHERE id = {till}"]] for till in (1, 2)
@@ -31,12 +34,17 @@ def send(till, requests, fee):
         till.run(*(sql.format(fee) for sql in request))
 
 
-def check_that_the_rival_waits(cluster, volume, stream, takes, tries):
-    first, second = stream().script(SHOP), stream()
+def leave_the_gate(cluster, volume, *programs):
     cluster.make_busy(volume)
-    for till, requests in [(first, takes), (second, tries)] * RUNS_TO_PASS:
+    for till, requests in programs * RUNS_TO_PASS:
         send(till, [*requests, ["ROLLBACK"]], 1)
     cluster.make_busy(volume)
+
+
+def rival_waits(cluster, volume, stream, takes, tries):
+    """Whether the last request that it `tries` waits for the till that `takes` the row."""
+    first, second = stream().script(SHOP), stream()
+    leave_the_gate(cluster, volume, (first, takes), (second, tries))
     send(second, tries[:-1], 7)
     send(first, takes, 7)
     with ThreadPoolExecutor(1) as pool:
@@ -44,30 +52,35 @@ def check_that_the_rival_waits(cluster, volume, stream, takes, tries):
         is_in = bool(wait([late], WINDOW_S).done)
         first.run("ROLLBACK")
     late.result()
-    if is_in:
-        pytest.fail("the rival got in")
+    return not is_in
 
 
-def test_a_row_that_a_later_update_tests_is_held(cluster, volume, stream):
-    check_that_the_rival_waits(cluster, volume, stream, [*FIRST, [IN_ROW]], [*SECOND, [IN_ROW]])
+@pytest.mark.parametrize("test", TESTS)
+def test_a_row_that_a_later_update_tests_is_held(cluster, volume, stream, test):
+    update = [f"UPDATE fees {TESTS[test]} AND state = 'due'"]
+    assert rival_waits(cluster, volume, stream, [*FIRST, update], [*SECOND, update])
 
 
-# On a busy machine the rival may be too slow to be seen.
-KNOWN = {"strict": False, "raises": pytest.fail.Exception}
-
-
-@pytest.mark.xfail(**KNOWN, reason="a search of an index passes for a lookup by id")
-def test_so_is_one_that_it_tests_only_in_an_index(cluster, volume, stream):
-    check_that_the_rival_waits(cluster, volume, stream, [*FIRST, [IN_INDEX]], [*SECOND, [IN_INDEX]])
+def test_one_that_it_only_looks_up_by_a_unique_key_is_not(cluster, volume, stream):
+    first, second = stream().script(SHOP), stream()
+    update = ["UPDATE fees INDEXED BY sqlite_autoindex_fees_1 SET n = n + 1 WHERE code = 'c{0}'"]
+    leave_the_gate(cluster, volume, (first, [*FIRST, update]), (second, [*SECOND, update]))
+    send(first, [*FIRST, update], 7)
+    # Had this waited, it would have taken the first till's locks, and failed its commit.
+    send(second, [*SECOND, update, ["ROLLBACK"]], 7)
+    first.run("COMMIT")
 
 
 def test_one_that_an_insertion_has_met_is_not_deleted(cluster, volume, stream):
     meets = ["INSERT INTO fees(id) VALUES ({0}) ON CONFLICT DO NOTHING"]
     deletes = [["BEGIN"], ["DELETE FROM fees WHERE id = {0}"]]
-    check_that_the_rival_waits(cluster, volume, stream, [["BEGIN IMMEDIATE"], meets], deletes)
+    assert rival_waits(cluster, volume, stream, [["BEGIN IMMEDIATE"], meets], deletes)
 
 
-@pytest.mark.xfail(**KNOWN, reason="the commit gives up the lock that the update has run under")
-def test_a_mutex_holds_after_a_commit_in_its_request(cluster, volume, stream):
-    takes = [[*FIRST[1], "BEGIN IMMEDIATE", MUTEX]]
-    check_that_the_rival_waits(cluster, volume, stream, takes, [["BEGIN IMMEDIATE"], [MUTEX]])
+def test_no_mutex_is_taken_after_a_commit_in_its_request(stream):
+    till, mutex = stream().script(SHOP), "UPDATE fees SET n = n + 1 WHERE id = 7"
+    with pytest.raises(SqlError, match="start a new request"):
+        stream().run(*FIRST[1], "BEGIN IMMEDIATE", mutex)
+    assert till.one("SELECT sum(n) FROM tills") == 0
+    till.run(*FIRST[1], "BEGIN IMMEDIATE", mutex, "COMMIT")
+    assert till.one("SELECT sum(n) FROM fees") == 1

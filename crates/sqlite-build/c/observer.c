@@ -14,7 +14,7 @@ struct Observer {
   i64 (*xNewRowid)(Observer*, u32 iTree, i64 iLeast, int isAutoincrement);
   void (*xRead)(Observer*, Site, u64 iRow, u32 iColumn, int bSteers);
   void (*xProbe)(Observer*, Site, u64 iKey, int bFound);
-  void (*xVisit)(Observer*, Site, u64 iRow);
+  void (*xVisit)(Observer*, Site, u64 iRow, int bByKey);
   void (*xScan)(Observer*, Site);
   void (*xUpdate)(Observer*, Site, u64 iRow, const void *aOld, int nOld, const void *aNew, int nNew);
   void (*xCheck)(Observer*, Site, u64 iRow, u64 mColumns, double rBefore, double rAfter);
@@ -270,7 +270,10 @@ static int observeVisit(sqlite3 *db, VdbeCursor *pC, const VdbeOp *pNext){
     if( rc==SQLITE_OK && entry.pFields ) rc = hashPrimaryKey(db, pIndex, entry.pFields, &iRow);
     closeEntry(db, &record, &entry);
   }
-  if( rc==SQLITE_OK ) db->pObserver->xVisit(db->pObserver, (Site){ pIndex->pTable->tnum, pC->eVia }, iRow);
+  if( rc==SQLITE_OK ){
+    int bByKey = IsUniqueIndex(pIndex) && !pIndex->pPartIdxWhere;
+    db->pObserver->xVisit(db->pObserver, (Site){ pIndex->pTable->tnum, pC->eVia }, iRow, bByKey);
+  }
   return rc;
 }
 
@@ -330,7 +333,7 @@ static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, in
 static void observeRowidSeek(sqlite3 *db, VdbeCursor *pC, VdbeOp *pOp, i64 iRowid, int bFound){
   if( !isObserved(db, pC) ) return;
   db->pObserver->xProbe(db->pObserver, siteOf(pC), iRowid, bFound);
-  if( bFound && pOp->opcode==OP_SeekRowid ) db->pObserver->xVisit(db->pObserver, siteOf(pC), iRowid);
+  if( bFound && pOp->opcode==OP_SeekRowid ) db->pObserver->xVisit(db->pObserver, siteOf(pC), iRowid, 1);
 }
 
 /* An UPDATE overwrites the row under its cursor, unless it has deleted that first. */

@@ -8,7 +8,7 @@ static void keepRandom(Observer *p, void *aByte, i64 nByte){}
 static i64 keepRowid(Observer *p, u32 iTree, i64 iLeast, int isAutoincrement){ return iLeast; }
 static void ignoreRead(Observer *p, Site site, u64 iRow, u32 iColumn, int bSteers){}
 static void ignoreProbe(Observer *p, Site site, u64 iKey, int bFound){}
-static void ignoreVisit(Observer *p, Site site, u64 iRow){}
+static void ignoreVisit(Observer *p, Site site, u64 iRow, int bByKey){}
 static void ignoreTree(Observer *p, Site site){}
 static void ignoreCheck(Observer *p, Site site, u64 iRow, u64 mColumns, double rBefore, double rAfter){}
 static void ignoreRow(Observer *p, Site site, i64 iRowid){}

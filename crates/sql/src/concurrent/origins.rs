@@ -34,7 +34,7 @@ impl Origins {
             What::Probed { key, .. } if is_written(key) => return,
             What::Probed { key, found } => (key, !found),
             What::NewRow { rowid } => (rowid as u64, !is_written(rowid as u64)),
-            What::Visited { row } | What::Read { row, .. } => (row, false),
+            What::Visited { row, .. } | What::Read { row, .. } => (row, false),
             _ => return,
         };
         self.was_missing.entry((tree, key)).or_insert(was_missing);

@@ -35,7 +35,7 @@ pub struct Touches {
     updated: [Claims; 2],
     /// Whether it has written anything itself, which a statement on a view has not.
     has_written: bool,
-    /// The keys of the rows that it has come to, perhaps only in an index. `None` unless its rows are held or heeded.
+    /// The keys of the rows that it has looked up, perhaps only in an index. `None` unless its rows are held or heeded.
     visited: Option<Claims>,
     /// Blind if their rows are updated.
     undecided: Claims,
@@ -79,9 +79,9 @@ impl Touches {
                 };
                 claims.read(Item::Key(tree, key), MEMBERS, false);
             }
-            What::Visited { row } => {
+            What::Visited { row, is_by_key } => {
                 let Some(visited) = &mut self.visited else { return };
-                let claims = if via == Via::Itself { visited } else { claims };
+                let claims = if via == Via::Itself && is_by_key { visited } else { claims };
                 claims.read(Item::Key(tree, row), MEMBERS, false);
             }
             What::Scanned | What::Cleared => claims.read(Item::Tree(tree), MEMBERS, false),

@@ -70,7 +70,8 @@ pub enum What {
     /// A search for a rowid, a whole unique key or an index's first fields, by a query or by a constraint.
     Probed { key: u64, found: bool },
     /// A table's row that a query has come to, by its rowid or through an index. A constraint's search is none.
-    Visited { row: u64 },
+    /// It `is_by_key` unless that index has a `WHERE` or is not unique, and so has tested more than who the row is.
+    Visited { row: u64, is_by_key: bool },
     /// Any other search, or a pass over the tree.
     Scanned,
     /// An update of a row, with a bit for each column whose value it changed.
@@ -100,7 +101,7 @@ pub(super) struct Hooks {
     new_rowid: extern "C" fn(&Self, u32, i64, c_int) -> i64,
     read: extern "C" fn(&Self, Site, u64, u32, c_int),
     probe: extern "C" fn(&Self, Site, u64, c_int),
-    visit: extern "C" fn(&Self, Site, u64),
+    visit: extern "C" fn(&Self, Site, u64, c_int),
     scan: extern "C" fn(&Self, Site),
     update: unsafe extern "C" fn(&Self, Site, u64, *const u8, c_int, *const u8, c_int),
     check: extern "C" fn(&Self, Site, u64, u64, f64, f64),
@@ -163,8 +164,8 @@ extern "C" fn probe(hooks: &Hooks, site: Site, key: u64, found: c_int) {
     hooks.tell(site, What::Probed { key, found: found != 0 });
 }
 
-extern "C" fn visit(hooks: &Hooks, site: Site, row: u64) {
-    hooks.tell(site, What::Visited { row });
+extern "C" fn visit(hooks: &Hooks, site: Site, row: u64, is_by_key: c_int) {
+    hooks.tell(site, What::Visited { row, is_by_key: is_by_key != 0 });
 }
 
 extern "C" fn scan(hooks: &Hooks, site: Site) {

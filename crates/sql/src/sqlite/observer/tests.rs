@@ -95,7 +95,7 @@ fn a_column_steers_only_in_a_condition() {
     let blind =
         shop.accesses("stock", "UPDATE stock SET count = count - 1, price = 3 WHERE id = 7");
     assert!(blind.contains(&count(false)) && !blind.contains(&count(true)), "{blind:?}");
-    assert_eq!(blind[..2], [Probed { key: 7, found: true }, Visited { row: 7 }]);
+    assert_eq!(blind[..2], [Probed { key: 7, found: true }, Visited { row: 7, is_by_key: true }]);
     let checked = Checked { row: 7, columns: 1 << 3, left: [10.0, 9.0] };
     assert!(blind.ends_with(&[Changed { row: 7, columns: 1 << 3 }, checked]), "{blind:?}");
     for guarded in [
@@ -167,7 +167,8 @@ fn an_index_shows_just_the_rows_that_a_query_comes_to() {
         ] {
             let mut heard = shop.accesses("t", query);
             heard.dedup();
-            let visits = Vec::from_iter(ids.iter().map(|id| Visited { row: key_of(*id) }));
+            let visits =
+                Vec::from_iter(ids.iter().map(|id| Visited { row: key_of(*id), is_by_key: false }));
             assert_eq!(heard, visits, "{query} {option}");
         }
     }
