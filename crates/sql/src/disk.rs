@@ -22,6 +22,7 @@ use crate::limits::{CHANGED_PAGES_MAX, cache_bytes_max, connection_bytes_max};
 use crate::mixing::Counts;
 use crate::read_ahead::ReadAhead;
 use crate::reports;
+use crate::runner::waiting;
 use crate::source::{Remote, Source, are_same};
 use crate::sqlite::{memory, memory::Charge, out_of_memory};
 use crate::unsaved::Reads;
@@ -126,6 +127,9 @@ impl Disk {
             return Ok(outcome?);
         }
         self.waits.set(self.waits.get().saturating_add(1));
+        if !waiting::step_aside() {
+            return Err(Failure::must_wait());
+        }
         let late = "the volume's pages or its turn did not come in time; nothing was saved, so try \
                     again";
         let outcome = memory::wait(|| Handle::current().block_on(timeout_at(self.deadline, call)));

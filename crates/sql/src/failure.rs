@@ -11,6 +11,7 @@ use crate::limits::RUN_TIME_MAX;
 const DECLINED: &str = "DECLINED";
 const COLD: &str = "COLD";
 const SEARCHING: &str = "SEARCHING";
+const MUST_WAIT: &str = "MUST_WAIT";
 const LONG: &str = "LONG";
 const WORN: &str = "WORN";
 const NO_TURN: &str = "NO_TURN";
@@ -123,7 +124,16 @@ impl Failure {
     }
 
     pub(crate) fn is_cold(&self) -> bool {
-        self.code == COLD || self.code == SEARCHING
+        self.code == COLD || self.code == SEARCHING || self.is_wait()
+    }
+
+    /// A run would have waited for the node, where it may not. No client is told this.
+    pub(crate) fn must_wait() -> Self {
+        Self::new(MUST_WAIT, Error::Unavailable, "the request must wait for the node")
+    }
+
+    pub(crate) fn is_wait(&self) -> bool {
+        self.code == MUST_WAIT
     }
 
     /// A request would have waited in its turn for the search for this id. No client is told this.

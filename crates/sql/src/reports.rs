@@ -19,7 +19,6 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::{REPORTS_WAITING_MAX, cache_bytes_max, node_bytes_max};
-use crate::runner::threads::lower_priority_by;
 use crate::source::Remote;
 use crate::sqlite::{Watchdog, memory};
 use crate::{Failure, Request};
@@ -121,7 +120,7 @@ impl Report {
             place = SPARE_PLACE.acquire(), if is_first => place,
         };
         let (_place, ended) = (place.expect("it is never closed"), CancellationToken::new());
-        let (subject, watchdog) = (subject.clone(), Watchdog::new());
+        let (subject, watchdog) = (subject.clone(), Watchdog::lasting());
         let running = Arc::new(Running { volume, subject, watchdog, ended });
         RUNNING.lock().push(running.clone());
         Ok(Self { running, _place })
@@ -156,7 +155,7 @@ impl Report {
         let ((asks, asked), (answer, answers)) = (mpsc::channel(), mpsc::channel());
         let (watchdog, runtime) = (self.running.watchdog.clone(), Handle::current());
         let run = || {
-            lower_priority_by(NICENESS);
+            lower_priority();
             LINE.set(Some(Line { watchdog, asks, answers }));
             let _held = (runtime.enter(), Finally(|| drop(LINE.take())));
             sql()
@@ -198,6 +197,14 @@ fn leave_queue(subject: &Option<Author>) {
     let mut waiting = WAITING.lock();
     let place = waiting.iter().position(|it| it == subject).expect("it has joined");
     waiting.swap_remove(place);
+}
+
+/// Only on Linux is a priority a thread's own.
+fn lower_priority() {
+    if cfg!(target_os = "linux") {
+        // A node that may not lower it runs its reports all the same.
+        let _ = rustix::process::nice(NICENESS);
+    }
 }
 
 fn no_thread() -> Error {

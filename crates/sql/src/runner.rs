@@ -17,6 +17,7 @@ mod scouts;
 mod seats;
 mod settling;
 pub mod threads;
+pub mod waiting;
 mod write_queue;
 
 use std::sync::Arc;
@@ -249,7 +250,7 @@ impl Runner {
             // The commit is sent only by polling `durable`, which is dropped here.
             Ok(move || attempt.run_apart(Some(source), kind).map(|ran| ran.open.is_some()))
         };
-        match self.threads.run(kind, &volume.threads, prepare).await? {
+        match self.threads.run(kind, &volume.threads, true, prepare).await? {
             // Its next statements are not known yet, and will run in its turn.
             Ok(true) => volume.likely.fetch(&remote).await,
             Err(failure) if failure.is_too_slow() || failure.is_crowded() => return Err(failure),
@@ -401,14 +402,14 @@ impl Runner {
         mut source: Option<Source>,
         kind: Kind,
     ) -> Result<Ran, Failure> {
-        let volume = attempt.volume.clone();
+        let (volume, will_wait) = (attempt.volume.clone(), attempt.will_wait);
         let prepare = async move {
             if source.is_none() {
                 source = attempt.snapshot().await?;
             }
             Ok(move || attempt.run_apart(source, kind))
         };
-        Box::pin(self.threads.run(kind, &volume.threads, prepare)).await?
+        Box::pin(self.threads.run(kind, &volume.threads, will_wait, prepare)).await?
     }
 }
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
-from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA, SqlError
+from hrana import COUNT_TO, HTTP, SELL, SHOP, TEA, SqlError, Stream
 
 SALES = 60_000
 SHOP_BYTES = SALES * 1000
@@ -158,3 +158,35 @@ def test_a_scan_of_a_cold_shops_past_reads_ahead(cold, stream):
     past.volume += "/at/1"
     assert past.one("SELECT count(*) FROM sales WHERE returns = 0") == SALES
     assert segment_reads(cold) - before < 100
+
+
+@pytest.mark.parametrize(
+    ("memory", "shops", "tills", "cold_sql", "warm_sql"),
+    [
+        pytest.param("224MiB", 18, 1, NEW_SALE, SELL, id="more writers than threads"),
+        pytest.param(
+            "2GiB", 9, 8, "SELECT count(*) FROM sales", TEA, id="more readers than places"
+        ),
+    ],
+)
+def test_a_warm_shop_does_not_wait_behind_cold_ones(
+    start_cluster, tmp_path, memory, shops, tills, cold_sql, warm_sql
+):
+    with closing(sqlite3.connect(tmp_path / "shop.db")) as file:
+        file.executescript(f"""CREATE TABLE sales(id INTEGER PRIMARY KEY, receipt);
+            {COUNT_TO.format(2000)} INSERT INTO sales SELECT i, zeroblob(1000) FROM n""")
+    cluster = start_cluster(nodes=1, node_args=["--memory", memory])
+    [url], names = cluster.urls, [f"cold-{shop}" for shop in range(shops)]
+    with ThreadPoolExecutor(shops * tills) as pool:
+        list(pool.map(lambda name: cluster.run("import", name, tmp_path / "shop.db"), names))
+        warm = Stream(url, "warm").script(SHOP)
+        warm.run(SELL, TEA)
+        cluster.set_store_faults(HOLD_PAGES)
+        waiting = [pool.submit(Stream(url, name).run, cold_sql) for name in names * tills]
+        wait_until(lambda: store_count(cluster, "faulted") >= shops - 2)
+        for _ in range(10):
+            # The large value needs a thread of its own.
+            warm.run(warm_sql, "SELECT length(randomblob(1e6))")
+        assert [it.result() for it in waiting if it.done()] == []
+        cluster.set_store_faults()
+    assert all(request.result()[0][0][0] >= 2000 for request in waiting)

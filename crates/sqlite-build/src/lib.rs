@@ -253,8 +253,8 @@ fn with_account<T>(call: impl FnOnce(&mut Account) -> T) -> Option<T> {
 pub struct Metered {
     /// Set if it has passed the node's limit.
     pub overdraft: Option<Overdraft>,
-    /// Whether it was ever refused memory or time. SQLite does not always report that as such.
-    pub was_refused: bool,
+    /// Why it was first refused memory or time, if it was. SQLite does not always report that as such.
+    pub refusal: Option<Refusal>,
     /// Whether it could not have been [brief](Pace::Brief).
     pub was_long: bool,
     /// The time that it spent in [`wait`].
@@ -273,8 +273,8 @@ pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T
     let (result, account) = account.run(work);
     *bytes = account.bytes;
     let was_long = account.is_long || apart.is_some_and(|mut it| it.is_over(Instant::now()));
-    let (overdraft, was_refused) = (account.overdraft(), account.refusal.is_some());
-    (result, Metered { overdraft, was_refused, was_long, waited: account.waited })
+    let (overdraft, refusal) = (account.overdraft(), account.refusal);
+    (result, Metered { overdraft, refusal, was_long, waited: account.waited })
 }
 
 /// Runs `work` that keeps none of SQLite's memory, and says why it was refused some, if it was.

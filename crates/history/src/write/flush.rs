@@ -81,7 +81,8 @@ impl History {
         is_small: bool,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if is_small { work() } else { self.store().host().compute(work).await }
+        // A lane starts no commits while its flushes are behind.
+        if is_small { work() } else { self.store().host().compute_urgently(work).await }
     }
 
     /// `None` if the part should get a new key, which may be on another machine of the store. Until

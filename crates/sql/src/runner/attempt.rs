@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, FutureExt};
 use tokio::time::Instant;
 
 use super::cores::{self, Claim};
-use super::{Attach, Request, settling::settle, threads::Kind};
+use super::{Attach, Request, settling::settle, threads::Kind, waiting};
 use crate::Failure;
 use crate::concurrent::Concurrent;
 use crate::erased;
@@ -18,7 +18,7 @@ use crate::pipeline::Pipeline;
 use crate::reports::{AsReport, Report};
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
-use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace};
+use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace, Refusal};
 use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Share, Stream, Streams};
 use crate::volumes::Volume;
@@ -51,6 +51,8 @@ pub struct Attempt {
     pub may_be_brief: bool,
     /// Whether it may do without a turn, if it is brief.
     pub may_be_optimistic: bool,
+    /// Whether its last run was dropped for want of a [berth](waiting).
+    pub will_wait: bool,
     /// Set if it has waited for a core.
     pub claim: Option<Claim>,
     pub concurrent: Option<Arc<Concurrent>>,
@@ -130,6 +132,9 @@ impl Attempt {
         let (writes, claim) =
             (matches!(kind, Kind::Writing | Kind::Prefetching), self.claim.take());
         let can_start_again = self.open.is_none();
+        if !writes && (can_start_again || self.is_on_snapshot()) {
+            waiting::allow_restart();
+        }
         match cores::watching(writes, claim, can_start_again, || {
             self.run(source, kind, Pace::Apart)
         }) {
@@ -161,7 +166,7 @@ impl Attempt {
         let (is_brief, mut undone, mut refused_in) = (pace != Pace::Apart, None, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
         let mut waits = 0;
-        let (outcome, Metered { overdraft, was_refused, was_long, waited }) =
+        let (outcome, Metered { overdraft, refusal, was_long, waited }) =
             metered(report.as_ref().map(|it| (it, &remote)), &mut bytes, pace, || {
                 if may_become_report {
                     memory::restrict(2 * cache_bytes_max());
@@ -236,6 +241,8 @@ impl Attempt {
                 Ok::<_, Failure>((session, results, ending))
             })?;
         METERS.ran(began);
+        // A full node says nothing about the size of this run.
+        let (was_refused, is_too_large) = (refusal.is_some(), refusal == Some(Refusal::TooLarge));
         if let Some(mut session) = undone.filter(|_| !was_refused) {
             session.bytes = bytes;
             volume.keep_session(session, in_turn);
@@ -244,7 +251,8 @@ impl Attempt {
         let is_dropped = is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit));
         volume.threads.note_run(kind, is_dropped || was_long, began.elapsed());
         if is_dropped {
-            return Err(Failure::long());
+            // A cold volume is no reason for other volumes' runs to go apart.
+            return Err(if waits > 0 { Failure::must_wait() } else { Failure::long() });
         }
         // Time that went into waiting for a turn, a thread or pages is no fault of the SQL's.
         let has_run_little = began.elapsed() < waited + RUN_TIME_MAX / 2;
@@ -253,7 +261,7 @@ impl Attempt {
             failure.is_too_slow() || matches!(failure.error, Error::Unavailable(_))
         });
         let has_made_headway = !has_run_little || waits >= SCAN_WAITS_MIN;
-        if may_become_report && if is_out_of_time { has_made_headway } else { was_refused } {
+        if may_become_report && if is_out_of_time { has_made_headway } else { is_too_large } {
             return Err(Failure::for_report());
         }
         let (mut session, results, ending) = match outcome {

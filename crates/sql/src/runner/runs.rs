@@ -46,6 +46,7 @@ struct Plan {
     may_inherit: bool,
     may_be_brief: bool,
     may_skip_turn: bool,
+    will_wait: bool,
     claim: Option<Claim>,
 }
 
@@ -72,6 +73,7 @@ impl Runs<'_> {
             may_skip_turn: self.stream.ticket.is_none()
                 && request.will_write
                 && replayable.is_none(),
+            will_wait: false,
             claim: None,
         };
         loop {
@@ -90,6 +92,7 @@ impl Runs<'_> {
                 is_batch,
                 may_be_brief: plan.may_be_brief,
                 may_be_optimistic: std::mem::take(&mut plan.may_skip_turn) && plan.may_be_brief,
+                will_wait: std::mem::take(&mut plan.will_wait),
                 claim: plan.claim.take(),
                 ..self.attempt(open.take(), misses)
             };
@@ -109,6 +112,11 @@ impl Runs<'_> {
                 METERS.count_rerun("long");
                 plan.may_be_brief = false;
             }
+            () if failure.is_wait() => {
+                METERS.count_rerun("wait");
+                // A brief run has not asked for a berth.
+                plan.will_wait = !std::mem::take(&mut plan.may_be_brief);
+            }
             () if failure.is_crowded() => {
                 METERS.count_rerun("no_core");
                 // With less than its whole time left, it would waste the core.
@@ -120,12 +128,12 @@ impl Runs<'_> {
             () if failure.is_cold() => {
                 METERS.count_rerun("cold");
                 let attempt = || self.attempt(None, Misses::Prefetch);
-                self.in_time(self.runner.prefetch_with_scouts(attempt)).await??;
+                let has_run = self.in_time(self.runner.warm(attempt)).await??;
                 if let Some(id) = failure.searched_id() {
                     // Its real run will meet whatever is wrong.
                     drop(self.in_time(self.stream.aside(await_search(&self.remote, &id))).await?);
                 }
-                (plan.writes, plan.prefetch_runs) = (true, plan.prefetch_runs + 1);
+                (plan.writes, plan.prefetch_runs) = (true, plan.prefetch_runs + usize::from(has_run));
             }
             () if failure.is_for_want_of_turn() => METERS.count_rerun("no_turn"),
             () if failure.is_lost()
@@ -174,6 +182,7 @@ impl Runs<'_> {
             is_batch: false,
             may_be_brief: false,
             may_be_optimistic: false,
+            will_wait: false,
             claim: None,
             report: None,
             concurrent: self.concurrent.clone().filter(|_| misses != Misses::Prefetch),

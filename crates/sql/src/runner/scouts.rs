@@ -23,6 +23,8 @@ use crate::words::changes_rows;
 const PATIENCE: Duration = Duration::from_millis(100);
 /// A volume up to this size comes whole with its first misses.
 const SMALL_PAGES: PageNo = 256;
+/// One up to this size has few chunks, and is wanted whole once its writers queue.
+const MODEST_PAGES: PageNo = 4096;
 /// Each takes a thread and a connection.
 const SCOUTS_MAX: usize = 16;
 /// The same for the whole node. A request that finds no room goes without, and without the likely
@@ -30,8 +32,23 @@ const SCOUTS_MAX: usize = 16;
 static PLACES: Semaphore = Semaphore::const_new(4 * SCOUTS_MAX);
 
 impl Runner {
-    /// Makes the prefetch run that `attempt` gives. It does not wait for the scouts.
-    pub(super) async fn prefetch_with_scouts(
+    /// Makes the prefetch run that `attempt` gives, and says whether it did. It does not if it has
+    /// waited for the first of a modest volume, which brings most of the pages that others need.
+    pub(super) async fn warm(&self, attempt: impl Fn() -> Attempt) -> Result<bool, Failure> {
+        let Attempt { remote, volume, .. } = attempt();
+        let (first, mut outcome) = (&volume.threads.first_prefetch, Ok(false));
+        let is_shared = !first.initialized()
+            && remote.latest().await.is_ok_and(|state| state.page_count() <= MODEST_PAGES);
+        let own = async { outcome = self.prefetch_with_scouts(attempt).await.map(|()| true) };
+        match is_shared {
+            true => _ = first.get_or_init(|| own).await,
+            false => own.await,
+        }
+        outcome
+    }
+
+    /// It does not wait for the scouts.
+    async fn prefetch_with_scouts(
         &self,
         attempt: impl Fn() -> Attempt,
     ) -> Result<(), Failure> {

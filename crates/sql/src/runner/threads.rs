@@ -9,7 +9,9 @@
 //! commit waits for the loop, so a run gets less time there.
 //!
 //! Each [`Kind`] of run has a number of places on those threads, so that no kind keeps another
-//! waiting. A volume gets a share of each.
+//! waiting. A volume gets a share of each. A run that must [wait](super::waiting) gives up its place.
+//!
+//! All these threads have the usual priority, as they take locks that the node's loop needs too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -17,24 +19,27 @@ use std::time::Duration;
 
 use fencepost_bucket::{leave_loop, set_near_loop, yield_loop};
 use fencepost_core::Error;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use super::pool::{Pool, THREAD_BYTES};
+use super::waiting::Berths;
 use crate::limits::node_bytes_max;
 use crate::sqlite::memory::LOOP_TIME_MAX;
 
-/// The places for each kind of reader. A writer may wait for pages, so those kinds have more.
+/// The places for each kind of reader, and of writer.
 const READERS_MAX: usize = 64;
 const WRITERS_MAX: usize = 512;
+/// The berths that a kind has even while memory is short. Every prefetch run needs one.
+const BERTHS_SURE: usize = 8;
+const PREFETCH_BERTHS_SURE: usize = 16;
 /// A thread that has had no work for this long ends, and gives its memory back.
 const IDLE_MAX: Duration = Duration::from_secs(10);
 /// A volume takes at most one in this many of a kind's places.
 const VOLUME_SHARE: usize = 8;
-/// A run without a turn gives way to the node's own threads, and to runs for which writers wait.
-const NICENESS: i32 = 5;
 /// After a long run, its volume's requests run apart until this many in a row were not long.
 const PROBATION_RUNS: u8 = 4;
 /// After a dropped run, all volumes' do for this many times its length, which bounds such waste.
@@ -65,9 +70,11 @@ const KINDS: [Kind; 6] = [
 ];
 
 pub struct Threads {
-    usual: Pool,
-    lowered: Pool,
+    /// While memory is short a pool has few threads, which long reads must not take from writers.
+    writers: Pool,
+    readers: Pool,
     places: [Semaphore; KINDS.len()],
+    berths: [Berths; KINDS.len()],
     apart_until: [Mutex<Instant>; KINDS.len()],
 }
 
@@ -77,6 +84,8 @@ pub struct Share {
     probation: [AtomicU8; KINDS.len()],
     /// The short runs that it must have before one may be on the loop.
     off_loop: AtomicU8,
+    /// It is set once a prefetch run has ended.
+    pub first_prefetch: OnceCell<()>,
 }
 
 impl Kind {
@@ -90,14 +99,20 @@ impl Kind {
             Self::Framing | Self::Reading | Self::OnlyReading | Self::Concurrent => READERS_MAX,
         }
     }
+
+    fn berths(self) -> Berths {
+        let sure = if self == Self::Prefetching { PREFETCH_BERTHS_SURE } else { BERTHS_SURE };
+        Berths::new(sure, Self::Writing.places().saturating_sub(sure))
+    }
 }
 
 impl Threads {
     pub fn start() -> Self {
-        let threads_max = KINDS.map(Kind::places).iter().sum::<usize>() + WRITERS_MAX;
+        let threads_max = KINDS.map(Kind::places).iter().sum::<usize>() + KINDS.len() * WRITERS_MAX;
         Self {
-            usual: Pool::new("sql-writer", threads_max, IDLE_MAX, || {}),
-            lowered: Pool::new("sql-reader", threads_max, IDLE_MAX, || lower_priority_by(NICENESS)),
+            writers: Pool::new("sql-writer", threads_max, IDLE_MAX),
+            readers: Pool::new("sql-reader", threads_max, IDLE_MAX),
+            berths: KINDS.map(Kind::berths),
             places: KINDS.map(|kind| Semaphore::new(kind.places())),
             apart_until: KINDS.map(|_| Instant::now().into()),
         }
@@ -118,23 +133,33 @@ impl Threads {
     /// Once there is a place, runs the work that `prepare` gives. That may block, also on calls into
     /// the caller's runtime. If the result is dropped it goes on, and keeps only its volume's place:
     /// SQLite cannot interrupt every step, and one volume must not collect threads.
+    ///
+    /// Work that `will_wait` first waits for a berth.
     pub async fn run<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
         &self,
         kind: Kind,
         share: &Share,
+        will_wait: bool,
         prepare: impl Future<Output = Result<W, Error>>,
     ) -> Result<T, Error> {
         leave_loop().await;
         let of_volume = share.places[kind as usize].clone().acquire_owned().await;
-        let _of_node = self.places[kind as usize].acquire().await;
-        let (work, caller) = (prepare.await?, Handle::current());
+        let berths = self.berths[kind as usize].clone();
+        // A turn would keep its volume's other writers waiting too.
+        let berth = OptionFuture::from((will_wait && kind != Kind::Writing).then(|| berths.take()));
+        // Preparing may wait for the bucket too.
+        let (berth, work, caller) = (berth.await, prepare.await?, Handle::current());
+        let of_node = self.places[kind as usize].acquire().await;
         let keeps_writers_waiting =
             matches!(kind, Kind::Writing | Kind::Prefetching | Kind::Concurrent);
-        let pool = if keeps_writers_waiting { &self.usual } else { &self.lowered };
+        let pool = if keeps_writers_waiting { &self.writers } else { &self.readers };
+        let (place, left) = oneshot::channel();
         let run = pool.run(move || {
             let _held = (caller.enter(), of_volume);
-            work()
+            berths.serve(berth, place, work)
         });
+        _ = left.await;
+        drop(of_node);
         run.await.map_err(|_| Error::Unavailable("the thread of this SQL has failed".into()))
     }
 }
@@ -143,7 +168,7 @@ impl Default for Share {
     fn default() -> Self {
         let places = KINDS.map(|kind| Semaphore::new(kind.places().div_ceil(VOLUME_SHARE)).into());
         // Its first run opens a connection, and parses the schema.
-        Self { places, probation: Default::default(), off_loop: 1.into() }
+        Self { places, probation: Default::default(), off_loop: 1.into(), first_prefetch: OnceCell::new() }
     }
 }
 
@@ -163,13 +188,5 @@ impl Share {
         };
         count(&self.probation[kind as usize], was_long);
         count(&self.off_loop, was_long || took > LOOP_TIME_MAX);
-    }
-}
-
-/// Only on Linux is a priority a thread's own.
-pub fn lower_priority_by(niceness: i32) {
-    if cfg!(target_os = "linux") {
-        // A node that may not lower it runs its SQL all the same.
-        let _ = rustix::process::nice(niceness);
     }
 }

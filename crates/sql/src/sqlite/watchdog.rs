@@ -4,6 +4,9 @@
 //! have thousands of steps that take seconds each. So at the deadline the watchdog sets the limit on
 //! patterns to 0. The node's SQLite, which `sqlite-build` builds, looks at that before each instruction
 //! and throughout a match of LIKE or GLOB.
+//!
+//! A report's thread may stand still at any instruction. So it never takes the list's lock, and no other
+//! thread waits for the lock on its state.
 
 use std::ffi::c_int;
 use std::sync::Arc;
@@ -15,8 +18,8 @@ use tokio::time::Instant;
 
 use crate::limits::PATTERN_BYTES_MAX;
 
-/// The connections whose deadlines have yet to come.
-static WATCHED: Mutex<Vec<Arc<Mutex<State>>>> = Mutex::new(Vec::new());
+/// The connections whose deadlines have yet to come, and the [lasting](Watchdog::lasting) ones.
+static WATCHED: Mutex<Vec<Watchdog>> = Mutex::new(Vec::new());
 
 #[derive(Clone)]
 pub struct Watchdog {
@@ -30,6 +33,7 @@ struct State {
     db: *mut sys::sqlite3,
     deadline: Instant,
     is_watched: bool,
+    is_lasting: bool,
 }
 
 // SAFETY: see `State::limit_patterns`, the only use of the pointer.
@@ -38,27 +42,36 @@ unsafe impl Send for State {}
 impl Watchdog {
     pub fn new() -> Self {
         let (db, deadline) = (std::ptr::null_mut(), Instant::now());
-        let state = Arc::new(Mutex::new(State { db, deadline, is_watched: false }));
+        let state = Arc::new(Mutex::new(State { db, deadline, is_watched: false, is_lasting: false }));
         Self { state, is_halted: Arc::default() }
+    }
+
+    /// One that stays on the list until its last copy is dropped, for a thread of low priority.
+    pub fn lasting() -> Self {
+        let this = Self::new();
+        {
+            let state = &mut *this.state.lock();
+            (state.is_watched, state.is_lasting) = (true, true);
+        }
+        WATCHED.lock().push(this.clone());
+        this
     }
 
     /// Allows statements until `deadline`. `db` must stay open until [`Self::stop`].
     pub unsafe fn watch(&self, db: *mut sys::sqlite3, deadline: Instant) {
         let mut state = self.state.lock();
-        let deadline = if self.is_halted() { Instant::now() } else { deadline };
         (state.db, state.deadline) = (db, deadline);
         state.limit_patterns(PATTERN_BYTES_MAX);
         let was_watched = std::mem::replace(&mut state.is_watched, true);
         drop(state);
         if !was_watched {
-            WATCHED.lock().push(self.state.clone());
+            WATCHED.lock().push(self.clone());
         }
     }
 
-    /// Moves the deadline to now, for good.
+    /// Has a lasting one act as if every deadline had passed.
     pub fn halt(&self) {
         self.is_halted.store(true, SeqCst);
-        self.state.lock().deadline = Instant::now();
     }
 
     pub fn is_halted(&self) -> bool {
@@ -73,12 +86,15 @@ impl Watchdog {
 /// Must be called often, by a thread that runs no SQL.
 pub fn stop_late_statements() {
     let now = Instant::now();
-    WATCHED.lock().retain(|state| {
-        let mut state = state.lock();
-        state.is_watched = now < state.deadline;
-        if !state.is_watched {
+    WATCHED.lock().retain(|watchdog| {
+        // The next look will do.
+        let Some(mut state) = watchdog.state.try_lock() else { return true };
+        let is_late = now >= state.deadline || watchdog.is_halted();
+        if is_late {
             state.limit_patterns(0);
         }
+        state.is_watched =
+            if state.is_lasting { Arc::strong_count(&watchdog.state) > 1 } else { !is_late };
         state.is_watched
     });
 }
@@ -93,5 +109,26 @@ impl State {
                 sys::sqlite3_limit(self.db, sys::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, bytes as c_int)
             };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each call would wait for ever, if it took the lock that this thread holds.
+    #[test]
+    fn a_reports_thread_shares_no_wait_with_others() {
+        let watchdog = Watchdog::lasting();
+        stop_late_statements();
+        {
+            let _list = WATCHED.lock();
+            // SAFETY: a null connection is never used.
+            unsafe { watchdog.watch(std::ptr::null_mut(), Instant::now()) };
+        }
+        let _preempted = watchdog.state.lock();
+        watchdog.halt();
+        stop_late_statements();
+        assert!(watchdog.is_halted());
     }
 }
