@@ -64,7 +64,8 @@ impl Meters {
         for kind in ["read", "write", "held"] {
             _ = this.requests.get_or_create(&[("kind", kind.into()), ("outcome", "ok".into())]);
         }
-        for cause in ["conflict", "unforeseen_write", "cold", "wait", "long", "no_turn", "no_core"] {
+        for cause in ["conflict", "unforeseen_write", "cold", "wait", "long", "no_turn", "no_core"]
+        {
             _ = this.reruns.get_or_create(&[("cause", cause)]);
         }
         for need in ["gate", "locks", "order", "ids"] {

@@ -137,3 +137,22 @@ def test_one_tokens_endless_reports_do_not_keep_anothers_out(start_cluster):
             client.request("POST", "/v1/volumes/shop/sql/v3/pipeline", body, headers)
         wait_until(lambda: spills(cluster))
         assert len(Stream(node.url, "shop", other).run(GROUPS)[0]) == 3
+
+
+def test_commits_on_their_way_fill_the_memory_which_makes_no_report_of_a_short_read(start_cluster):
+    cluster = start(start_cluster, "1h")
+    [url], megabytes = cluster.urls, COUNT_TO.format(16) + " SELECT randomblob(1e6) AS x FROM n"
+    cluster.set_store_faults({"kind": "hang", "path": ".upload"})
+    with ThreadPoolExecutor(20) as pool:
+        for shop in range(20):
+            push = pool.submit(Stream(url, f"shop-{shop}").run, f"CREATE TABLE t AS {megabytes}")
+            held = (shop + 1) * 30e6
+            wait_until(lambda it=push, held=held: it.done() or metrics(url)["memory_bytes"] > held)
+            if push.done():
+                break
+        with pytest.raises(SqlError, match="memory for SQL is in use"):
+            push.result(timeout=0)
+        with pytest.raises(SqlError, match="memory for SQL is in use"):
+            Stream(url, "shop").run("SELECT length(randomblob(6e6))")
+        cluster.set_store_faults()
+    assert metrics(url).get('reruns_total{cause="report"}', 0) == 0

@@ -357,6 +357,12 @@ impl Charge {
         self.0 += bytes;
         has_room(NODE_BYTES.fetch_add(bytes, Relaxed) + bytes, self.0)
     }
+
+    /// Says whether the node has room, or the [`metered`] work may do without.
+    pub fn draw(&mut self, bytes: usize) -> bool {
+        let has_room = self.add(bytes);
+        with_account(|account| account.draw(bytes, has_room)).unwrap_or(has_room)
+    }
 }
 
 impl Drop for Charge {
@@ -381,9 +387,7 @@ impl AnswerCharge {
 
     /// Says whether the node has room, or the [`metered`] work may do without.
     pub fn add(&mut self, bytes: usize) -> bool {
-        let bytes = bytes * Self::MEMORY_PER_BYTE;
-        let has_room = self.0.add(bytes);
-        with_account(|account| account.draw(bytes, has_room)).unwrap_or(has_room)
+        self.0.draw(bytes * Self::MEMORY_PER_BYTE)
     }
 }
 

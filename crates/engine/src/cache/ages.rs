@@ -13,6 +13,9 @@ use super::{by_page, is_sweeping};
 
 /// Eviction cannot free these, so with more pages the count starts again.
 const PAGES_MAX: usize = 1 << 19;
+/// It also does once all volumes' tables have passed their share of the cache. One of up to this many
+/// pages waits until they have twice their share, so that large ones make the room.
+const FEW_PAGES: usize = 4096;
 
 pub struct Ages {
     charge: Charge,
@@ -29,13 +32,15 @@ impl Ages {
 
     /// Takes in the next commit.
     pub fn advance(&mut self, commit: &Commit) {
+        let fill_max = if self.changed.len() <= FEW_PAGES { 2.0 } else { 1.0 };
+        let has_room = self.changed.len() < PAGES_MAX && self.charge.budget.age_fill() <= fill_max;
         match u32::try_from(commit.lsn().since(self.since)) {
-            Ok(count) if !is_sweeping(commit) && self.changed.len() < PAGES_MAX => {
+            Ok(count) if !is_sweeping(commit) && has_room => {
                 by_page(commit).for_each(|(page, _)| _ = self.changed.insert(page, count));
             }
             _ => (self.since, self.changed) = (commit.lsn(), FxHashMap::default()),
         }
-        self.charge.set(self.changed.capacity() * (1 + size_of::<(PageNo, u32)>()), 0);
+        self.charge.set_ages(self.changed.capacity() * (1 + size_of::<(PageNo, u32)>()));
     }
 
     /// An LSN, as early as is known, at which the pages were as they are at `at`. The last commit

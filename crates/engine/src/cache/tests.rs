@@ -75,7 +75,7 @@ impl Volume {
         let (window, commits, disk, index, checkpoint) = Default::default();
         let cache = Cache::new(&budget, Listing::default());
         let states = vec![vec![zero_page(); COUNT as usize]];
-        let ages = Ages::new(Budget::new(0), Lsn::EMPTY);
+        let ages = Ages::new(Budget::new(1 << 20), Lsn::EMPTY);
         Self { budget, cache, ages, window, commits, states, adopts: true, disk, index, checkpoint }
     }
 
@@ -356,4 +356,18 @@ fn the_last_page_of_a_large_volume_takes_little_memory_on_disk_also_after_a_rest
     let restarted = Stored::new(budget.clone(), listing);
     assert!(restarted.has(pages - 1) && !restarted.has_room_for(pages - 2));
     assert!((1..PAGE_BYTES).contains(&budget.used_bytes()), "{}", budget.used_bytes());
+}
+
+#[test]
+fn the_ages_of_all_volumes_keep_to_a_share_of_the_cache() {
+    let (mut volume, budget) = (Volume::new(0), Budget::new(16 << 10));
+    let mut all = Vec::from_iter((0..1000).map(|_| Ages::new(budget.clone(), Lsn::EMPTY)));
+    for page in 0..COUNT {
+        volume.commit(&[(page, false)], false, Resize::To(COUNT));
+        all.iter_mut().for_each(|ages| ages.advance(volume.commits.last().unwrap()));
+        assert!(budget.fill() < 0.15);
+    }
+    assert!(all.iter().all(|it| it.unchanged_since(&[COUNT - 1], volume.head()) == volume.head()));
+    drop(all);
+    assert_eq!((budget.used_bytes(), budget.age_fill()), (0, 0.0));
 }

@@ -3,13 +3,13 @@
 //! A *checkpoint* writes the pages that only memory has, and then an index of all that is on disk.
 //! *Recovery* takes such an index, or the cache from before a gap, and applies the commits that it
 //! has missed. Their checksums prove that it is of this volume's history. The log is the bucket's,
-//! so nothing on disk has to be flushed.
+//! so nothing on disk has to be flushed. Misses wait for a recovery, so it has the usual priority.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{cmp::Reverse, mem, sync::Arc, time::Duration};
 
 use fencepost_core::{Error, Lsn, PAGE_BYTES};
 use fencepost_history::Need;
-use futures::{FutureExt, channel::oneshot};
+use futures::{FutureExt, StreamExt, channel::oneshot, future::OptionFuture, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::eviction::IDLE_SECONDS_MAX;
@@ -27,6 +27,8 @@ const FILL_RATE: f64 = (128 << 20) as f64;
 const REWRITE_RATE: f64 = (8 << 20) as f64;
 /// A node that starts recovers the volumes written this recently, without waiting for a client.
 const RECENT_MICROS: u64 = 600_000_000;
+/// It recovers so many at a time, as each holds its index and its missed commits meanwhile.
+const RECOVERIES_MAX: usize = 32;
 /// A commit costs about as much to fetch as a page. So a cache is given up if it has missed more
 /// commits than the volume has pages, and more than this many.
 const MISSED_COMMITS_MIN: u64 = 256;
@@ -109,7 +111,7 @@ impl Pages {
                     }
                 }
             };
-            behind = self.env.host.compute(move || behind.catch_up(&commits)).await?;
+            behind = self.env.host.compute_urgently(move || behind.catch_up(&commits)).await?;
         }
         None
     }
@@ -118,22 +120,27 @@ impl Pages {
         let (bytes, owner) = (disk.read_index(&replica.volume).await?, disk.owner(&replica.volume));
         let budget = self.replicas.budget.clone();
         let open = move || Some(Behind::of_index(&budget, Index::decode(&bytes, &owner)?));
-        self.env.host.compute(open).await
+        self.env.host.compute_urgently(open).await
     }
 
-    /// Recovers the volumes that were in use when the last process ended.
+    /// Recovers the volumes that were in use when the last process ended, from the newest, and no
+    /// more than a node is sure to keep.
     pub(super) async fn recover_recent_volumes(self: Arc<Self>) {
         let Some(disk) = &self.disk else { return };
         self.make_room_on(disk).await;
         let since = self.env.host.now().0.saturating_sub(RECENT_MICROS);
-        for (volume, _) in disk.volumes().into_iter().filter(|(_, files)| files.written.0 > since) {
-            let this = self.clone();
-            self.env.host.detach(async move {
-                if let Ok((replica, _)) = in_time(this.reads.replica(&volume)).await {
-                    this.recover(&replica);
-                }
-            });
-        }
+        let recent = disk.volumes().into_iter().filter(|(_, files)| files.written.0 > since);
+        let mut recent =
+            Vec::from_iter(recent.map(|(volume, files)| (Reverse(files.written.0), volume)));
+        recent.sort_unstable();
+        recent.truncate(self.env.config.tuning.replicas_min);
+        let this = &self;
+        let recover = |(_, volume)| async move {
+            if let Ok((replica, _)) = in_time(this.reads.replica(&volume)).await {
+                OptionFuture::from(this.recover(&replica)).await;
+            }
+        };
+        stream::iter(recent).for_each_concurrent(RECOVERIES_MAX, recover).await;
     }
 
     /// Starts the recoveries and passes that no client has asked for yet, as after a large commit.

@@ -1,9 +1,9 @@
 //! The disk cache saves requests to the bucket, and can only ever cost time. Every page that these
 //! scripts read is checked against the history afterwards.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
-use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Write};
+use fencepost_core::{Changes, Lsn, PAGE_BYTES, Proposal, Resize, Write};
 use fencepost_service::{At, Service};
 use fencepost_sim::world::{ms, trace};
 use fencepost_sim::{Clients, Setup, sale, script};
@@ -73,6 +73,34 @@ fn a_killed_node_recovers_its_disk_with_the_commits_since_the_checkpoint() {
         assert_eq!(trace::counted("recovered a cache"), 1);
         assert!(bucket_reads(&clients, LARGE).await <= 4);
         assert_eq!(trace::counted("fetched a chunk"), chunks);
+    });
+}
+
+#[test]
+fn a_node_that_starts_recovers_no_more_volumes_than_it_would_keep() {
+    const KEPT: usize = 5;
+    let setup = || {
+        let has_started = Cell::new(false);
+        Setup::nodes(1).configured(move |_, config| {
+            (config.disk_bytes, config.tuning.small_pages) = (ROOMY, 8);
+            if has_started.replace(true) {
+                config.tuning.replicas_min = KEPT;
+            }
+        })
+    };
+    script(setup, async |clients| {
+        clients.cluster.start_all().await;
+        let node = clients.cluster.node(0);
+        for number in 0..3 * KEPT {
+            let volume = format!("shop-{number}").parse().unwrap();
+            let first = Proposal { resize: Resize::To(16), ..sale(&volume, Lsn(0)) };
+            clients.commit(&node, &first).await.unwrap().unwrap();
+            clients.read(&node, &volume, At::Head, &[0, 1]).await.unwrap().unwrap();
+        }
+        sleep(ms(10_000)).await;
+        assert!(trace::counted("made a checkpoint") >= 3 * KEPT as u64);
+        restart(&clients).await;
+        assert_eq!(trace::counted("recovered a cache"), KEPT as u64);
     });
 }
 

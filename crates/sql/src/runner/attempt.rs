@@ -18,7 +18,7 @@ use crate::pipeline::Pipeline;
 use crate::reports::{AsReport, Report};
 use crate::session::{Ending, Session};
 use crate::source::{Remote, Source};
-use crate::sqlite::memory::{self, AnswerCharge, Metered, Overdraft, Pace, Refusal};
+use crate::sqlite::memory::{self, AnswerCharge, Charge, Metered, Overdraft, Pace, Refusal};
 use crate::sqlite::out_of_memory;
 use crate::streams::{Baton, Share, Stream, Streams};
 use crate::volumes::Volume;
@@ -28,6 +28,9 @@ use crate::words::{close, leave_open, run_statements, will_write_with};
 pub const BRIEF_TIME_MAX: Duration = Duration::from_millis(100);
 /// A request that runs out of memory gets a new connection, if its first came with more than this.
 const INHERITED_BYTES_MAX: usize = 1 << 20;
+
+/// Until it is answered, a commit is held as its proposal and as what is sent to the bucket.
+const COMMIT_COPIES: usize = 2;
 
 /// A read that runs out of time after so many waits for pages is a cold scan, and no outage.
 const SCAN_WAITS_MIN: u32 = 16;
@@ -165,7 +168,7 @@ impl Attempt {
         let is_burdened = !was_open && bytes > INHERITED_BYTES_MAX;
         let (is_brief, mut undone, mut refused_in) = (pace != Pace::Apart, None, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
-        let mut waits = 0;
+        let (mut waits, mut on_its_way) = (0, Charge::default());
         let (outcome, Metered { overdraft, refusal, was_long, waited }) =
             metered(report.as_ref().map(|it| (it, &remote)), &mut bytes, pace, || {
                 if may_become_report {
@@ -226,6 +229,9 @@ impl Attempt {
                 };
                 if let Ending::Commit(_, proposal) = &mut ending {
                     proposal.attributes.set_author(request.author.as_ref());
+                    if !on_its_way.draw(COMMIT_COPIES * proposal.changes.inline().data_bytes()) {
+                        return Err(out_of_memory());
+                    }
                 }
                 if session.connection.is_autocommit() {
                     session.connection.rest();
@@ -311,7 +317,8 @@ impl Attempt {
             _ => false,
         };
         concurrent.inspect(|it| it.note_ending(&ending, made));
-        let durable = settle(ending, remote, self.attach, was_open, stream.ticket).boxed();
+        let durable = settle(ending, remote, self.attach, was_open, stream.ticket);
+        let durable = durable.inspect(move |_| drop(on_its_way)).boxed();
         Ok(Ran { stream, open, share, results, charge, overdraft, commits, durable })
     }
 }

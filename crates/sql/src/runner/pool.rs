@@ -175,6 +175,10 @@ mod tests {
         let closed = gate.lock();
         let runs = [(); 60].map(|()| gate.clone()).map(|gate| pool.run(move || drop(gate.lock())));
         assert_eq!(pool.0.state.lock().threads, THREADS_SURE + 10);
+        // A thread ends only after some work.
+        while pool.0.state.lock().waiting.len() > runs.len() - (THREADS_SURE + 10) {
+            thread::yield_now();
+        }
         SPARE.store(-100, Relaxed);
         drop(closed);
         runs.into_iter().for_each(|run| run.blocking_recv().unwrap());

@@ -133,7 +133,8 @@ impl Runs<'_> {
                     // Its real run will meet whatever is wrong.
                     drop(self.in_time(self.stream.aside(await_search(&self.remote, &id))).await?);
                 }
-                (plan.writes, plan.prefetch_runs) = (true, plan.prefetch_runs + usize::from(has_run));
+                (plan.writes, plan.prefetch_runs) =
+                    (true, plan.prefetch_runs + usize::from(has_run));
             }
             () if failure.is_for_want_of_turn() => METERS.count_rerun("no_turn"),
             () if failure.is_lost()

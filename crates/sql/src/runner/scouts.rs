@@ -48,10 +48,7 @@ impl Runner {
     }
 
     /// It does not wait for the scouts.
-    async fn prefetch_with_scouts(
-        &self,
-        attempt: impl Fn() -> Attempt,
-    ) -> Result<(), Failure> {
+    async fn prefetch_with_scouts(&self, attempt: impl Fn() -> Attempt) -> Result<(), Failure> {
         let prefetch = Box::pin(self.prefetch(attempt()));
         match select(prefetch, Box::pin(self.scout(attempt))).await {
             Either::Left((outcome, _)) => outcome,

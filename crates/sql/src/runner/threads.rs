@@ -168,7 +168,12 @@ impl Default for Share {
     fn default() -> Self {
         let places = KINDS.map(|kind| Semaphore::new(kind.places().div_ceil(VOLUME_SHARE)).into());
         // Its first run opens a connection, and parses the schema.
-        Self { places, probation: Default::default(), off_loop: 1.into(), first_prefetch: OnceCell::new() }
+        Self {
+            places,
+            probation: Default::default(),
+            off_loop: 1.into(),
+            first_prefetch: OnceCell::new(),
+        }
     }
 }
 

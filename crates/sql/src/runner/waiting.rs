@@ -55,9 +55,8 @@ impl Berths {
     }
 
     pub async fn take(&self) -> Berth {
-        let further = async {
-            self.further.clone().acquire_owned().await.ok().filter(|_| pool::has_spare())
-        };
+        let further =
+            async { self.further.clone().acquire_owned().await.ok().filter(|_| pool::has_spare()) };
         tokio::select! {
             biased;
             berth = self.sure.clone().acquire_owned() => berth.expect("it is never closed"),

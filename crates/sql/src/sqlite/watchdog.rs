@@ -42,7 +42,8 @@ unsafe impl Send for State {}
 impl Watchdog {
     pub fn new() -> Self {
         let (db, deadline) = (std::ptr::null_mut(), Instant::now());
-        let state = Arc::new(Mutex::new(State { db, deadline, is_watched: false, is_lasting: false }));
+        let state =
+            Arc::new(Mutex::new(State { db, deadline, is_watched: false, is_lasting: false }));
         Self { state, is_halted: Arc::default() }
     }
 
