@@ -2,11 +2,15 @@
 //!
 //! The volume's sequencer lists a few nodes in the order in which they first needed the volume. A
 //! node passes its clients' SQL to the first of them that it can reach. If it can reach none, it
-//! joins the list. The second node of a busy volume is its *standby*, and keeps the pages warm.
-//! The two change places when the home is much shorter of CPU. If both are, a guest becomes the standby.
+//! joins the list. The second node of a hot volume is its *standby*, and keeps the pages warm.
+//! The two change places when the home has a much heavier *burden*: it is shorter of CPU, or is the home
+//! of more other hot volumes. If both have, a guest becomes the standby.
 //!
 //! Nodes may disagree for a while, and then two of them take turns. Only inquiries matter for a
 //! right answer, and [`fencepost_outcome`] has their rules.
+
+mod isolation;
+mod pace;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -28,16 +32,15 @@ use crate::deadline::{in_time, unexpected};
 use crate::leases::Leases;
 use crate::transport::{Call, Path, decode};
 use crate::{env::Env, links::Routes, pages::Pages, reads::Reads, replicas::Replicas};
+use isolation::Isolation;
+use pace::{Load, Pace};
 
 /// A node that uses a volume asks for its homes this often, which also renews its own place.
 const ASK_GAP: Duration = Duration::from_secs(10);
 /// The pause between two looks at commits that are on their way to the bucket.
 const LOOK_GAP: Duration = Duration::from_millis(20);
-/// A volume is busy while it takes this many commits a second. Below that, turns seldom queue.
-const BUSY_PER_S: f64 = 25.0;
-/// The rate is measured over at least this long, and is believed for the second.
-const PACE_SPAN: Duration = Duration::from_millis(250);
-const BUSY_SPAN: Duration = Duration::from_secs(5);
+/// A standby leaves a new sequencer's first seat to the home for this long.
+const HOME_LEAD: Duration = Duration::from_millis(500);
 /// A home lets its place lapse when one other node has passed it this many requests since its own
 /// clients' last. So a job that visits every shop does not make its node the home of them all.
 const GUEST_REQUESTS_MAX: u32 = 32;
@@ -56,6 +59,8 @@ pub struct Directory {
     reads: Arc<Reads>,
     pages: Arc<Pages>,
     leases: Arc<Leases>,
+    load: Mutex<Load>,
+    isolation: Arc<Isolation>,
     /// With when those that are not in use were last dropped.
     volumes: Mutex<(FxHashMap<VolumeName, Arc<Entry>>, Instant)>,
 }
@@ -75,8 +80,8 @@ struct Known {
     permit: Permit,
     /// Whether one miss would fetch all of the volume.
     is_small: bool,
-    /// `None` if the answer is known to be out of date.
-    asked_at: Option<Instant>,
+    /// When to ask again. `None` if the answer is known to be out of date.
+    good_until: Option<Instant>,
     /// How many seats this node wanted to be taken, when it asked.
     asked_for: usize,
     pace: Pace,
@@ -104,13 +109,17 @@ impl Known {
             || self.guests.values().any(|requests| *requests > GUEST_REQUESTS_MAX)
     }
 
-    /// The seats that must be taken for this node to have a home, and a standby if the volume is busy.
+    /// The seats that must be taken for this node to have a home, and a standby if the volume is hot.
     fn seats_wanted(&self) -> usize {
-        1 + self.failed.len() + usize::from(self.pace.is_busy(Instant::now()))
+        1 + self.failed.len() + usize::from(self.is_hot())
+    }
+
+    fn is_hot(&self) -> bool {
+        self.pace.hot_per_s(Instant::now()).is_some()
     }
 
     fn is_current(&self) -> bool {
-        self.asked_at.is_some_and(|at| at.elapsed() < ASK_GAP)
+        self.good_until.is_some_and(|until| Instant::now() < until)
             && self.seats_wanted() <= self.asked_for.max(self.homes.len())
     }
 
@@ -118,7 +127,7 @@ impl Known {
         let is_busy = self.pace.is_busy(Instant::now());
         let mut homes = self.homes.iter().filter(|home| !self.failed.contains_key(*home));
         let home = homes.next().filter(|home| *home != me && (is_busy || !self.is_small))?;
-        let has_standby_here = is_busy && homes.next().is_some_and(|standby| standby == me);
+        let has_standby_here = self.is_hot() && homes.next().is_some_and(|standby| standby == me);
         Some(Home { address: home.clone(), permit: self.permit, has_standby_here })
     }
 }
@@ -133,7 +142,8 @@ impl Directory {
     ) -> Self {
         let volumes = Mutex::new((FxHashMap::default(), Instant::now()));
         let leases = Leases::new(env.clone(), routes.clone());
-        Self { env, routes, replicas, reads, pages, leases, volumes }
+        let (load, isolation) = Default::default();
+        Self { env, routes, replicas, reads, pages, leases, load, isolation, volumes }
     }
 
     fn entry(&self, volume: &VolumeName) -> Arc<Entry> {
@@ -148,40 +158,58 @@ impl Directory {
     }
 
     /// Asks the sequencer, unless its last answer will do. One that is only old serves meanwhile.
-    async fn refresh(&self, volume: &VolumeName, entry: &Arc<Entry>) -> Result<()> {
+    /// It `is_hosting` if another node takes this one for the home.
+    async fn refresh(
+        &self,
+        volume: &VolumeName,
+        entry: &Arc<Entry>,
+        is_hosting: bool,
+    ) -> Result<()> {
         let _asking = match entry.asking.try_lock() {
             Ok(asking) => asking,
-            Err(_) if entry.known.lock().asked_at.is_some() => return Ok(()),
+            Err(_) if entry.known.lock().good_until.is_some() => return Ok(()),
             Err(_) => entry.asking.lock().await,
         };
         let me = &self.env.config.address;
-        let (seats, only_in, late_percent) = {
+        let (seats, only_in, late_percent, is_behind_home) = {
             let known = entry.known.lock();
             if known.is_current() {
                 return Ok(());
             }
             // A new sequencer's list is empty. Its seats are left to those who have the pages.
             let is_guest = !known.homes.contains(me) && known.homes.len() > known.failed.len();
-            let is_ready = known.choose(me).is_none_or(|home| {
+            let home = known.choose(me);
+            let is_behind_home = !is_hosting && home.as_ref().is_some_and(|it| it.has_standby_here);
+            let is_ready = home.is_none_or(|home| {
                 let is_warm = self.replicas.get(volume).is_some_and(|it| self.pages.is_warm(&it));
                 home.has_standby_here && (is_warm || known.is_small)
             });
             // A guest's figure can only make it the standby.
-            let may_swap = (is_ready || is_guest) && known.pace.is_busy(Instant::now());
-            let late_percent = may_swap.then(|| self.env.lateness.percent());
-            (known.seats_wanted(), is_guest.then_some(known.permit.tenure), late_percent)
+            let may_swap = (is_ready || is_guest) && known.is_hot();
+            let only_in = (is_guest || is_behind_home).then_some(known.permit.tenure);
+            (known.seats_wanted(), only_in, may_swap.then(|| self.burden(volume)), is_behind_home)
         };
         let question = Question::Homes { volume: volume.clone(), seats, only_in, late_percent };
         let (homes, tenure, head) = match self.routes.ask(question).await? {
             Answer::Homes(homes, tenure, head) => (homes, tenure, head),
             other => return Err(unexpected(&other)),
         };
-        let Known { homes: listed, failed, permit, is_small, asked_at, asked_for, told, .. } =
-            &mut *entry.known.lock();
+        let Known {
+            homes: listed,
+            failed,
+            permit,
+            is_small,
+            good_until,
+            asked_for,
+            told,
+            pace,
+            ..
+        } = &mut *entry.known.lock();
         *told = (listed.first() == Some(me) && homes.get(1) == Some(me)).then(BTreeSet::new);
         if told.is_some() {
-            let (home, late_percent) = (&homes[0], self.env.lateness.percent());
-            tracing::info!(%volume, home, late_percent, "the standby has become the home");
+            let (home, late_percent, burden) =
+                (&homes[0], self.env.lateness.percent(), self.burden(volume));
+            tracing::info!(%volume, home, late_percent, burden, "the standby has become the home");
         }
         if !homes.is_empty() {
             *listed = homes;
@@ -191,8 +219,18 @@ impl Directory {
             self.try_again(entry.clone(), home.clone());
         }
         (*permit, *is_small) = (Permit { tenure, after: head.lsn }, self.pages.is_small(head));
-        (*asked_at, *asked_for) = (Some(Instant::now()), seats);
+        let (now, has_deferred) = (Instant::now(), is_behind_home && only_in != Some(tenure));
+        *good_until = Some(now + if has_deferred { HOME_LEAD } else { ASK_GAP });
+        *asked_for = seats;
+        let is_home = listed.iter().find(|home| !failed.contains_key(*home)) == Some(me);
+        self.load.lock().note(volume, pace.hot_per_s(now).filter(|_| is_home), now + 2 * ASK_GAP);
         Ok(())
+    }
+
+    /// What a volume would have to put up with here. The sequencer compares it with other nodes'.
+    fn burden(&self, volume: &VolumeName) -> u8 {
+        let load = self.load.lock().percent_beside(volume, Instant::now());
+        self.env.lateness.percent().saturating_add(load)
     }
 
     fn is_in_other_zone(&self, address: &str) -> bool {
@@ -217,7 +255,7 @@ impl Directory {
         if known.homes.iter().any(|home| home == address) && !known.failed.contains_key(address) {
             tracing::debug!(%volume, home = address, "passing over a home");
             known.failed.insert(address.into(), Instant::now() + at_least);
-            known.asked_at = None;
+            known.good_until = None;
         }
     }
 
@@ -279,14 +317,18 @@ impl Directory {
 #[async_trait]
 impl Homes for Directory {
     async fn find(&self, volume: &VolumeName) -> Option<Home> {
+        let link = self.routes.link_now(volume.shard());
+        if link.as_ref().is_none_or(|link| !link.is_trusted()) {
+            self.isolation.suspect(&self.env, &self.routes);
+        }
         // A node whose link goes through the bucket reaches no home, and none would reach it.
-        if self.routes.link_now(volume.shard()).is_some_and(|link| link.path == Path::Inbox) {
+        if link.is_some_and(|link| link.path == Path::Inbox) {
             return None;
         }
         let (entry, me) = (self.entry(volume), &self.env.config.address);
         entry.known.lock().note_own_request();
         let home = loop {
-            in_time(self.refresh(volume, &entry)).await.ok()?;
+            in_time(self.refresh(volume, &entry, false)).await.ok()?;
             let home = entry.known.lock().choose(me)?;
             if !self.env.detector.is_unfit(&home.address) {
                 break home;
@@ -310,10 +352,10 @@ impl Homes for Directory {
             if known.note_guest(from, is_far) {
                 return true;
             }
-            known.asked_at.take_if(|_| permit.tenure > known.permit.tenure);
+            known.good_until.take_if(|_| permit.tenure > known.permit.tenure);
         }
         // The request itself will meet whatever is wrong.
-        drop(in_time(self.refresh(volume, &entry)).await);
+        drop(in_time(self.refresh(volume, &entry, true)).await);
         true
     }
 
@@ -327,15 +369,20 @@ impl Homes for Directory {
     fn note_declined(&self, volume: &VolumeName, permit: Permit) {
         let entry = self.entry(volume);
         let known = &mut *entry.known.lock();
-        known.asked_at.take_if(|_| permit.tenure == known.permit.tenure);
+        known.good_until.take_if(|_| permit.tenure == known.permit.tenure);
     }
 
     fn note_failed(&self, volume: &VolumeName, address: &str) {
+        self.isolation.suspect(&self.env, &self.routes);
         self.pass_over(volume, address, Duration::ZERO);
     }
 
     fn note_no_room(&self, volume: &VolumeName, address: &str) {
         self.pass_over(volume, address, ASK_GAP);
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.isolation.is_cut_off()
     }
 
     async fn suspect(&self, address: &str, grace: Duration) {
@@ -359,7 +406,7 @@ impl Homes for Directory {
 
     async fn reserve(&self, volume: &VolumeName, id: u64) -> Result<Reserved> {
         // Nodes that reserve it by turns may never reach the rate at which it would get a home.
-        self.entry(volume).known.lock().pace.busy_until = Some(Instant::now() + BUSY_SPAN);
+        self.entry(volume).known.lock().pace.note_busy(Instant::now());
         match self.routes.ask(Question::Reserve(volume.clone(), id)).await? {
             Answer::Reserved(reserved) => Ok(reserved),
             other => Err(unexpected(&other)),
@@ -443,44 +490,4 @@ pub async fn read_ban(store: &Store, id: &CommitId) -> Result<bool> {
 
 fn ban_key(id: &CommitId) -> String {
     format!("bans/{id}")
-}
-
-/// How fast a volume is written, going by the LSNs that this node's clients are shown.
-#[derive(Default)]
-struct Pace {
-    start: Option<(Lsn, Instant)>,
-    busy_until: Option<Instant>,
-}
-
-impl Pace {
-    fn note(&mut self, lsn: Lsn, now: Instant) {
-        let (first, since) = *self.start.get_or_insert((lsn, now));
-        if now - since >= PACE_SPAN {
-            if lsn.0.saturating_sub(first.0) as f64 >= BUSY_PER_S * (now - since).as_secs_f64() {
-                self.busy_until = Some(now + BUSY_SPAN);
-            }
-            self.start = Some((lsn, now));
-        }
-    }
-
-    fn is_busy(&self, now: Instant) -> bool {
-        self.busy_until.is_some_and(|until| now < until)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_volume_is_busy_for_a_while_after_it_takes_many_commits() {
-        let start = Instant::now();
-        let at = |step: u64| start + Duration::from_millis(50 * step);
-        for (lsns_per_step, is_busy) in [(1, false), (2, true)] {
-            let mut pace = Pace::default();
-            (0..20).for_each(|step| pace.note(Lsn(step * lsns_per_step), at(step)));
-            assert_eq!(pace.is_busy(at(20)), is_busy);
-            assert!(!pace.is_busy(at(20) + BUSY_SPAN));
-        }
-    }
 }

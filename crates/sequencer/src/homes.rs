@@ -1,10 +1,11 @@
 //! A volume's *homes*, the nodes that run its SQL. The list is only advice.
 //!
-//! A home that is short of CPU changes places with its standby, if that has the pages and more time.
-//! If both are short, a node that has time first takes the standby's place.
-//! So does a node in another zone, if the two share theirs.
+//! Each node tells its *burden*: how short of CPU it is, and how much it runs for other busy volumes.
+//! A home changes places with its standby, if that has the pages and a far lighter burden.
+//! If both have a heavy one, a node with a light one first takes the standby's place.
+//! So does a node in another zone, if the two share theirs. Zones count before burdens.
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 use fencepost_core::{
     Lsn,
@@ -19,8 +20,7 @@ use crate::LinkId;
 pub const HOME_LAPSE: Duration = Duration::from_secs(30);
 /// The home, its standby, and two for nodes that reach neither.
 const SEATS_MAX: usize = 4;
-/// A home gives way when its tasks cannot run for this much more of the time than its standby's,
-/// beside what chance can explain.
+/// A home gives way when its burden is this much heavier than its standby's, beside what chance can explain.
 const LATE_PERCENT_MARGIN: u8 = 4;
 const CHANCE_PERCENT_MAX: u8 = 10;
 /// A new standby must fetch the whole volume, and one that makes any home late would tour all nodes.
@@ -73,13 +73,13 @@ impl Homes {
                 self.seats[place] = Seat { late_percent, has_given_way, ..seat };
             }
             None if self.seats.len() < wanted.min(SEATS_MAX) => self.seats.push(cold),
-            None if late_percent.is_some_and(|own| self.would_be_relieved_by(own, now)) => {
-                (self.seats[1], self.standby_kept_until) = (cold, now + NEW_STANDBY_GAP);
-            }
-            None if late_percent.is_some() && self.would_be_outlasted_by(asker, now, zone_of) => {
-                self.seats[1] = cold;
-            }
-            None => {}
+            None => match late_percent.map(|own| (own, self.zones_with(asker, zone_of))) {
+                Some((_, Ordering::Greater)) => self.seats[1] = cold,
+                Some((own, Ordering::Equal)) if self.would_be_relieved_by(own, now) => {
+                    (self.seats[1], self.standby_kept_until) = (cold, now + NEW_STANDBY_GAP);
+                }
+                _ => {}
+            },
         }
         self.seats.iter().map(|seat| seat.link)
     }
@@ -94,20 +94,20 @@ impl Homes {
         late.count() == 2 && now >= self.standby_kept_until
     }
 
-    /// Whether the home and its standby share a zone, and this node is in another.
-    fn would_be_outlasted_by<'a>(
+    /// Whether the first two seats would be in more zones or in fewer, with this node as the standby.
+    fn zones_with<'a>(
         &self,
         other: LinkId,
-        now: Duration,
         zone_of: impl Fn(LinkId) -> Option<&'a Zone>,
-    ) -> bool {
-        let [home, standby, ..] = &self.seats[..] else { return false };
+    ) -> Ordering {
+        let [home, standby, ..] = &self.seats[..] else { return Ordering::Equal };
         let [Some(home), Some(standby), Some(other)] =
             [home.link, standby.link, other].map(zone_of)
         else {
-            return false;
+            return Ordering::Equal;
         };
-        standby.is_shared_with(home) && other.is_apart_from(home) && now >= self.standby_kept_until
+        let joins = other.is_shared_with(home) && standby.is_apart_from(home);
+        (standby.is_shared_with(home) && other.is_apart_from(home)).cmp(&joins)
     }
 
     /// It gives way only when it asks itself, so it is the first to know, and tells its guests.
@@ -158,6 +158,27 @@ mod tests {
         assert_eq!(claim(3, 0, 20, 0), [1, 3]);
         assert_eq!(claim(2, 2, 30, 0), [3, 2]);
         assert_eq!(claim(4, 1, 31, 3), [2]);
+    }
+
+    #[test]
+    fn no_burden_puts_the_standby_in_the_homes_zone_or_keeps_it_there() {
+        let zones: [Zone; 2] = ["a", "b"].map(|name| name.parse().unwrap());
+        let mut homes = Homes::default();
+        let mut claim = |asker, burden| {
+            let zone_of = |link: LinkId| Some(&zones[link.0 as usize / 10]);
+            let seats = homes.claim(LinkId(asker), 2, Some(burden), Duration::ZERO, zone_of);
+            Vec::from_iter(seats.map(|link| link.0))
+        };
+        [1, 2, 1, 2].into_iter().for_each(|asker| drop(claim(asker, 40)));
+        assert_eq!(claim(3, 0), [1, 3]);
+        assert_eq!(claim(11, 40), [1, 11]);
+
+        let mut homes = Homes::default();
+        for (asker, burden) in [(1, 40), (11, 40), (1, 40), (11, 40), (2, 0)] {
+            let zone_of = |link: LinkId| Some(&zones[link.0 as usize / 10]);
+            drop(homes.claim(LinkId(asker), 2, Some(burden), Duration::ZERO, zone_of));
+        }
+        assert_eq!(homes.seated(Duration::ZERO), [LinkId(1), LinkId(11)]);
     }
 
     #[test]

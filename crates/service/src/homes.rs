@@ -41,6 +41,9 @@ pub trait Homes: Send + Sync {
     /// Notes that a home lacks the memory for a request. It is passed over for some seconds.
     fn note_no_room(&self, volume: &VolumeName, address: &str);
 
+    /// Whether this node has found that it reaches neither the store nor most other nodes.
+    fn is_cut_off(&self) -> bool;
+
     /// Ends when the node's failure detector suspects a peer that owes an answer, and has done so for
     /// `grace`. That may have begun before the call.
     async fn suspect(&self, address: &str, grace: std::time::Duration);

@@ -82,7 +82,7 @@ impl Pages {
         Ok(found.into_iter().map(|page| page.expect("every page was found")).collect())
     }
 
-    /// The same, if memory and the disk have them all.
+    /// The same, if memory and the disk have them all. Otherwise a writer has found the volume cold.
     pub async fn pages_at_hand(
         self: &Arc<Self>,
         replica: &Arc<Replica>,
@@ -93,6 +93,7 @@ impl Pages {
         if found.iter().any(Option::is_none) && is_near(replica, at.lsn) {
             let mut miss = Miss { pages: pages.to_vec(), found };
             Box::pin(self.look_locally(replica, at, &mut miss, pages.len() >= SCAN_PAGES)).await;
+            miss.lacking().inspect(|_| self.count_cold_writer(replica, at));
             found = miss.found;
         }
         Ok(found.into_iter().collect())

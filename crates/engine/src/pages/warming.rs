@@ -87,6 +87,12 @@ impl Pages {
         self.volume(replica).warmth.lock().focus = chunks[0];
     }
 
+    /// Notes that a writer lacks a page. Its next few misses would cost as much as a volume of one chunk,
+    /// and come one after another, so the first brings all of that.
+    pub(super) fn count_cold_writer(&self, replica: &Replica, head: Head) {
+        self.volume(replica).warmth.lock().is_wanted |= self.chunk_count(head) == 1;
+    }
+
     /// Notes a miss that a sibling has answered.
     pub(super) fn count_copy(self: &Arc<Self>, replica: &Arc<Replica>) {
         self.spend(replica, self.env.config.tuning.small_pages / COPIES_PER_MISS);

@@ -212,6 +212,11 @@ impl Detector {
         self.peers.lock().get(address).is_some_and(|health| health.is_unfit())
     }
 
+    /// Whether the store has not answered this node for long. Asking has it tried.
+    pub fn has_lost_store(&self) -> bool {
+        self.reach.is_lost()
+    }
+
     /// Answers [`Call::Ping`].
     pub fn pong(&self) -> Bytes {
         encode(&!self.reach.is_lost())

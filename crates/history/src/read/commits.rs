@@ -59,7 +59,8 @@ impl History {
         after: Lsn,
         upto: Lsn,
     ) -> Result<Vec<(Head, Attributes)>> {
-        let reader = self.reader(volume, Priority::CatchUp);
+        // A sale waits for these, to learn whether its id is saved.
+        let reader = self.reader(volume, Priority::Live);
         let read = reader.logged(shard, after.next()..=upto);
         let logged = match reader.unless_expired(shard, after, read).await {
             Err(expired @ Error::Expired { .. }) => {

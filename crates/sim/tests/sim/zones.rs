@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use fencepost_core::{Lsn, Proposal, Resize, VolumeName};
 use fencepost_service::{At, Service};
-use fencepost_sim::world::{Fate, Kind, Request, ms, now, spawn};
+use fencepost_sim::world::{Fate, Kind, Request, ms, now, spawn, trace};
 use fencepost_sim::{Clients, Cluster, Setup, address, sale, script};
 use futures::future::{RemoteHandle, join_all};
 use tokio::time::sleep;
@@ -99,15 +99,27 @@ async fn open_large_shop(clients: &Rc<Clients>) {
 
 /// Has a node look for the shop's home as for so many sales a second, and pass them there.
 fn open_till(cluster: &Rc<Cluster>, number: usize, per_s: f64) -> RemoteHandle<()> {
+    open_till_of(shop(), cluster, number, per_s)
+}
+
+fn open_till_of(
+    shop: VolumeName,
+    cluster: &Rc<Cluster>,
+    number: usize,
+    per_s: f64,
+) -> RemoteHandle<()> {
     let (cluster, node) = (cluster.clone(), cluster.node(number));
     spawn(async move {
         let homes = node.engine.homes().unwrap();
         loop {
-            homes.note_lsn(&shop(), Lsn((now().as_secs_f64() * per_s) as u64));
-            if let Some(home) = node.wait(homes.find(&shop())).await.unwrap() {
+            homes.note_lsn(&shop, Lsn((now().as_secs_f64() * per_s) as u64));
+            if let Some(home) = node.wait(homes.find(&shop)).await.unwrap() {
                 let host = cluster.node(cluster.number_of(&home.address).unwrap());
-                let (shop, from) = (shop(), address(number));
-                host.wait(host.engine.homes().unwrap().host(&shop, &from, home.permit)).await;
+                let from = address(number);
+                let hosts = host.engine.homes().unwrap().host(&shop, &from, home.permit);
+                if host.wait(hosts).await == Some(false) {
+                    homes.note_declined(&shop, home.permit);
+                }
             }
             sleep(Duration::from_secs_f64(1.0 / per_s).max(ms(200))).await;
         }
@@ -115,8 +127,12 @@ fn open_till(cluster: &Rc<Cluster>, number: usize, per_s: f64) -> RemoteHandle<(
 }
 
 async fn homes(cluster: &Cluster) -> Vec<usize> {
-    let node = cluster.node(0);
-    let activity = node.wait(node.engine.homes().unwrap().activity(&shop())).await;
+    homes_of(&shop(), cluster, 0).await
+}
+
+async fn homes_of(shop: &VolumeName, cluster: &Cluster, seen_by: usize) -> Vec<usize> {
+    let node = cluster.node(seen_by);
+    let activity = node.wait(node.engine.homes().unwrap().activity(shop)).await;
     Vec::from_iter(activity.unwrap().unwrap().homes.iter().flat_map(|at| cluster.number_of(at)))
 }
 
@@ -132,6 +148,88 @@ fn a_busy_shops_standby_home_is_in_another_zone() {
                 sleep(ms(12_000)).await;
                 assert_eq!(homes(cluster).await, expected);
             }
+        },
+    );
+}
+
+#[test]
+fn hot_shops_that_share_a_home_spread_out_and_then_stay() {
+    script(
+        || nine_hubs(1),
+        async |clients| {
+            let (cluster, mut tills) = (&clients.cluster, Vec::new());
+            cluster.start_all().await;
+            let shops = Vec::from_iter((0..6).map(|it| format!("hot-{it}").parse().unwrap()));
+            for shop in &shops {
+                let first = Proposal { resize: Resize::To(8), ..sale(shop, Lsn(0)) };
+                clients.commit(&cluster.node(0), &first).await.unwrap().unwrap();
+            }
+            for node in cluster.numbers() {
+                for shop in &shops {
+                    tills.push(open_till_of(shop.clone(), cluster, node, 300.0));
+                    sleep(ms(130)).await;
+                }
+            }
+            let seats = async || join_all(shops.iter().map(|it| homes_of(it, cluster, 0))).await;
+            sleep(ms(60_000)).await;
+            let spread = seats().await;
+            let count = |node| spread.iter().filter(|seats| seats[0] == node).count();
+            assert!(cluster.numbers().all(|node| count(node) <= 2), "{spread:?}");
+            assert!(spread.iter().all(|seats| zone(seats[0]) != zone(seats[1])), "{spread:?}");
+            sleep(ms(120_000)).await;
+            assert!(trace::counted("the standby has become the home") <= 12);
+        },
+    );
+}
+
+#[test]
+fn a_hot_shop_keeps_its_home_and_its_standby_when_its_sequencer_fails() {
+    script(
+        || Setup::nodes(5).configured(|node, config| config.sequences = node >= 3),
+        async |clients| {
+            let (cluster, mut tills) = (&clients.cluster, Vec::new());
+            open_large_shop(&clients).await;
+            for node in 0..3 {
+                tills.push(open_till(cluster, node, 300.0));
+                sleep(ms(2000)).await;
+            }
+            sleep(ms(8000)).await;
+            assert_eq!(homes(cluster).await, [0, 1]);
+            // The standby is the first to ask the next sequencer, as its request is declined.
+            let standby = cluster.node(1);
+            let permit = standby.engine.homes().unwrap().last_permit(&shop());
+            cluster.kill(sequencer(cluster).await);
+            standby.engine.homes().unwrap().note_declined(&shop(), permit);
+            sleep(ms(25_000)).await;
+            assert_eq!(homes(cluster).await, [0, 1]);
+        },
+    );
+}
+
+#[test]
+fn only_a_node_that_has_lost_both_the_store_and_most_nodes_counts_itself_cut_off() {
+    script(
+        || nine_hubs(1),
+        async |clients| {
+            let cluster = &clients.cluster;
+            open_large_shop(&clients).await;
+            let _tills = Vec::from_iter(cluster.numbers().map(|it| open_till(cluster, it, 300.0)));
+            let cut_off_after = async |time| {
+                sleep(ms(time)).await;
+                let is_cut_off =
+                    |it: &usize| cluster.node(*it).engine.homes().unwrap().is_cut_off();
+                Vec::from_iter(cluster.numbers().filter(is_cut_off))
+            };
+            assert!(cut_off_after(3000).await.is_empty());
+            let outage = cluster.store.intercept(|_| Some(Fate::Lost));
+            assert!(cut_off_after(6000).await.is_empty(), "the store has failed for all");
+            outage.cancel();
+            sleep(ms(20_000)).await;
+            let lost = (zone(sequencer(cluster).await) + 1) % 3;
+            let heal = lose_zone(cluster, lost);
+            assert_eq!(cut_off_after(4000).await, [0, 1, 2].map(|node| 3 * lost + node));
+            heal();
+            assert!(cut_off_after(2000).await.is_empty());
         },
     );
 }

@@ -144,6 +144,10 @@ impl Sql {
         else {
             return self.run_here(&call, admitted, began).await.map_err(Refused::Ended);
         };
+        if holder.is_none() && homes.is_cut_off() {
+            let why = "this node is cut off from the bucket and from most nodes; try another node";
+            return Err(Refused::Ended(Error::Unavailable(why.into()).into()));
+        }
         let (deadline, last_wait) = (began + ANSWER_TIME_MAX, began + DEADLINE);
         let (volume, request) =
             (&call.volume.clone(), &mut Outgoing { sql: self, call, baton, began });

@@ -1,0 +1,71 @@
+//! Finds out whether this node has lost both the store and most other nodes, as in a zone that is cut off.
+//!
+//! Its clients should then be sent elsewhere at once. Either loss alone is borne: commits can travel
+//! through the bucket, SQL can run on a peer, and a store that fails for all is worth waiting for.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{env::Env, links::Routes, transport::Call};
+
+/// The store is watched for this long, which is time enough to find it lost.
+const WATCH_TIME: Duration = Duration::from_millis(2500);
+const STORE_LOOK_GAP: Duration = Duration::from_millis(100);
+/// While it is lost, so many peers are pinged so often.
+const PEERS_MAX: usize = 15;
+const PING_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Isolation {
+    is_looking: AtomicBool,
+    is_cut_off: AtomicBool,
+}
+
+impl Isolation {
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Relaxed)
+    }
+
+    /// Starts to look into it, unless that is under way. It costs a few reads of the store.
+    pub fn suspect(self: &Arc<Self>, env: &Arc<Env>, routes: &Routes) {
+        if self.is_looking.swap(true, Relaxed) {
+            return;
+        }
+        // A sequencer that is cut off too will soon list only the nodes that it reaches.
+        let (this, own, peers) = (self.clone(), env.clone(), some_peers(env, routes));
+        env.host.detach(async move {
+            this.look(&own, &peers).await;
+            this.is_cut_off.store(false, Relaxed);
+            this.is_looking.store(false, Relaxed);
+        });
+    }
+
+    async fn look(&self, env: &Env, peers: &[String]) {
+        let (detector, began) = (&env.detector, Instant::now());
+        while (peers.is_empty() || !detector.has_lost_store()) && began.elapsed() < WATCH_TIME {
+            sleep(STORE_LOOK_GAP).await;
+        }
+        while !peers.is_empty() && detector.has_lost_store() {
+            let pongs = join_all(peers.iter().map(|peer| detector.ask(peer, &Call::Ping))).await;
+            let is_alone = 2 * pongs.iter().flatten().count() < peers.len();
+            let is_cut_off = is_alone && detector.has_lost_store();
+            if self.is_cut_off.swap(is_cut_off, Relaxed) < is_cut_off {
+                tracing::warn!(
+                    "this node reaches neither the store nor most nodes, and refuses SQL"
+                );
+            }
+            sleep(PING_GAP).await;
+        }
+    }
+}
+
+fn some_peers(env: &Env, routes: &Routes) -> Vec<String> {
+    let members = routes.members.lock();
+    let mut others = Vec::from_iter(members.list.iter().map(|it| &it.address));
+    others.retain(|address| **address != env.config.address);
+    others.sort_by_cached_key(|_| env.host.random());
+    others.into_iter().take(PEERS_MAX).cloned().collect()
+}
