@@ -35,7 +35,10 @@ The first node to need a shop is its home, so [half of the hot shops could have 
 | A count of hot shops, as a new field of the question. | A second rule beside that for lateness, which could undo it, and no help from a sequencer of 0.7. |
 | **Add the node's other hot shops to the lateness that it reports.** | Built. 300 commits a second count as 20%. |
 
-A move then happens only if the home's other shops outweigh the standby's, so each makes the load more even, and goes to a warm node. Two shops on one node stay if all other nodes have one.
-The price is that a lone shop on a starved node needs 34% of lateness, and not 4%, to move to a standby that has a hot shop of its own.
+A move then happens only if the home's other shops outweigh the standby's, so each makes the load more even, and goes to a warm node. In the simulator, a node first gave five shops to one standby, whose figure was 2 s old, and that passed them on: 14 moves for six shops. So it now waits 3 s before it gives the same node another.
+Two shops on one node stay if all other nodes have one.
+The price is that a lone shop on a starved node needs 38% of lateness, and not 8%, to move to a standby that has a hot shop of its own.
+
+On 400 nodes, full homes had kept their shops for 8 to 20 s, and one shop went back and forth at 25, 5 and 9% of lateness. The home and the standby of a hot shop now ask every 2 s, and not every 10. The margin is 8 points, and not 4.
 
 A node with time to spare could take the standby's place from the home's own zone, and then kept it for five minutes. Zones now count first.

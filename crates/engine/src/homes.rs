@@ -39,6 +39,8 @@ use pace::{Load, Pace};
 const ASK_GAP: Duration = Duration::from_secs(10);
 /// The pause between two looks at commits that are on their way to the bucket.
 const LOOK_GAP: Duration = Duration::from_millis(20);
+/// A hot volume's home and standby ask this often, so that a swap comes soon and rests on fresh figures.
+const HOT_ASK_GAP: Duration = Duration::from_secs(2);
 /// A standby leaves a new sequencer's first seat to the home for this long.
 const HOME_LEAD: Duration = Duration::from_millis(500);
 /// A home lets its place lapse when one other node has passed it this many requests since its own
@@ -60,6 +62,8 @@ pub struct Directory {
     pages: Arc<Pages>,
     leases: Arc<Leases>,
     load: Mutex<Load>,
+    /// The standbys to which this node has just given a volume, each with when its figure will show that.
+    given_to: Mutex<BTreeMap<String, Instant>>,
     isolation: Arc<Isolation>,
     /// With when those that are not in use were last dropped.
     volumes: Mutex<(FxHashMap<VolumeName, Arc<Entry>>, Instant)>,
@@ -89,8 +93,9 @@ struct Known {
     guests: BTreeMap<String, u32>,
     /// The requests from other zones since the last from this node's.
     far_requests: u32,
-    /// If the last answer has given this node's place as the home to another, the guests that know.
-    told: Option<BTreeSet<String>>,
+    /// If this node has lately given its place as the home to another: the guests that know, and when
+    /// all will have asked by themselves.
+    told: Option<(BTreeSet<String>, Instant)>,
     is_used: bool,
 }
 
@@ -142,8 +147,8 @@ impl Directory {
     ) -> Self {
         let volumes = Mutex::new((FxHashMap::default(), Instant::now()));
         let leases = Leases::new(env.clone(), routes.clone());
-        let (load, isolation) = Default::default();
-        Self { env, routes, replicas, reads, pages, leases, load, isolation, volumes }
+        let (load, given_to, isolation) = Default::default();
+        Self { env, routes, replicas, reads, pages, leases, load, given_to, isolation, volumes }
     }
 
     fn entry(&self, volume: &VolumeName) -> Arc<Entry> {
@@ -180,10 +185,14 @@ impl Directory {
             let is_guest = !known.homes.contains(me) && known.homes.len() > known.failed.len();
             let home = known.choose(me);
             let is_behind_home = !is_hosting && home.as_ref().is_some_and(|it| it.has_standby_here);
-            let is_ready = home.is_none_or(|home| {
-                let is_warm = self.replicas.get(volume).is_some_and(|it| self.pages.is_warm(&it));
-                home.has_standby_here && (is_warm || known.is_small)
-            });
+            let is_ready = home.map_or_else(
+                || self.knows_burden_of(known.homes.get(1)),
+                |home| {
+                    let is_warm =
+                        self.replicas.get(volume).is_some_and(|it| self.pages.is_warm(&it));
+                    home.has_standby_here && (is_warm || known.is_small)
+                },
+            );
             // A guest's figure can only make it the standby.
             let may_swap = (is_ready || is_guest) && known.is_hot();
             let only_in = (is_guest || is_behind_home).then_some(known.permit.tenure);
@@ -205,8 +214,11 @@ impl Directory {
             pace,
             ..
         } = &mut *entry.known.lock();
-        *told = (listed.first() == Some(me) && homes.get(1) == Some(me)).then(BTreeSet::new);
-        if told.is_some() {
+        told.take_if(|_| homes.first() == Some(me));
+        if listed.first() == Some(me) && homes.get(1) == Some(me) {
+            *told = Some((BTreeSet::new(), Instant::now() + ASK_GAP));
+            let shown_at = Instant::now() + HOT_ASK_GAP * 3 / 2;
+            self.given_to.lock().insert(homes[0].clone(), shown_at);
             let (home, late_percent, burden) =
                 (&homes[0], self.env.lateness.percent(), self.burden(volume));
             tracing::info!(%volume, home, late_percent, burden, "the standby has become the home");
@@ -220,11 +232,20 @@ impl Directory {
         }
         (*permit, *is_small) = (Permit { tenure, after: head.lsn }, self.pages.is_small(head));
         let (now, has_deferred) = (Instant::now(), is_behind_home && only_in != Some(tenure));
-        *good_until = Some(now + if has_deferred { HOME_LEAD } else { ASK_GAP });
+        let may_swap = pace.hot_per_s(now).is_some() && listed.iter().take(2).any(|it| it == me);
+        let gap = if may_swap { HOT_ASK_GAP } else { ASK_GAP };
+        *good_until = Some(now + if has_deferred { HOME_LEAD } else { gap });
         *asked_for = seats;
         let is_home = listed.iter().find(|home| !failed.contains_key(*home)) == Some(me);
-        self.load.lock().note(volume, pace.hot_per_s(now).filter(|_| is_home), now + 2 * ASK_GAP);
+        self.load.lock().note(volume, pace.hot_per_s(now).filter(|_| is_home), now + ASK_GAP);
         Ok(())
+    }
+
+    /// Without this, a node would give all its volumes to one standby, which would pass them all on.
+    fn knows_burden_of(&self, standby: Option<&String>) -> bool {
+        let mut given_to = self.given_to.lock();
+        given_to.retain(|_, shown_at| Instant::now() < *shown_at);
+        standby.is_none_or(|it| !given_to.contains_key(it))
     }
 
     /// What a volume would have to put up with here. The sequencer compares it with other nodes'.
@@ -346,7 +367,8 @@ impl Homes for Directory {
         let (entry, is_far) = (self.entry(volume), self.is_in_other_zone(from));
         {
             let known = &mut *entry.known.lock();
-            if known.told.as_mut().is_some_and(|told| told.insert(from.into())) {
+            known.told.take_if(|(_, until)| Instant::now() >= *until);
+            if known.told.as_mut().is_some_and(|(told, _)| told.insert(from.into())) {
                 return false;
             }
             if known.note_guest(from, is_far) {

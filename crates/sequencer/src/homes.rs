@@ -21,8 +21,11 @@ pub const HOME_LAPSE: Duration = Duration::from_secs(30);
 /// The home, its standby, and two for nodes that reach neither.
 const SEATS_MAX: usize = 4;
 /// A home gives way when its burden is this much heavier than its standby's, beside what chance can explain.
-const LATE_PERCENT_MARGIN: u8 = 4;
+const LATE_PERCENT_MARGIN: u8 = 8;
 const CHANCE_PERCENT_MAX: u8 = 10;
+/// A node that has given way has time again, which it would not have as the home. So its burden at
+/// that time still counts, but only half as much after this long.
+const BURDEN_HALF_LIFE: Duration = Duration::from_secs(50);
 /// A new standby must fetch the whole volume, and one that makes any home late would tour all nodes.
 const NEW_STANDBY_GAP: Duration = Duration::from_secs(300);
 
@@ -41,7 +44,8 @@ struct Seat {
     asked_at: Duration,
     /// `None` unless it could be the home at once.
     late_percent: Option<u8>,
-    has_given_way: bool,
+    /// Its figure when it last gave way, and when that was.
+    gave_way: Option<(u8, Duration)>,
 }
 
 impl Homes {
@@ -61,16 +65,18 @@ impl Homes {
         zone_of: impl Fn(LinkId) -> Option<&'a Zone>,
     ) -> impl Iterator<Item = LinkId> {
         self.seats.retain(|seat| zone_of(seat.link).is_some() && now < seat.asked_at + HOME_LAPSE);
-        let seat = Seat { link: asker, asked_at: now, late_percent, has_given_way: false };
+        let seat = Seat { link: asker, asked_at: now, late_percent, gave_way: None };
         let cold = Seat { late_percent: None, ..seat };
         match self.seats.iter().position(|seat| seat.link == asker) {
             Some(0) => self.renew_home(seat),
             Some(place) => {
-                // A node that has given way has time again, which it would not have as the home.
-                let Seat { late_percent: before, has_given_way, .. } = self.seats[place];
-                let faded = before.filter(|_| has_given_way).map_or(0, |it| it - it.div_ceil(8));
+                let gave_way = self.seats[place].gave_way;
+                let faded = gave_way.map_or(0, |(before, at)| {
+                    let half_lives = (now - at).div_duration_f64(BURDEN_HALF_LIFE);
+                    (f64::from(before) * 0.5_f64.powf(half_lives)) as u8
+                });
                 let late_percent = late_percent.map(|it| it.max(faded));
-                self.seats[place] = Seat { late_percent, has_given_way, ..seat };
+                self.seats[place] = Seat { late_percent, gave_way, ..seat };
             }
             None if self.seats.len() < wanted.min(SEATS_MAX) => self.seats.push(cold),
             None => match late_percent.map(|own| (own, self.zones_with(asker, zone_of))) {
@@ -114,8 +120,8 @@ impl Homes {
     fn renew_home(&mut self, home: Seat) {
         let both = home.late_percent.zip(self.seats.get(1).and_then(|seat| seat.late_percent));
         self.seats[0] = home;
-        if both.is_some_and(|(own, standby)| own >= far_later_than(standby)) {
-            self.seats[0].has_given_way = true;
+        if let Some((own, _)) = both.filter(|(own, standby)| *own >= far_later_than(*standby)) {
+            self.seats[0].gave_way = Some((own, self.seats[0].asked_at));
             self.seats.swap(0, 1);
         }
     }
@@ -184,12 +190,10 @@ mod tests {
     #[test]
     fn a_late_home_gives_way_to_a_warm_standby_with_more_time_and_does_not_soon_return() {
         let (mut homes, zone) = (Homes::default(), Zone::default());
+        let mut now = Duration::ZERO;
         let mut home_after = |asker, late_percent| {
-            homes
-                .claim(LinkId(asker), 2, late_percent, Duration::ZERO, |_| Some(&zone))
-                .next()
-                .unwrap()
-                .0
+            now += Duration::from_secs(5);
+            homes.claim(LinkId(asker), 2, late_percent, now, |_| Some(&zone)).next().unwrap().0
         };
         let mut round = |one, two| [home_after(1, one), home_after(2, two)];
         assert_eq!(round(Some(40), None), [1, 1]);

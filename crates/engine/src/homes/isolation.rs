@@ -52,7 +52,7 @@ impl Isolation {
             let pongs = join_all(peers.iter().map(|peer| detector.ask(peer, &Call::Ping))).await;
             let is_alone = 2 * pongs.iter().flatten().count() < peers.len();
             let is_cut_off = is_alone && detector.has_lost_store();
-            if self.is_cut_off.swap(is_cut_off, Relaxed) < is_cut_off {
+            if !self.is_cut_off.swap(is_cut_off, Relaxed) && is_cut_off {
                 tracing::warn!(
                     "this node reaches neither the store nor most nodes, and refuses SQL"
                 );

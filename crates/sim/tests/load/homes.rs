@@ -77,6 +77,23 @@ fn a_shop_whose_home_and_standby_are_both_starved_gets_another_home() {
 }
 
 #[test]
+fn a_starved_home_gives_way_within_seconds() {
+    for seed in 0..3 {
+        trial(seed, setup(), async move |clients| {
+            let (cluster, _tills) = (&clients.cluster, open_tills(&clients, 8).await);
+            sleep(ms(3000 * seed)).await;
+            let (processor, began) = (cluster.process(0).processor, now());
+            processor.limit(2.0);
+            while trace::counted("the standby has become the home") == 0 {
+                assert!(now() - began < ms(5000), "it stays on the starved node");
+                processor.withhold(ms(100));
+                sleep(ms(200)).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_shop_seldom_moves_between_nodes_that_are_equally_starved() {
     let swaps_in_five_minutes = |seed| {
         trial(seed, setup(), async |clients| {

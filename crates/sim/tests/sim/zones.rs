@@ -176,8 +176,9 @@ fn hot_shops_that_share_a_home_spread_out_and_then_stay() {
             let count = |node| spread.iter().filter(|seats| seats[0] == node).count();
             assert!(cluster.numbers().all(|node| count(node) <= 2), "{spread:?}");
             assert!(spread.iter().all(|seats| zone(seats[0]) != zone(seats[1])), "{spread:?}");
-            sleep(ms(120_000)).await;
             assert!(trace::counted("the standby has become the home") <= 12);
+            sleep(ms(30_000)).await;
+            assert_eq!(seats().await, spread);
         },
     );
 }
