@@ -20,6 +20,7 @@ The last step made the longest waits, of 6.8 s. It can also use up a till's 10 s
 
 - **A node that is cut off says so.** When a peer or a sequencer falls silent, it tries the bucket. If that is lost too, and most of up to 15 peers do not answer, it refuses new SQL at once.
   The price is that a client which knows only that node gets an error after 3 s, and no longer rides out a cut of up to 8 s. A bucket that fails for all is still waited for.
+- **A node that comes back forgets which homes have failed it.** It had run the next request of each such shop itself, on a cache that was behind.
 - **The search for an id has a live read's priority.**
 - **A writer's first miss brings all of a shop of up to 4 MiB.** It took three misses in series to decide that.
 - **Only a hot shop has a standby.** A backlog made ordinary shops count as busy, so that a second node fetched each, and some then moved again, in the middle of the cut. Hot now means 25 commits a second as a mean over 5 s.

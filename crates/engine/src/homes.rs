@@ -97,9 +97,19 @@ struct Known {
     /// all will have asked by themselves.
     told: Option<(BTreeSet<String>, Instant)>,
     is_used: bool,
+    /// See [`Isolation::returns`].
+    returns: u32,
 }
 
 impl Known {
+    /// After this node was cut off, the homes that failed it are not to blame, and its own place is lost.
+    fn note_use(&mut self, returns: u32) {
+        self.is_used = true;
+        if std::mem::replace(&mut self.returns, returns) != returns {
+            (self.failed, self.good_until) = Default::default();
+        }
+    }
+
     fn note_own_request(&mut self) {
         self.guests.clear();
         self.far_requests = 0;
@@ -158,7 +168,7 @@ impl Directory {
             volumes.retain(|_, entry| std::mem::take(&mut entry.known.lock().is_used));
         }
         let entry = volumes.entry(volume.clone()).or_default().clone();
-        entry.known.lock().is_used = true;
+        entry.known.lock().note_use(self.isolation.returns());
         entry
     }
 

@@ -3,7 +3,7 @@
 //! Its clients should then be sent elsewhere at once. Either loss alone is borne: commits can travel
 //! through the bucket, SQL can run on a peer, and a store that fails for all is worth waiting for.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
@@ -22,11 +22,17 @@ const PING_GAP: Duration = Duration::from_millis(250);
 pub struct Isolation {
     is_looking: AtomicBool,
     is_cut_off: AtomicBool,
+    returns: AtomicU32,
 }
 
 impl Isolation {
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off.load(Relaxed)
+    }
+
+    /// How often it has been cut off, and come back.
+    pub fn returns(&self) -> u32 {
+        self.returns.load(Relaxed)
     }
 
     /// Starts to look into it, unless that is under way. It costs a few reads of the store.
@@ -38,7 +44,6 @@ impl Isolation {
         let (this, own, peers) = (self.clone(), env.clone(), some_peers(env, routes));
         env.host.detach(async move {
             this.look(&own, &peers).await;
-            this.is_cut_off.store(false, Relaxed);
             this.is_looking.store(false, Relaxed);
         });
     }
@@ -48,17 +53,29 @@ impl Isolation {
         while (peers.is_empty() || !detector.has_lost_store()) && began.elapsed() < WATCH_TIME {
             sleep(STORE_LOOK_GAP).await;
         }
-        while !peers.is_empty() && detector.has_lost_store() {
+        // The last round comes after the store is back, so that peers no longer count as silent.
+        while !peers.is_empty() && (self.is_cut_off() || detector.has_lost_store()) {
+            let had_lost_store = detector.has_lost_store();
             let pongs = join_all(peers.iter().map(|peer| detector.ask(peer, &Call::Ping))).await;
             let is_alone = 2 * pongs.iter().flatten().count() < peers.len();
-            let is_cut_off = is_alone && detector.has_lost_store();
-            if !self.is_cut_off.swap(is_cut_off, Relaxed) && is_cut_off {
+            self.note(
+                is_alone && had_lost_store && (self.is_cut_off() || detector.has_lost_store()),
+            );
+            sleep(PING_GAP).await;
+        }
+    }
+
+    fn note(&self, is_cut_off: bool) {
+        match (self.is_cut_off(), is_cut_off) {
+            (false, true) => {
                 tracing::warn!(
                     "this node reaches neither the store nor most nodes, and refuses SQL"
                 );
             }
-            sleep(PING_GAP).await;
+            (true, false) => _ = self.returns.fetch_add(1, Relaxed),
+            _ => {}
         }
+        self.is_cut_off.store(is_cut_off, Relaxed);
     }
 }
 

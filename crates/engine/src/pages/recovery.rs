@@ -3,7 +3,7 @@
 //! A *checkpoint* writes the pages that only memory has, and then an index of all that is on disk.
 //! *Recovery* takes such an index, or the cache from before a gap, and applies the commits that it
 //! has missed. Their checksums prove that it is of this volume's history. The log is the bucket's,
-//! so nothing on disk has to be flushed. Misses wait for a recovery, so it has the usual priority.
+//! so nothing on disk has to be flushed.
 
 use std::{cmp::Reverse, mem, sync::Arc, time::Duration};
 
@@ -111,7 +111,7 @@ impl Pages {
                     }
                 }
             };
-            behind = self.env.host.compute_urgently(move || behind.catch_up(&commits)).await?;
+            behind = self.env.host.compute(move || behind.catch_up(&commits)).await?;
         }
         None
     }
@@ -120,7 +120,7 @@ impl Pages {
         let (bytes, owner) = (disk.read_index(&replica.volume).await?, disk.owner(&replica.volume));
         let budget = self.replicas.budget.clone();
         let open = move || Some(Behind::of_index(&budget, Index::decode(&bytes, &owner)?));
-        self.env.host.compute_urgently(open).await
+        self.env.host.compute(open).await
     }
 
     /// Recovers the volumes that were in use when the last process ended, from the newest, and no

@@ -235,6 +235,29 @@ fn only_a_node_that_has_lost_both_the_store_and_most_nodes_counts_itself_cut_off
     );
 }
 
+#[test]
+fn a_node_whose_zone_returns_passes_its_first_request_to_the_home() {
+    script(
+        || nine_hubs(1),
+        async |clients| {
+            let cluster = &clients.cluster;
+            open_large_shop(&clients).await;
+            let home = sequencer(cluster).await;
+            let (_till, node) = (open_till(cluster, home, 4.0), cluster.node((home + 3) % 9));
+            let homes = node.engine.homes().unwrap();
+            let find = async || Some(node.wait(homes.find(&shop())).await??.address);
+            sleep(ms(1000)).await;
+            assert_eq!(find().await, Some(address(home)));
+            let heal = lose_zone(cluster, zone(node.number()));
+            node.wait(async { homes.note_failed(&shop(), &address(home)) }).await;
+            sleep(ms(10_000)).await;
+            heal();
+            sleep(ms(5000)).await;
+            assert_eq!(find().await, Some(address(home)));
+        },
+    );
+}
+
 /// No one guest passes it as many requests as would make it give way.
 #[test]
 fn a_home_gives_a_shop_up_only_if_its_zone_has_none_of_the_tills() {
