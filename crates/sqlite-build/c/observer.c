@@ -313,7 +313,20 @@ static void observeModule(sqlite3 *db, VdbeCursor *pC, sqlite3_vtab *pVtab){
   }
 }
 
-/* A search for entries that start with these fields. With none it is a search for a range. */
+/* A search for some of the entries that start with these fields. It counts as one for the fields before a NULL. */
+static void observeRange(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField){
+  Index *pIndex = isObserved(db, pC) ? indexOf(db, pC) : 0;
+  u64 iKey;
+  for(; pIndex && nField>0; nField--){
+    if( hashKey(aField, keyFields(pIndex, nField), &iKey) ){
+      db->pObserver->xProbe(db->pObserver, siteOf(pC), iKey, 0);
+      return;
+    }
+  }
+  observeScan(db, pC);
+}
+
+/* A search for all entries that start with these fields. */
 static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, int bFound){
   Index *pIndex;
   u64 iKey;
@@ -325,7 +338,16 @@ static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, in
     db->pObserver->xProbe(db->pObserver, siteOf(pC), iKey, bFound);
   }else if( sqlite3BtreeCursorHasHint(pC->uc.pCursor, BTREE_SEEK_EQ) ){
     /* A query for IS NULL can have any number of rows. A constraint's search for NULL has none. */
-    observeScan(db, pC);
+    observeRange(db, pC, aField, nField);
+  }
+}
+
+/* The seek that starts a loop. Its P5 says how many fields are the same throughout, as in `a = ? AND b > ?`. */
+static void observeLoop(sqlite3 *db, VdbeCursor *pC, VdbeOp *pOp, Mem *aField, int isExact, int bFound){
+  if( isExact ){
+    observeSeek(db, pC, aField, pOp->p4.i, bFound);
+  }else{
+    observeRange(db, pC, aField, pOp->p5);
   }
 }
 

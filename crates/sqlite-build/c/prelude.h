@@ -38,6 +38,7 @@ static int isOfQuery(const struct VdbeOp*);
 static void observeCount(struct sqlite3*, struct VdbeCursor*);
 static void observeScan(struct sqlite3*, struct VdbeCursor*);
 static void observeSeek(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int, int);
+static void observeLoop(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*, struct sqlite3_value*, int, int);
 static void observeRowidSeek(struct sqlite3*, struct VdbeCursor*, struct VdbeOp*, long long, int);
 static int observeInsert(struct sqlite3*, struct VdbeCursor*, long long, struct sqlite3_value*, int);
 static int observeIndexInsert(struct sqlite3*, struct VdbeCursor*, struct sqlite3_value*, int);

@@ -68,6 +68,7 @@ pub enum What {
     /// A value that an index supplies shows only as the search of that index, and as a visit.
     Read { row: u64, column: u32, steers: bool },
     /// A search for a rowid, a whole unique key or an index's first fields, by a query or by a constraint.
+    /// One for a range within such fields counts as not `found`.
     Probed { key: u64, found: bool },
     /// A table's row that a query has come to, by its rowid or through an index. A constraint's search is none.
     /// It `is_by_key` unless that index has a `WHERE` or is not unique, and so has tested more than who the row is.

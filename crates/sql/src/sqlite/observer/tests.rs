@@ -191,6 +191,17 @@ fn it_hears_how_far_an_update_is_from_each_bound() {
 }
 
 #[test]
+fn a_range_within_equal_fields_is_a_search_for_those() {
+    let shop = Observed::new("CREATE TABLE t(a, b); CREATE INDEX by_both ON t(a, b)");
+    let whole = shop.accesses("by_both", "SELECT b FROM t WHERE a = 1");
+    assert!(matches!(whole[..], [Probed { found: false, .. }]));
+    for query in ["b FROM t WHERE b > 5 AND", "max(b) FROM t WHERE", "b FROM t WHERE b IS NULL AND"]
+    {
+        assert_eq!(shop.accesses("by_both", &format!("SELECT {query} a = 1")), whole, "{query}");
+    }
+}
+
+#[test]
 fn any_other_search_is_a_scan() {
     let shop = Observed::new(STOCK);
     for (tree, query) in [
@@ -293,7 +304,13 @@ fn meet(read: &Access, write: &Access) -> bool {
         }
 }
 
-const QUERIES: [&str; 26] = [
+const QUERIES: [&str; 32] = [
+    "SELECT id FROM t WHERE x = $1 % 3 AND y > $2",
+    "SELECT b FROM t WHERE x = '$1' AND y <= $2 ORDER BY y LIMIT 1",
+    "SELECT id FROM t WHERE x = $1 % 3 AND y IS NULL",
+    "SELECT id FROM t WHERE x IS NULL AND y IS NULL AND id > $1",
+    "SELECT max(y) FROM t INDEXED BY by_three WHERE late = 5 AND x = $1 % 3",
+    "SELECT y FROM t WHERE x IN (1, $1) ORDER BY x, y DESC NULLS FIRST",
     "SELECT id FROM t WHERE y = $1 AND x = $2 % 3 AND b = $3 OR y = $3 AND x = 1",
     "SELECT count(*) FROM t WHERE late = $1 AND x = $2 % 3 AND y IS NOT NULL",
     "SELECT b FROM t WHERE id = $1",
