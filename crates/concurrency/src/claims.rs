@@ -1,7 +1,5 @@
 //! What a transaction asks to lock.
 
-use std::ops::BitOr;
-
 use rustc_hash::FxHashMap;
 
 /// The root page of a table or an index.
@@ -46,31 +44,13 @@ pub enum Item {
 /// Two programs may ask one thing in different ways, as whether an order is marked as paid, and whether it
 /// has a payment. Their locks then never meet. So they exclude each other if each writes what the other asks.
 ///
-/// Both are sets of trees' columns, with one bit for the hash of each.
+/// Both are sets of trees' columns. [`Habits`](crate::Habits) gives a bit to each that any query asks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Question {
     /// What a query has read of that which its transaction then wrote.
     pub asks: u64,
     /// All that the transaction wrote.
     pub writes: u64,
-}
-
-impl Question {
-    /// That of a query which has these `reads`. It asks nothing if its transaction wrote none of them.
-    pub fn of(reads: &Claims, writes: &Claims) -> Self {
-        let bits = |item, columns: u64| {
-            let whole = match item {
-                Item::Row(tree, _) | Item::Key(tree, _) => 2 * tree + 1,
-                Item::Tree(tree) => 2 * tree,
-                _ => 0,
-            };
-            columns.rotate_left(whole.wrapping_mul(0x9e37_79b9) >> 26)
-        };
-        let asked = reads.iter().map(|(item, it)| bits(item, it.read & writes.of(item).write));
-        let written =
-            writes.iter().filter(|it| it.0.is_stored()).map(|(item, it)| bits(item, it.write));
-        Self { asks: asked.fold(0, BitOr::bitor), writes: written.fold(0, BitOr::bitor) }
-    }
 }
 
 impl Item {

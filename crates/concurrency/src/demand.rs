@@ -15,8 +15,13 @@ pub const IDS_PER_ROW_MAX: i64 = 4;
 const PERIOD_COMMITS: i64 = 16_384;
 /// With fewer commits than this, nothing is forecast.
 const SAMPLES_LEAST: i64 = 16;
-/// With this many, what has never happened is not expected.
+/// With this many, a program is not expected in a table to which it has never come.
+const SAMPLES_APART: i64 = 64;
+/// With this many, none of its transactions is expected to be larger than the largest so far.
 const SAMPLES_AMPLE: i64 = 256;
+/// A program under a plain `BEGIN` tries again, so each of its commits counts this often towards the two least of
+/// those. Until then its transactions draw their ids one after another, as they do whenever a home is new.
+const RETRIED_WEIGHT: i64 = 4;
 
 /// What one transaction has drawn in one table.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +34,8 @@ pub struct Drawn {
 /// One program's.
 #[derive(Default)]
 pub struct Demand {
+    /// Whether it begins with a plain `BEGIN`.
+    pub is_retried: bool,
     /// In this period, and in the last.
     commits: [i64; 2],
     tables: FxHashMap<Tree, [Usage; 2]>,
@@ -78,21 +85,34 @@ impl Demand {
     /// must wait. `usual` is what another program takes of this table.
     pub fn forecast(&self, table: Tree, drawn: Option<Drawn>, usual: i64) -> Option<i64> {
         let (commits, usage) = (self.commits.iter().sum::<i64>(), self.usage(table));
-        if commits < SAMPLES_LEAST || self.outgrown.as_ref().is_some_and(|it| it.table == table) {
+        if self.weigh(commits) < SAMPLES_LEAST
+            || self.outgrown.as_ref().is_some_and(|it| it.table == table)
+        {
             return None;
         }
         match drawn {
             Some(drawn) if drawn.rows > usage.rows_max.max(1) * 2 => None,
+            Some(_) if !usage.has_returned && self.weigh(usage.visits) >= SAMPLES_LEAST => Some(0),
             Some(_) if usage.visits < SAMPLES_LEAST => None,
-            Some(_) if !usage.has_returned => Some(0),
             Some(drawn) => Some(usage.block_size()? - drawn.rows).filter(|more| *more >= 0),
             // To wait until it comes leaves no gap, and costs little, as it commits first anyway.
             None if 8 * usage.visits >= 7 * commits => None,
-            None if usage.visits == 0 && commits >= SAMPLES_AMPLE => Some(0),
             None if usage.visits == 0 => Some(usual),
             None if usage.visits < SAMPLES_LEAST => None,
             None => usage.block_size(),
         }
+    }
+
+    /// Whether it is known in which tables its transactions draw.
+    pub fn has_known_tables(&self) -> bool {
+        self.weigh(self.commits.iter().sum()) >= SAMPLES_APART
+    }
+
+    /// Whether its transactions need no block in this table.
+    pub fn stays_out_of(&self, table: Tree) -> bool {
+        self.has_known_tables()
+            && !self.tables.contains_key(&table)
+            && self.outgrown.as_ref().is_none_or(|it| it.table != table)
     }
 
     /// The most that a transaction has drawn, and at least 1.
@@ -123,6 +143,10 @@ impl Demand {
                 usage[1].visits > 0
             });
         }
+    }
+
+    fn weigh(&self, samples: i64) -> i64 {
+        samples * if self.is_retried { RETRIED_WEIGHT } else { 1 }
     }
 
     fn usage(&self, table: Tree) -> Usage {

@@ -3,11 +3,30 @@
 //! That only prevents deadlocks. No promise rests on it, as a volume forgets it all when it is idle.
 
 use crate::recent::Recent;
-use crate::{Question, Shape};
+use crate::{Claims, Item, Question, Shape, Tree};
 
 /// One volume's.
 #[derive(Default)]
-pub struct Habits(Recent<Habit>);
+pub struct Habits {
+    statements: Recent<Habit>,
+    /// What queries have asked. Each has the bit of its position in a [`Question`], and later ones share those.
+    asked: Vec<(Part, u64)>,
+}
+
+/// A tree, and whether it is taken as a whole.
+type Part = (Tree, bool);
+
+/// Any more share the last one's bit.
+const ASKED_MAX: usize = 256;
+
+fn part_of(item: Item) -> Option<Part> {
+    match item {
+        Item::Row(tree, _) | Item::Key(tree, _) => Some((tree, false)),
+        Item::Tree(tree) => Some((tree, true)),
+        // No tree has the root 0.
+        _ => item.is_stored().then_some((0, true)),
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Habit {
@@ -23,14 +42,35 @@ impl Habits {
         Some(self.get(statement).question).filter(|it| it.asks != 0)
     }
 
-    /// Notes what a transaction that has committed wrote, of all and of what this statement had read.
-    pub fn note_commit(&mut self, statement: Shape, Question { asks, writes }: Question) {
-        if asks != 0 {
-            let question = &mut self.0.entry(statement).question;
-            *question = Question { asks: question.asks | asks, writes: question.writes | writes };
-        } else {
-            self.0.touch(statement);
+    /// Notes what a statement had read, and all that its transaction has committed.
+    pub fn note_commit(&mut self, statement: Shape, reads: &Claims, writes: &Claims) {
+        let mut asks = 0;
+        for (item, claim) in reads.iter() {
+            let columns = claim.read & writes.of(item).write;
+            asks |= part_of(item).filter(|_| columns != 0).map_or(0, |it| self.bit(it, columns));
         }
+        if asks == 0 {
+            self.statements.touch(statement);
+            return;
+        }
+        let question = &mut self.statements.entry(statement).question;
+        question.asks |= asks;
+        for (item, claim) in writes.iter() {
+            let is_written =
+                |it: &(Part, u64)| Some(it.0) == part_of(item) && it.1 & claim.write != 0;
+            let written = self.asked.iter().enumerate().filter(|it| is_written(it.1));
+            written.for_each(|(at, _)| question.writes |= 1 << (at % 64));
+        }
+    }
+
+    fn bit(&mut self, part: Part, columns: u64) -> u64 {
+        let known = self.asked.iter().position(|it| it.0 == part && it.1 & columns != 0);
+        let at = known.unwrap_or(self.asked.len().min(ASKED_MAX - 1));
+        if at == self.asked.len() {
+            self.asked.push((part, 0));
+        }
+        self.asked[at].1 |= columns;
+        1 << (at % 64)
     }
 
     /// Whether a transaction that began with this statement has ever committed a write.
@@ -40,11 +80,11 @@ impl Habits {
 
     /// Notes one that has.
     pub fn note_writer(&mut self, first: Shape) {
-        self.0.entry(first).begins_writers = true;
+        self.statements.entry(first).begins_writers = true;
     }
 
     fn get(&self, shape: Shape) -> Habit {
-        self.0.get(shape).copied().unwrap_or_default()
+        self.statements.get(shape).copied().unwrap_or_default()
     }
 }
 
@@ -52,15 +92,32 @@ impl Habits {
 mod tests {
     use super::*;
 
-    const HARMLESS: Question = Question { asks: 0, writes: 1 };
+    fn claims(reads: bool, cells: &[(Tree, u64)]) -> Claims {
+        let mut claims = Claims::default();
+        for (tree, columns) in cells.iter().copied() {
+            let row = Item::Row(tree, 7);
+            if reads { claims.read(row, columns, false) } else { claims.write(row, columns) }
+        }
+        claims
+    }
 
     #[test]
     fn a_lock_is_exclusive_from_the_first_write_of_what_its_statement_has_read() {
         let mut habits = Habits::default();
-        (0..1000).for_each(|_| habits.note_commit(1, HARMLESS));
+        let [reads, harmless] = [claims(true, &[(2, 1)]), claims(false, &[(2, 2)])];
+        (0..1000).for_each(|_| habits.note_commit(1, &reads, &harmless));
         assert_eq!(habits.question(1), None);
-        habits.note_commit(1, Question { asks: 1, writes: 1 });
-        (0..1000).for_each(|_| habits.note_commit(1, HARMLESS));
+        habits.note_commit(1, &reads, &claims(false, &[(2, 1)]));
+        (0..1000).for_each(|_| habits.note_commit(1, &reads, &harmless));
         assert_eq!(habits.question(1), Some(Question { asks: 1, writes: 1 }));
+    }
+
+    #[test]
+    fn a_program_that_writes_many_columns_answers_no_question_about_another() {
+        let mut habits = Habits::default();
+        habits.note_commit(1, &claims(true, &[(2, 1)]), &claims(false, &[(2, 1)]));
+        habits.note_commit(2, &claims(true, &[(3, 1)]), &claims(false, &[(3, u64::MAX), (2, 2)]));
+        let [one, other] = [1, 2].map(|it| habits.question(it).unwrap());
+        assert_eq!(one.asks & other.writes, 0);
     }
 }

@@ -5,6 +5,8 @@
 //! That keeps room for what its program's [demand](crate::demand) may yet be. Without such a forecast,
 //! the transaction waits until the one ahead has drawn its ids, or at the latest until that has committed.
 //!
+//! A place whose program never comes to the table gets no block there, and nobody waits for it on that account.
+//!
 //! What a block does not use is a gap, which the table pays for with credit that its rows have earned.
 
 use std::collections::BTreeMap;
@@ -15,7 +17,7 @@ use rustc_hash::FxHashMap;
 use crate::demand::{Demand, Drawn, IDS_PER_ROW_MAX};
 use crate::order::Place;
 use crate::recent::Recent;
-use crate::{Shape, Tree};
+use crate::{Kind, Shape, Tree};
 
 /// Why a transaction gets no id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,8 +98,9 @@ impl Table {
 }
 
 impl Ids {
-    pub fn join(&mut self, place: Place, program: Shape) {
+    pub fn join(&mut self, place: Place, program: Shape, kind: Kind) {
         self.programs.insert(place, program);
+        self.demands.entry(program).is_retried = kind == Kind::Deferred;
     }
 
     /// Closes the last block, leaves one for each later place `ahead`, and opens one for `place`, all from
@@ -121,6 +124,10 @@ impl Ids {
                 continue;
             }
             let wanted = table.wanted.get(&earlier).copied();
+            let has_come = wanted.is_some() || Some(earlier) == last;
+            if !has_come && demand(earlier).is_some_and(|it| it.stays_out_of(tree)) {
+                continue;
+            }
             let drawn = open.drawn.or(wanted.map(|rows| Drawn { rows, first_rows: Some(rows) }));
             let more =
                 demand(earlier).filter(|_| !open.is_drawing)?.forecast(tree, drawn, usual)?;
@@ -144,6 +151,9 @@ impl Ids {
         let (mut blocks, mut cost) = (Vec::new(), 0);
         if !table.blocks.contains_key(&place) {
             if !table.is_last(place) {
+                if let Some(program) = self.programs.get(&place) {
+                    self.demands.entry(*program).note_outgrown(tree, 1);
+                }
                 return Err(Refusal::NoRoom);
             }
             // Its snapshot knows better: rows may be gone, or this is another table with the same root.
@@ -194,6 +204,20 @@ impl Ids {
     pub fn has_block(&self, tree: Tree, place: Place, ahead: impl Iterator<Item = Place>) -> bool {
         self.tables.get(&tree).is_some_and(|it| it.blocks.range(place..).next().is_some())
             || self.plan(tree, place, ahead, 0).is_some()
+    }
+
+    /// For each table in which it has a block, the places ahead that have one, from the nearest.
+    pub fn ahead(&self, place: Place) -> impl Iterator<Item = impl Iterator<Item = Place>> {
+        let own = self.tables.values().filter(move |it| it.blocks.contains_key(&place));
+        own.map(move |it| it.blocks.range(..place).rev().map(|it| *it.0))
+    }
+
+    /// A bit for each table in which it has a block, or all bits if it might get one anywhere.
+    pub fn tables_of(&self, place: Place) -> u64 {
+        let demand = self.programs.get(&place).and_then(|it| self.demands.get(*it));
+        let own = self.tables.iter().filter(|it| it.1.blocks.contains_key(&place));
+        let unknown = if demand.is_some_and(Demand::has_known_tables) { 0 } else { u64::MAX };
+        own.fold(unknown, |bits, (tree, _)| bits | 1 << (tree % u64::BITS))
     }
 
     /// Whether a row that gets this id by name could come to lie above ids that are given out.

@@ -1,12 +1,15 @@
 //! The order in which transactions commit, and the times that they may be told.
 //!
+//! A transaction that was told a time commits after all places ahead. One that has only drawn ids passes those
+//! that have no block in its tables.
+//!
 //! A transaction keeps its place until its commit is saved, but those behind it go on once that is
 //! sent. If the tip is lost, they all line up again as before.
 //!
 //! Another node or the extension commits without a place, and with its own clock. Whoever was told a
 //! time before such a commit is *overtaken*, and must not commit that time after it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeFrom;
 
 use fencepost_core::{Head, Lsn, Tenure};
@@ -50,6 +53,8 @@ pub struct Order {
     last: Place,
     /// Those whose commit is not sent, or may be lost.
     open: BTreeMap<Place, Entry>,
+    /// Those of them whose commit has been sent before.
+    lost: BTreeSet<Place>,
     /// The others, each with the tip that its commit made.
     sent: BTreeMap<Place, (Entry, Tip)>,
     /// The latest reading of the clock, which may step back.
@@ -65,7 +70,6 @@ struct Entry {
     /// The first time that it was told.
     time: Option<Time>,
     is_overtaken: bool,
-    was_sent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -91,15 +95,13 @@ impl Time {
 impl Order {
     pub fn join(&mut self, transaction: TransactionNo) -> Place {
         self.last.0 += 1;
-        self.open.insert(
-            self.last,
-            Entry { transaction, time: None, is_overtaken: false, was_sent: false },
-        );
+        self.open.insert(self.last, Entry { transaction, time: None, is_overtaken: false });
         self.last
     }
 
     pub fn leave(&mut self, place: Place) {
         self.open.remove(&place);
+        self.lost.remove(&place);
         self.sent.remove(&place);
     }
 
@@ -107,27 +109,45 @@ impl Order {
         self.open.first_key_value().map(|(_, entry)| entry.transaction)
     }
 
-    /// Those that must send their commits first, from the front.
+    /// Those ahead that have not sent their commits, from the front.
     pub fn ahead(&self, place: Place) -> impl DoubleEndedIterator<Item = (Place, TransactionNo)> {
         self.open.range(..place).map(|(place, entry)| (*place, entry.transaction))
     }
 
+    /// Those ahead that must send their commits again.
+    pub fn lost_ahead(&self, place: Place) -> impl Iterator<Item = TransactionNo> {
+        self.lost.range(..place).rev().filter_map(|it| self.unsent_at(*it))
+    }
+
+    pub fn unsent_at(&self, place: Place) -> Option<TransactionNo> {
+        self.open.get(&place).map(|it| it.transaction)
+    }
+
+    pub fn has_time(&self, place: Place) -> bool {
+        self.open.get(&place).is_some_and(|it| it.time.is_some())
+    }
+
     pub fn note_sent(&mut self, place: Place, made: Tip) {
-        self.sent.extend(
-            self.open
-                .remove(&place)
-                .map(|entry| (place, (Entry { was_sent: true, ..entry }, made))),
-        );
+        self.lost.remove(&place);
+        self.sent.extend(self.open.remove(&place).map(|entry| (place, (entry, made))));
     }
 
     pub fn note_lost(&mut self, place: Place) {
-        self.open.extend(self.sent.remove(&place).map(|(entry, _)| (place, entry)));
+        if let Some((entry, _)) = self.sent.remove(&place) {
+            self.open.insert(place, entry);
+            self.lost.insert(place);
+        }
     }
 
     /// Those ahead whose commits `tip` may lack count as lost, until they end or are sent again.
     pub fn doubt_ahead(&mut self, place: Place, tip: Tip) {
-        let doubtful = self.sent.extract_if(..place, |_, (_, made)| tip.may_lack(*made));
-        self.open.extend(doubtful.map(|(place, (entry, _))| (place, entry)));
+        let doubtful = self.sent.range(..place).filter(|(_, (_, made))| tip.may_lack(*made));
+        Vec::from_iter(doubtful.map(|it| *it.0)).into_iter().for_each(|it| self.note_lost(it));
+    }
+
+    /// Whether `tip` may lack any commit that was sent.
+    pub fn may_have_lost(&self, tip: Tip) -> bool {
+        !self.lost.is_empty() || self.sent.values().any(|(_, made)| tip.may_lack(*made))
     }
 
     /// Must come at the start of each turn.
@@ -148,7 +168,7 @@ impl Order {
         let tip = self.tip;
         let sent =
             self.sent.values_mut().filter(move |it| tip.is_some_and(|tip| tip.may_lack(it.1)));
-        let lost = self.open.values_mut().filter(|entry| entry.was_sent);
+        let lost = self.open.iter_mut().filter(|it| self.lost.contains(it.0)).map(|it| it.1);
         sent.map(|it| &mut it.0).chain(lost).filter(|it| it.time.is_some() && !it.is_overtaken)
     }
 
@@ -211,6 +231,6 @@ impl Order {
     }
 
     pub fn entries(&self) -> usize {
-        self.open.len() + self.sent.len() + self.made.len()
+        self.open.len() + self.lost.len() + self.sent.len() + self.made.len()
     }
 }

@@ -1,8 +1,11 @@
 //! How likely two programs are to deadlock, if their transactions run side by side.
 //!
 //! Each transaction leaves a [`Trace`] of what it has locked in which request. That is compared with the last
-//! few traces, as if it had run beside each of them. So the estimate rests only on what programs lock. It is the
-//! same whether they ran alone or in a crowd, and however slow they were.
+//! few traces, as if it had run beside each of them. So the estimate rests only on what programs lock, and not on
+//! how long they have waited.
+//!
+//! One client's transactions often lock the same rows, as when it fills a cart and then pays, but they never
+//! meet. So once there are enough samples of transactions that were open at once, only those count.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -10,14 +13,17 @@ use std::hash::BuildHasher;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::recent::Recent;
-use crate::{Claim, Claims, Item, Kind, Shape};
+use crate::{Claim, Claims, Item, Kind, Shape, TransactionNo};
 
 /// A trace is compared with so many before it.
 const TRACES_KEPT: usize = 64;
 /// A trace with more claims than this counts as locking the whole volume from then on.
 const CLAIMS_MAX: usize = 256;
-/// At so many samples a pair's counts are halved, so that it follows a change of the programs.
+/// At so many samples, or so many deadlocks among them, a tally is halved. So it follows a change of the programs.
 const SAMPLES_MAX: f32 = 65_536.0;
+const DEADLOCKS_MAX: f32 = 8.0;
+/// So many samples of transactions that were open at once are enough.
+const SAMPLES_ENOUGH: u32 = 256;
 /// The deadlocks that each pair is presumed to have had. So a new program runs alone, and gets company as
 /// its samples grow.
 const PRESUMED: f32 = 0.05;
@@ -42,6 +48,8 @@ pub struct Trace {
     claims: Vec<(Item, Claim, Step)>,
     /// When it took its place in the order of commits.
     placed: Option<Step>,
+    /// Two places are in order only if they have one of these bits in common.
+    pub orders: u64,
 }
 
 impl Trace {
@@ -77,7 +85,7 @@ impl Trace {
         let Some([(own_first, met_at), (other_first, _)]) = firsts else { return false };
         // If each first clashes with the other's first, the later one waits there, and holds nothing that
         // matters. Unless it has a place by then, behind which the other must commit.
-        let places = self.placed.zip(other.placed);
+        let places = self.placed.zip(other.placed).filter(|_| self.orders & other.orders != 0);
         met_at != other_first || places.is_some_and(|it| it.0 < own_first || it.1 < other_first)
     }
 }
@@ -85,50 +93,81 @@ impl Trace {
 /// One volume's.
 #[derive(Default)]
 pub struct Risks {
-    traces: VecDeque<(Program, Trace)>,
+    /// Each with the last transaction that had begun by its end.
+    traces: VecDeque<(Program, Trace, TransactionNo)>,
     pairs: Recent<Pair, PAIRS_MAX>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Pair {
+    of_all: Tally,
+    of_overlaps: Tally,
+    overlaps: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
     samples: f32,
     deadlocks: f32,
 }
 
+impl Pair {
+    fn has_enough_overlaps(&self) -> bool {
+        self.overlaps >= SAMPLES_ENOUGH
+    }
+}
+
+impl Tally {
+    fn add(&mut self, may_deadlock: bool) {
+        self.samples += 1.0;
+        self.deadlocks += f32::from(may_deadlock);
+        if self.samples >= SAMPLES_MAX || (may_deadlock && self.deadlocks >= DEADLOCKS_MAX) {
+            *self = Self { samples: self.samples / 2.0, deadlocks: self.deadlocks / 2.0 };
+        }
+    }
+}
+
 impl Risks {
-    /// The transaction will ask for no more.
-    pub fn note(&mut self, program: Program, trace: Trace) {
+    /// The transaction will ask for no more. `last` is the last that has begun.
+    pub fn note(&mut self, program: Program, trace: Trace, [own, last]: [TransactionNo; 2]) {
         let mut by_item = FxHashMap::<_, Vec<_>>::default();
         for (item, claim, step) in &trace.claims {
             by_item.entry(*item).or_default().push((*claim, *step));
         }
-        for (earlier, its_trace) in &self.traces {
-            let pair = self.pairs.entry(key(program, *earlier));
-            pair.samples += 1.0;
-            pair.deadlocks += f32::from(trace.may_deadlock(&by_item, its_trace));
-            if pair.samples >= SAMPLES_MAX {
-                *pair = Pair { samples: pair.samples / 2.0, deadlocks: pair.deadlocks / 2.0 };
+        for (earlier, its_trace, its_last) in &self.traces {
+            let (pair, has_overlapped) =
+                (self.pairs.entry(key(program, *earlier)), own <= *its_last);
+            if has_overlapped || !pair.has_enough_overlaps() {
+                let may_deadlock = trace.may_deadlock(&by_item, its_trace);
+                pair.of_all.add(may_deadlock);
+                if has_overlapped {
+                    pair.of_overlaps.add(may_deadlock);
+                    pair.overlaps = pair.overlaps.saturating_add(1);
+                }
             }
         }
         self.traces.truncate(TRACES_KEPT - 1);
-        self.traces.push_front((program, trace));
+        self.traces.push_front((program, trace, last));
     }
 
     /// A transaction that seldom tries again has lost a real deadlock. That may have had more than two
     /// parties, which no pair of traces shows. So these two are kept apart for a while.
     pub fn note_deadlock(&mut self, one: Program, other: Program) {
         let pair = self.pairs.entry(key(one, other));
-        pair.deadlocks = pair.deadlocks.max(2.0 * IMMEDIATE_CHANCE_MAX * (pair.samples + 1.0));
+        for Tally { samples, deadlocks } in [&mut pair.of_all, &mut pair.of_overlaps] {
+            *deadlocks = deadlocks.max(2.0 * IMMEDIATE_CHANCE_MAX * (*samples + 1.0));
+        }
     }
 
     /// The chance that two transactions deadlock, as a share of what one may bring. With `is_seen_only`, nothing
     /// is presumed.
     pub fn between(&self, one: Program, other: Program, is_seen_only: bool) -> f32 {
         let pair = self.pairs.get(key(one, other)).copied().unwrap_or_default();
-        let deadlocks = pair.deadlocks + if is_seen_only { 0.0 } else { PRESUMED };
+        let tally = if pair.has_enough_overlaps() { pair.of_overlaps } else { pair.of_all };
+        let deadlocks = tally.deadlocks + if is_seen_only { 0.0 } else { PRESUMED };
         let loser = one.1.min(other.1);
         let most = if loser == Kind::Immediate { IMMEDIATE_CHANCE_MAX } else { CHANCE_MAX };
-        deadlocks / (pair.samples + 1.0) / most
+        deadlocks / (tally.samples + 1.0) / most
     }
 }
 

@@ -44,7 +44,7 @@ pub enum Need {
     Gate(Shape),
     /// It holds them until it ends. It has its holds only until its commit is sent.
     Locks(Claims),
-    /// All that are ahead of it in the order have sent their commits.
+    /// All that it must follow in the order have sent their commits.
     Front,
     /// It can draw an id in this table. At the latest it can at the front.
     Block(Tree),
@@ -126,8 +126,10 @@ struct Transaction {
     need: Option<Need>,
     /// Whether it may pass older ones in the queue, as one of them waits for it.
     passes_queue: bool,
-    /// Those who wait for locks, and were last found to be blocked by it.
+    /// Those who wait for locks or for the front, and were last found to be blocked by it.
     watchers: Vec<TransactionNo>,
+    /// Whether it has been granted a lock while a sent commit had one that clashes.
+    has_passed: bool,
     is_committing: bool,
     /// Whether it has ever sent its commit, though that may be lost.
     has_sent: bool,
@@ -163,6 +165,7 @@ impl Scheduler {
             need: None,
             passes_queue: false,
             watchers: Vec::new(),
+            has_passed: false,
             is_committing: false,
             has_sent: false,
             awaited_until: None,
@@ -245,12 +248,15 @@ impl Scheduler {
 
     /// It will ask for no more, so the gate learns from what it has asked for.
     fn close_trace(&mut self, transaction: TransactionNo) {
+        let orders = |it| if self.order.has_time(it) { u64::MAX } else { self.ids.tables_of(it) };
+        let orders = self.transactions[&transaction].place.map_or(0, orders);
         let own = self.get(transaction);
         // One that ends in the line has shown nothing.
         let program = own.program.filter(|_| !matches!(own.need, Some(Need::Gate(_))));
         if let Some((program, mut trace)) = program.zip(own.trace.take()) {
             trace.note_place(own.place.is_some());
-            self.gate.risks.note(program, trace);
+            trace.orders = orders;
+            self.gate.risks.note(program, trace, [transaction, TransactionNo(self.last)]);
         }
     }
 
@@ -369,7 +375,8 @@ impl Scheduler {
     pub fn outgrow(&mut self, transaction: TransactionNo) {
         // No transaction of this program has ever committed.
         let program = !transaction.0;
-        self.take_place(transaction, program).inspect(|place| self.ids.join(*place, program));
+        let (place, kind) = (self.take_place(transaction, program), self.get(transaction).kind);
+        place.inspect(|place| self.ids.join(*place, program, kind));
     }
 
     /// Whether it has one.
@@ -412,9 +419,13 @@ impl Scheduler {
     /// Whether it may commit on `tip`. This must be asked of each tip before it does.
     pub fn standing_on(&mut self, transaction: TransactionNo, tip: Tip) -> Standing {
         self.order.note_tip(tip);
+        // It may have changed what a lost commit had read, so that must be replayed first.
+        if self.get(transaction).has_passed && self.order.may_have_lost(tip) {
+            self.take_place(transaction, !transaction.0);
+        }
         let Some(place) = self.get(transaction).place else { return Standing::Next };
         self.order.doubt_ahead(place, tip);
-        match self.order.ahead(place).next() {
+        match self.leaders(transaction).next() {
             _ if self.order.is_overtaken(place) => Standing::Overtaken,
             Some(_) => Standing::Behind,
             None => Standing::Next,
@@ -424,15 +435,19 @@ impl Scheduler {
     /// Its commit is on its way, and has `made` this tip.
     pub fn note_sent(&mut self, transaction: TransactionNo, made: Tip) {
         self.order.note_made(made.state);
+        self.close_trace(transaction);
+        // Those who pass its reads must be able to line up behind it.
+        if !self.has_place(transaction) && self.get(transaction).kind != Kind::Batch {
+            self.get(transaction).place = Some(self.order.join(transaction));
+        }
         let own = self.get(transaction);
         (own.is_sent, own.has_sent, own.is_place_told) = (true, true, true);
         if let Some(place) = own.place {
             self.order.note_sent(place, made);
             self.ids.note_sent(place, made.state.lsn);
         }
-        self.locks.release_some(transaction, |item, _| item.is_hold());
+        self.locks.release_some(transaction, |item, _| item.is_hold() || item == Item::Question);
         self.locks.share(transaction);
-        self.close_trace(transaction);
         self.leave_gate(transaction);
         self.wake_watchers(transaction);
         self.grant_all();
@@ -486,7 +501,7 @@ impl Scheduler {
         let own = self.transactions.get_mut(&transaction).expect("it has not ended");
         if own.place.is_none() && !own.is_ousted {
             let place = self.order.join(transaction);
-            self.ids.join(place, program);
+            self.ids.join(place, program, own.kind);
             own.place = Some(place);
         }
         own.place
@@ -497,6 +512,7 @@ impl Scheduler {
         let Some(place) = self.get(transaction).place.take() else { return false };
         self.order.leave(place);
         self.ids.leave(place, false);
+        self.wake_watchers(transaction);
         true
     }
 

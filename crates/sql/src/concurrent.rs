@@ -154,11 +154,15 @@ impl Concurrent {
         };
         let kind = match is_plain.then(|| leave_open(&request.requests))? {
             false if request.will_write && is_under_way => Kind::Batch,
-            true if request.intent.starts_with_begin
+            true if let Some(is_immediate) = begin_immediate(&request.requests)
                 && is_wanted()
                 && allow_concurrent(&request.volume).await =>
             {
-                if begin_immediate(&request.requests) { Kind::Immediate } else { Kind::Deferred }
+                if is_immediate {
+                    Kind::Immediate
+                } else {
+                    Kind::Deferred
+                }
             }
             _ => return None,
         };

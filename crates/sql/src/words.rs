@@ -59,10 +59,21 @@ fn start_with_begin(requests: &[StreamRequest]) -> bool {
     first_run(requests).map(verb) == Some(Verb::Begin)
 }
 
-/// Whether that BEGIN takes SQLite's lock for writing.
-pub fn begin_immediate(requests: &[StreamRequest]) -> bool {
-    let mode = first_run(requests).and_then(|sql| words(sql).nth(1)).unwrap_or_default();
-    ["IMMEDIATE", "EXCLUSIVE"].iter().any(|it| it.eq_ignore_ascii_case(mode))
+/// Whether their BEGIN takes SQLite's lock for writing. `None` unless a replay can start at that BEGIN.
+pub fn begin_immediate(requests: &[StreamRequest]) -> Option<bool> {
+    let first = first_run(requests)?;
+    let sql = match sets_foreign_keys(first) {
+        true => statements(requests)?.into_iter().find(|it| !sets_foreign_keys(it))?,
+        false => first,
+    };
+    let mode = words(sql).nth(1).unwrap_or_default();
+    let is_immediate = ["IMMEDIATE", "EXCLUSIVE"].iter().any(|it| it.eq_ignore_ascii_case(mode));
+    (verb(sql) == Verb::Begin).then_some(is_immediate)
+}
+
+/// Drivers send this before a BEGIN. Its stream keeps the setting, so it need not be replayed.
+pub fn sets_foreign_keys(sql: &str) -> bool {
+    starts_with(sql, &["PRAGMA", "foreign_keys"])
 }
 
 fn first_run(requests: &[StreamRequest]) -> Option<&str> {

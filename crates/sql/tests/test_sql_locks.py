@@ -372,3 +372,27 @@ def test_a_request_may_end_a_reader_and_then_write(shop, query, is_script):
     rest = [query, "COMMIT", RECORD.format(1)]
     reader.script(";".join(rest)) if is_script else reader.run(*rest)
     assert till().one("SELECT of FROM payments") == 1
+
+
+def test_a_till_that_pauses_after_its_insert_stops_no_insert_into_another_table(shop):
+    till = shop()
+    paused, other = till(), till()
+    make_known(paused, [RECORD])
+    make_known(paused, [RECORD])
+    begin(paused, [RECORD], 1)
+    # Had this waited, it would have taken the paused till's place, and failed its commit.
+    begin(other, ["INSERT INTO tags(name) VALUES ({})"], 1)
+    other.run("COMMIT")
+    paused.run("COMMIT")
+
+
+@pytest.mark.parametrize("mode", ["", "IMMEDIATE"])
+def test_a_transaction_is_replayed_though_its_request_first_sets_foreign_keys(shop, mode):
+    till = shop()
+    first = till()
+    told = first.run(
+        "PRAGMA foreign_keys=ON", f"BEGIN {mode}", IS_UNPAID.format(1), "SELECT random()"
+    )
+    till().run(PAY.format(2))
+    first.run(f"UPDATE orders SET at = {told[3][0][0]} WHERE id = 1")
+    first.run("COMMIT")

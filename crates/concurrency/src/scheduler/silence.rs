@@ -1,6 +1,8 @@
 //! What becomes of a transaction whose client is silent.
 
-use std::time::Duration;
+use std::{cell::LazyCell, time::Duration};
+
+use rustc_hash::FxHashSet;
 
 use super::{Scheduler, Transaction};
 use crate::TransactionNo;
@@ -55,11 +57,12 @@ impl Scheduler {
     fn evict(&mut self, overdue: &[TransactionNo]) -> usize {
         // The gate promises nothing, so one that keeps others only from that goes on without it.
         overdue.iter().for_each(|it| _ = self.leave_gate(*it));
-        let in_order = self.transactions.values().filter(|it| it.waits_in_order());
-        let last_waiter = in_order.filter_map(|it| it.place).max();
+        let awaited_in_order = LazyCell::new(|| {
+            let waiters = self.transactions.iter().filter(|it| it.1.waits_in_order());
+            FxHashSet::from_iter(waiters.flat_map(|it| self.blockers(*it.0)))
+        });
         let blocks = |it: &&TransactionNo| {
-            let place = self.transactions[it].place;
-            (place.is_some() && place < last_waiter) || self.keeps_from_locks(**it)
+            self.keeps_from_locks(**it) || (self.has_place(**it) && awaited_in_order.contains(it))
         };
         let blockers = Vec::from_iter(overdue.iter().filter(blocks));
         blockers.iter().for_each(|it| _ = self.release(**it));

@@ -1,6 +1,6 @@
 //! Who waits for whom, and the ending of waits.
 //!
-//! One that waits for locks *watches* one transaction that blocks it, and is looked at again only when that
+//! One that waits for locks or for the front *watches* one transaction that blocks it, and is looked at again only when that
 //! one changes. So a crowd on one row is a chain, and each grant costs the same however long that is.
 
 use super::{Need, Scheduler, Verdict};
@@ -19,12 +19,36 @@ impl Scheduler {
             (Some(Need::Locks(_)), _) => {
                 self.queued_before(waiter).chain(self.holders(waiter).map(|it| it.0)).collect()
             }
-            (Some(Need::Front | Need::Block(_)), Some(place)) => {
-                let ahead = self.order.ahead(place).rev().map(|it| it.1);
-                up_to(ahead, |it| self.transactions[it].waits_in_order()).collect()
-            }
+            (Some(Need::Front), _) => self.leaders(waiter).collect(),
+            (Some(Need::Block(_)), Some(place)) => self.all_ahead(place).collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// Those that must send their commits before it does, from the nearest.
+    pub(super) fn leaders(&self, follower: TransactionNo) -> impl Iterator<Item = TransactionNo> {
+        self.transactions[&follower].place.into_iter().flat_map(move |place| {
+            let all = self.follows_all(follower).then(|| self.all_ahead(place));
+            let in_tables = self.ids.ahead(place).flat_map(|ahead| {
+                let unsent = ahead.filter_map(|it| self.order.unsent_at(it));
+                up_to(unsent, |it| self.transactions[it].waits_in_order())
+            });
+            all.into_iter().flatten().chain(in_tables).chain(self.order.lost_ahead(place))
+        })
+    }
+
+    /// One that has the whole volume draws where it likes, and can wait for nobody later.
+    fn follows_all(&self, follower: TransactionNo) -> bool {
+        self.transactions[&follower].place.is_some_and(|it| self.order.has_time(it))
+            || self.locks.of(follower).is_some_and(|it| it.of(Item::Volume).exclusive != 0)
+    }
+
+    fn all_ahead(&self, place: Place) -> impl Iterator<Item = TransactionNo> {
+        up_to(self.order.ahead(place).rev().map(|it| it.1), |it| match self.transactions[it].need {
+            Some(Need::Block(_)) => true,
+            Some(Need::Front) => self.follows_all(*it),
+            _ => false,
+        })
     }
 
     pub(super) fn wanted_by(&self, transaction: TransactionNo) -> Option<&Claims> {
@@ -33,7 +57,7 @@ impl Scheduler {
     }
 
     /// Those whose locks it waits for, each with the item. It may change what one has read that has sent its
-    /// commit and is ahead in the order, as that stays ahead even if it must be replayed.
+    /// commit, unless that is behind it in the order. So that one stays ahead even if it must be replayed.
     pub(super) fn holders(
         &self,
         waiter: TransactionNo,
@@ -41,9 +65,11 @@ impl Scheduler {
         let place = self.transactions[&waiter].place;
         self.wanted_by(waiter).into_iter().flat_map(move |wanted| {
             self.locks.blockers(waiter, wanted).filter(move |(holder, item)| {
-                let holder = &self.transactions[holder];
-                let is_passed = holder.is_sent && holder.place.is_some() && holder.place < place;
-                !is_passed || wanted.of(*item).read != 0
+                let other = &self.transactions[holder];
+                let is_ahead = other.place.is_some_and(|it| place.is_none_or(|own| it < own));
+                let written = || self.locks.of(*holder).map_or(0, |it| it.of(*item).write);
+                let is_passed = || item.is_stored() && written() & wanted.of(*item).read == 0;
+                !(other.is_sent && is_ahead && is_passed())
             })
         })
     }
@@ -73,23 +99,29 @@ impl Scheduler {
 
     pub(super) fn try_grant(&mut self, waiter: TransactionNo) -> bool {
         let Some(own) = self.transactions.get(&waiter) else { return false };
-        let is_at_front = || own.place.is_none_or(|it| self.order.ahead(it).next().is_none());
-        let is_met = match &own.need {
-            Some(Need::Locks(_)) => {
-                let holders = self.holders(waiter).map(|it| it.0);
-                let blocker = self.queued_before(waiter).chain(holders).next();
-                blocker.inspect(|it| self.get(*it).watchers.push(waiter)).is_none()
+        let blocker = match (&own.need, own.place) {
+            (Some(Need::Locks(_)), _) => {
+                self.queued_before(waiter).chain(self.holders(waiter).map(|it| it.0)).next()
             }
-            Some(Need::Block(tree)) => {
-                is_at_front() || own.place.is_some_and(|it| self.has_block(*tree, it))
+            (Some(Need::Front), _) => self.leaders(waiter).next(),
+            (Some(Need::Block(tree)), Some(place))
+                if self.order.ahead(place).next().is_some() && !self.has_block(*tree, place) =>
+            {
+                return false;
             }
-            Some(Need::Front) => is_at_front(),
-            Some(Need::Gate(_)) | None => false,
+            (Some(Need::Block(_)), _) => None,
+            (Some(Need::Gate(_)) | None, _) => return false,
         };
-        if is_met && let Some(Need::Locks(wanted)) = self.end_wait(waiter) {
+        if let Some(blocker) = blocker {
+            self.get(blocker).watchers.push(waiter);
+            return false;
+        }
+        if let Some(Need::Locks(wanted)) = self.end_wait(waiter) {
+            let has_passed = self.locks.blockers(waiter, &wanted).next().is_some();
+            self.get(waiter).has_passed |= has_passed;
             self.locks.grant(waiter, &wanted);
         }
-        is_met
+        true
     }
 
     /// Gives what it has waited for.
@@ -110,8 +142,7 @@ impl Scheduler {
     }
 
     pub(super) fn grant_all(&mut self) {
-        let front = self.order.front().filter(|it| self.transactions[it].waits_in_order());
-        self.woken.extend(self.block_queue.iter().copied().chain(front));
+        self.woken.extend(&self.block_queue);
         while let Some(waiter) = self.woken.pop_first() {
             if self.try_grant(waiter) {
                 self.verdicts.push_back((waiter, Verdict::Granted));

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use fencepost_concurrency::{
-    Claims, Item, Kind, Need, Question, Refusal, Scheduler, Standing, Tip, TransactionNo, Verdict,
+    Claims, Item, Kind, Need, Question, Refusal, Scheduler, Standing, Tip, TransactionNo, Used,
+    Verdict,
 };
-use fencepost_core::Lsn;
+use fencepost_core::{Head, Lsn};
 
 use crate::world::STOCK;
 
@@ -349,4 +350,57 @@ fn each_of_a_crowd_on_one_row_waits_only_for_its_holder_and_for_the_one_before()
         scheduler.end(pair[0], None);
         assert_eq!((scheduler.poll(), scheduler.poll()), (Some((pair[1], Verdict::Granted)), None));
     }
+}
+
+#[test]
+fn one_clients_transactions_on_the_same_rows_keep_nobody_at_the_gate_once_others_have_overlapped() {
+    let mut scheduler = Scheduler::default();
+    let mut open =
+        std::collections::VecDeque::from([(); 20].map(|()| scheduler.begin(Kind::Immediate)));
+    for round in 0..200 {
+        let (it, client) = (open.pop_front().unwrap(), round % 20);
+        assert!(scheduler.ask(it, Need::Gate(0)));
+        let rows = if round / 20 % 2 == 0 { [client, client + 20] } else { [client + 20, client] };
+        transfer(&mut scheduler, it, rows);
+        open.push_back(scheduler.begin(Kind::Immediate));
+    }
+    assert!(open.into_iter().all(|it| scheduler.ask(it, Need::Gate(0))));
+}
+
+/// Inserts a row as a program of that table, and is told its id.
+fn insert(scheduler: &mut Scheduler, table: u32) -> TransactionNo {
+    let it = scheduler.begin(Kind::Deferred);
+    let id = scheduler.draw_ids(it, table.into(), table, (1, Lsn(0))).unwrap();
+    scheduler.note_ids(it, table, Used { rows: 1, last: Some(id) }, false).unwrap();
+    scheduler.note_silent(it, Duration::ZERO);
+    it
+}
+
+fn tip(lsn: u64) -> Tip {
+    Tip { tenure: None, state: Head { lsn: Lsn(lsn), ..Head::default() } }
+}
+
+#[test]
+fn one_that_pauses_after_it_was_told_an_id_holds_up_only_later_inserts_into_that_table() {
+    let mut scheduler = Scheduler::default();
+    for lsn in 1..=64 {
+        let it = insert(&mut scheduler, 2);
+        scheduler.note_sent(it, tip(0));
+        scheduler.end(it, Some(Lsn(lsn)));
+    }
+    let [paused, same, other] = [2, 2, 3].map(|table| insert(&mut scheduler, table));
+    assert!(scheduler.ask(other, Need::Front) && !scheduler.ask(same, Need::Front));
+    assert_eq!(scheduler.standing_on(other, tip(0)), Standing::Next);
+    assert_eq!(scheduler.blockers(same), [paused]);
+}
+
+#[test]
+fn a_writer_passes_a_reader_whose_commit_is_sent_but_follows_it_if_that_is_lost() {
+    let mut scheduler = Scheduler::default();
+    let [reader, writer] = [(); 2].map(|()| scheduler.begin(Kind::Deferred));
+    assert!(scheduler.ask(reader, exclusive(1)));
+    assert!(!scheduler.ask(writer, locks(|it| it.write(Item::Row(STOCK, 1), 1))));
+    scheduler.note_sent(reader, tip(1));
+    assert_eq!(scheduler.poll(), Some((writer, Verdict::Granted)));
+    assert_eq!(scheduler.standing_on(writer, tip(0)), Standing::Behind);
 }

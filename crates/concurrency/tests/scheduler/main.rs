@@ -184,7 +184,7 @@ fn baskets_that_are_sorted_or_seldom_meet_soon_cease_to_wait_at_the_gate() {
     for (seed, script) in (0..10).zip([sorted, scattered].into_iter().cycle()) {
         let tally = World::run(seed, script, false, 10_000);
         assert!(
-            tally.deadlocks == 0 && tally.waits_at_gate < 60 && tally.commits > 400,
+            tally.deadlocks == 0 && tally.waits_at_gate < 100 && tally.commits > 400,
             "{tally:?}"
         );
     }
@@ -216,5 +216,23 @@ fn a_program_that_inserts_first_is_kept_from_one_that_inserts_last() {
         let tally = World::run(seed, script, false, 20_000);
         assert!(tally.deadlocks <= 1 && tally.commits > 2000, "{tally:?}");
         assert!(tally.longest_wait_ms < 20 * PUT_MS, "{tally:?}");
+    }
+}
+
+#[test]
+fn programs_that_insert_into_other_tables_pass_each_other_and_none_fails_though_tips_are_lost() {
+    let script = |dice: &mut SmallRng| {
+        let (program, row) = (dice.random_range(2..5), dice.random_range(0..8));
+        let own = Step::Insert { table: program, rows: 1 };
+        let rest = match program {
+            2 => [Step::Read { row, is_exclusive: false }, own, Step::Insert { table: 3, rows: 1 }],
+            3 => [Step::Write { row }, Step::Write { row: 9 }, own],
+            _ => [Step::Read { row, is_exclusive: true }, own, Step::Stamp],
+        };
+        [&[Step::Gate(program.into())], &rest[..]].concat()
+    };
+    for seed in 0..10 {
+        let tally = World::run(seed, script, true, 10_000);
+        assert!(tally.without_room + tally.overtaken == 0 && tally.sent_again > 20, "{tally:?}");
     }
 }

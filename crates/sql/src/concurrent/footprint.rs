@@ -251,7 +251,8 @@ impl Footprint {
         let shape = FxBuildHasher.hash_one((self.running.shape, outcome));
         let question = if told.is_empty() { None } else { habit(shape) };
         let is_exclusive = question.is_some();
-        if let Some(question) = question.filter(|_| !self.running.writes)
+        if let Some(question) =
+            question.filter(|_| self.running.role == Role::Held && !self.running.writes)
             && self.question.is_none_or(|(asker, _)| asker == shape)
         {
             self.fresh.ask(self.question.get_or_insert((shape, question)).1);
@@ -319,7 +320,7 @@ impl Footprint {
         let has_written = self.writes.iter().any(|(item, _)| item.is_stored());
         self.first.filter(|_| has_written).inspect(|first| habits.note_writer(*first));
         for (shape, lesson) in self.lessons.drain().filter(|(_, it)| !it.told.is_empty()) {
-            habits.note_commit(shape, Question::of(&lesson.told, &self.writes));
+            habits.note_commit(shape, &lesson.told, &self.writes);
         }
     }
 }

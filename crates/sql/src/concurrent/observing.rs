@@ -10,7 +10,7 @@ use crate::Failure;
 use crate::session::Session;
 use crate::sqlite::observer::{Access, Observer, What};
 use crate::sqlite::{Statement, out_of_memory};
-use crate::words::verb;
+use crate::words::{sets_foreign_keys, verb};
 
 impl Concurrent {
     /// Must come before each statement runs.
@@ -27,7 +27,9 @@ impl Concurrent {
                 state.forget_if_ended_by(&statement.sql());
             }
         }
-        state.pins.start_statement(statement.shape());
+        if !(session.connection.is_autocommit() && sets_foreign_keys(&statement.sql())) {
+            state.pins.start_statement(statement.shape());
+        }
         let first = state.footprint.start_statement(statement, role);
         if is_writing && role.is_on_snapshot() && first.is_none() {
             self.enter_gate_late(state)?;

@@ -8,7 +8,7 @@ use crate::meters::METERS;
 use crate::mixing::Counts;
 use crate::session::LeftOpen;
 use crate::transcript::{Step, Told, Transcript};
-use crate::words::verb;
+use crate::words::{sets_foreign_keys, verb};
 
 /// How things stood before a statement.
 pub struct Before {
@@ -61,8 +61,11 @@ impl Pipeline<'_> {
             }
             _ => None,
         };
-        session.forget_ended_transaction();
-        let is_first = !std::mem::replace(&mut session.has_run, true);
+        let is_first = !session.has_run;
+        if !(is_first && before.is_autocommit && sets_foreign_keys(sql)) {
+            session.forget_ended_transaction();
+            session.has_run = true;
+        }
         let transcript = match session.transaction.transcript.take() {
             _ if session.connection.is_autocommit() || session.transaction.is_read_only => None,
             // Earlier statements would leave it things that a rollback clears.
