@@ -250,8 +250,9 @@ def test_nor_if_a_trigger_has_made_the_copy(commands, copy, clear):
     [
         ("INSERT INTO weeks VALUES (2);", "DELETE FROM prices;"),
         ("INSERT INTO ends VALUES (1);",) * 2,
+        ("UPDATE weeks SET n = 2;", "DROP TABLE months;"),
     ],
-    ids=["not fired", "whole move"],
+    ids=["not fired", "whole move", "another table"],
 )
 def test_a_trigger_that_leaves_no_move_half_done_stops_no_script(commands, first, second):
     link(commands)

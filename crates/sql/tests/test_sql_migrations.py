@@ -304,6 +304,19 @@ def test_a_copy_is_known_by_its_rows_on_every_node(sales, stream, copy, sale):
         sales.run(drop)
 
 
+@pytest.mark.parametrize("option", ["", "WITHOUT ROWID"])
+def test_an_old_table_is_dropped_once_its_copy_has_taken_later_sales(sales, stream, option):
+    for sql in (
+        "ALTER TABLE sales RENAME TO old",
+        f"CREATE TABLE sales(id INTEGER PRIMARY KEY, item, pence TEXT, gone) {option}",
+        "INSERT INTO sales SELECT * FROM old",
+        "INSERT INTO sales(id) VALUES (3)",
+    ):
+        stream(1).run(sql)
+    sales.run("DROP TABLE old")
+    assert sales.one("SELECT count(*) FROM sales") == 3
+
+
 def test_a_table_with_the_same_columns_and_other_rows_is_no_copy(sales):
     sales.run("CREATE TABLE refunds(id, item, pence, gone)")
     sales.run("INSERT INTO refunds VALUES (1, 'jam', '250', 0)")

@@ -82,7 +82,7 @@ impl Connection {
             return Ok(());
         }
         let rows = match is_bare {
-            true => self.digest(&format!("SELECT NULL FROM main.{}", quoted(&name)))?.rows,
+            true => self.count(&name)?,
             false => self.changes().0,
         };
         let words = Vec::from_iter(tokens(sql).map(|word| unquoted(word).to_ascii_lowercase()));
@@ -147,12 +147,19 @@ impl Connection {
         let newest: Vec<[Value; 1]> = self.rows(&newest)?;
         let names = newest.iter().map(|[name]| text(name).to_ascii_lowercase());
         for name in names.take_while(|name| name != table) {
-            if name == copy_of(table) || self.shares_a_row(table, &name)? {
-                // One with the usual name has been compared already.
-                return Ok(Some(name).filter(|name| *name != copy_of(table)));
+            if name == copy_of(table) {
+                // It has been compared already.
+                break;
+            } else if self.shares_a_row(table, &name)? {
+                // A copy that has grown past its table has taken that one's place.
+                return Ok((self.count(&name)? <= self.count(table)?).then_some(name));
             }
         }
         Ok(None)
+    }
+
+    fn count(&mut self, table: &str) -> Result<u64, Stop> {
+        Ok(self.digest(&format!("SELECT NULL FROM main.{}", quoted(table)))?.rows)
     }
 
     /// Whether the two tables share most of their columns, and one of their first rows is alike in those.

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use fencepost_dbfile::words::{changes_rows, starts_with, tokens};
 use fencepost_sql::{Nesting, alters, table_after};
 
-use super::effects::{has, target};
+use super::effects::{has, names_after_from, target};
 use super::moves::Moves;
 
 /// Follows the statements of a script as they are read. They are numbered from 1.
@@ -23,6 +23,8 @@ pub struct Rebuilds {
     sent: usize,
     /// The first statement that has copied from each table. `None` stands for all other sources.
     copies: HashMap<Option<String>, usize>,
+    /// The same for what triggers have read. That is mostly a lookup, so it counts only for its own table.
+    read_by_triggers: HashMap<String, usize>,
     /// Those copies that a `DROP` in the open transaction has ended. A rollback revives them.
     dropped: Vec<(Option<String>, usize)>,
     /// The names that it has taken from tables, and those that it has given to a copy or by renaming.
@@ -43,9 +45,14 @@ impl Rebuilds {
         self.nesting.follow(sql);
         self.last += 1;
         let (is_drop, mut tied) = (starts_with(sql, &["DROP", "TABLE"]), 0);
-        if (is_drop || renames_table(sql))
-            && let Some(&first) = self.copies.values().min()
+        let (is_removal, table) = (is_drop || renames_table(sql), table_after("TABLE", sql));
+        if is_removal
+            && let Some(at) = table.as_ref().and_then(|it| self.read_by_triggers.remove(it))
         {
+            let first = self.copies.entry(table.clone()).or_insert(at);
+            *first = at.min(*first);
+        }
+        if is_removal && let Some(&first) = self.copies.values().min() {
             ensure!(
                 first > self.sent,
                 "no table is dropped or renamed after rows were copied in an earlier request, as \
@@ -58,7 +65,7 @@ impl Rebuilds {
             tied = in_use.map(|(_, first)| self.last - first).max().unwrap_or(0);
         }
         tied = tied.max(self.follow_move(sql)?);
-        let (writes, table) = (writes_rows(sql), table_after("TABLE", sql));
+        let writes = writes_rows(sql);
         if is_drop {
             self.dropped.extend(self.copies.remove_entry(&Some(table.clone().unwrap_or_default())));
             self.taken.extend(table);
@@ -104,7 +111,9 @@ impl Rebuilds {
     /// Notes what the statement's triggers copy, and then what it clears. Gives the first copy of that.
     fn note_effects(&mut self, sql: &str, statement: usize) -> Option<usize> {
         for copy in self.moves.definitions.caused_by(sql).iter().filter(|it| copies_rows(it)) {
-            self.copies.entry(only_source(copy)).or_insert(statement);
+            for table in self.moves.definitions.expand(names_after_from(copy)) {
+                self.read_by_triggers.entry(table).or_insert(statement);
+            }
             self.moves.note_copy(copy, statement);
         }
         let mut sources = Vec::new();
