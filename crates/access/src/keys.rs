@@ -129,7 +129,7 @@ impl Keys {
     }
 
     /// The number of the newest secret that every node knows.
-    pub(crate) fn common(&self) -> u32 {
+    pub fn common(&self) -> u32 {
         self.0.read().common().number
     }
 

@@ -174,6 +174,15 @@ impl<R: Passable> Trip<'_, R> {
         }
     }
 
+    /// Takes the first step for a request of an open transaction, which is the same whatever the request
+    /// says. So that need not be decoded, unless this gives an event for its [`Forwarding`].
+    pub async fn resume_open(&self, holder: &str) -> Result<R::Answer, Event> {
+        match self.send(holder, Instruction::Resume(None), self.last_wait).await {
+            Forwarded::Answered(answer) => Ok(answer),
+            failed => Err(failed.event()),
+        }
+    }
+
     /// Ends the stream of a request that was refused before it came to its `holder`. With `false`,
     /// its transaction may still be able to commit.
     pub async fn end_stream(&self, holder: &str) -> bool {

@@ -130,6 +130,9 @@ impl Front {
         if frames::is_asked_for(&head) {
             return frames::accept(caller, head, self.parts.store.host().clone());
         }
+        if let Some(usual) = http::Usual::of(&head) {
+            return Ok(usual.serve(self.sql.clone(), caller, std::mem::take(body)).await);
+        }
         head.extensions.insert(caller);
         let request = Request::from_parts(head, std::mem::take(body));
         if is_grpc {

@@ -40,6 +40,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Params {
 }
 
 impl Params {
+    /// Those of a request that names only its volume.
+    pub fn of_volume(name: &str) -> Self {
+        Self { path: vec![("volume".into(), name.into())], query: Vec::new(), known: Vec::new() }
+    }
+
     pub fn path<T: FromStr<Err: Display>>(&self, name: &str) -> Result<T> {
         parse(name, self.in_path(name).expect("the route names it"))
     }

@@ -16,8 +16,8 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use super::baton::seems_held;
-use super::is_pipeline;
 use super::refusal::{Refused, error_body, seems_to_close};
+use super::routes::is_pipeline;
 use super::searched::{BATON_KEY, first_field};
 use crate::bounds::{Client, SMALL_BYTES_MAX, Starts};
 use crate::http::Refusal;

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use fencepost_bucket::{set_near_loop, yield_loop};
 use fencepost_core::{Commit, CommitId, Error, Lsn};
 use fencepost_forward::{Arrival, Instruction, Passable, Trip};
-use fencepost_outcome::{Forwarding, Permit, forwarding::Held};
+use fencepost_outcome::forwarding::{Event, Held};
+use fencepost_outcome::{Forwarding, Permit};
 use fencepost_sql::limits::{ANSWER_TIME_MAX, connection_bytes_max};
 use fencepost_sql::{Baton, Failure, Terms, only_reads, reports::AsReport};
 use fencepost_wire::encoding::Added;
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::packing::{pack, unpack};
-use super::{Admitted, Answered, Call, Decoded, Refused, Searched, Sql, baton};
+use super::{Admitted, Answered, BATON_KEY, Call, Decoded, Refused, Searched, Sql, baton};
 use crate::api::DEADLINE;
 use crate::bounds::LOOP_BYTES_MAX;
 use crate::peer::{SQL_ROUTE, Unanswered, patience};
@@ -129,6 +130,17 @@ impl Passable for Outgoing<'_> {
 }
 
 impl Sql {
+    /// The stream of a body whose first baton is `text`, and its holder, if that is another node and
+    /// the request goes there whatever else it says.
+    pub(super) fn other_holder(&self, body: &[u8], text: &str) -> Option<(Baton, String)> {
+        // A key further on might be that of an inner object.
+        let fields = body.trim_ascii_start().strip_prefix(b"{")?.trim_ascii_start();
+        self.service.homes().filter(|_| fields.starts_with(BATON_KEY))?;
+        let (baton, holder) = baton::open(&self.keys, text).ok()?;
+        let goes_on = baton.state().is_held_open() && !baton.state().is_spent();
+        Some((baton, holder.filter(|holder| goes_on && *holder != self.address)?))
+    }
+
     /// Runs a call where its stream is held, or else at its volume's home, which may be this node.
     pub(super) async fn route(
         self: &Arc<Self>,
@@ -136,10 +148,51 @@ impl Sql {
         admitted: Admitted,
         began: Instant,
     ) -> Result<Answered, Refused> {
-        let (mut forwarding, holder, baton) = match &admitted {
-            Admitted::Undecoded(_) => (Forwarding::to_home(true, false), None, Baton::default()),
-            Admitted::Decoded(it) => (forwarding_of(it), it.holder.clone(), it.request.baton),
+        let (Admitted::HeldElsewhere(_, baton, holder), Some(homes)) =
+            (&admitted, self.service.homes())
+        else {
+            return Box::pin(self.take_trip(call, admitted, began, None)).await;
         };
+        let (volume, until) = (&call.volume.clone(), began + DEADLINE);
+        let mut request = Outgoing { sql: self, call, baton: *baton, began };
+        let trip = Trip { homes, volume, request: &mut request, deadline: until, last_wait: until };
+        let failed = match trip.resume_open(holder).await {
+            Ok(answer) => return answer.map_err(Refused::Ended),
+            Err(failed) => failed,
+        };
+        Box::pin(self.after_failed_resume(request, admitted, failed)).await
+    }
+
+    /// What follows depends on whether the request may commit, so it is decoded now.
+    async fn after_failed_resume(
+        self: &Arc<Self>,
+        request: Outgoing<'_>,
+        admitted: Admitted,
+        failed: Event,
+    ) -> Result<Answered, Refused> {
+        match self.decode(&request.call, admitted).await {
+            Ok(decoded) => {
+                let decoded = Admitted::Decoded(decoded.into());
+                self.take_trip(request.call, decoded, request.began, Some(failed)).await
+            }
+            Err(failure) if request.cancel().await => Err(Refused::Ended(failure)),
+            Err(failure) => Err(Refused::Unended(failure)),
+        }
+    }
+
+    /// `first` is the result of the first step, if that has been taken.
+    async fn take_trip(
+        self: &Arc<Self>,
+        call: Call,
+        admitted: Admitted,
+        began: Instant,
+        first: Option<Event>,
+    ) -> Result<Answered, Refused> {
+        let (mut forwarding, holder, baton) = match &admitted {
+            Admitted::Decoded(it) => (forwarding_of(it), it.holder.clone(), it.request.baton),
+            _ => (Forwarding::to_home(true, false), None, Baton::default()),
+        };
+        first.into_iter().for_each(|event| forwarding.handle(event));
         let Some(homes) = self.service.homes().filter(|_| holder.as_ref() != Some(&self.address))
         else {
             return self.run_here(&call, admitted, began).await.map_err(Refused::Ended);

@@ -14,27 +14,26 @@ mod refusal;
 mod replays;
 mod requests;
 mod results;
+mod routes;
 mod searched;
 mod unanswered;
 
 use std::{convert::Infallible, sync::Arc, sync::atomic::AtomicBool};
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{self, State};
-use axum::http::{HeaderValue, Method, Version, header};
+use axum::body::Body;
+use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get, post};
-use axum::{Extension, Router};
 use bytes::Bytes;
 use fencepost_access::Keys;
 use fencepost_bucket::{Store, again_if_unfit, leave_loop};
 use fencepost_core::{Author, CommitId, Error, Lsn, VolumeName};
+use fencepost_outcome::stream::Verb;
 use fencepost_service::{At, Deferrable, Service};
 use fencepost_sql::hrana::PipelineReqBody;
 use fencepost_sql::reports::{self, AsReport};
 use fencepost_sql::{
     Baton, Failure, Reply, Request, Runner, Terms, intent, limits::BODY_BYTES_MAX, plainly_writes,
-    will_write,
+    verb, will_write,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, timeout};
@@ -49,6 +48,8 @@ use crate::{Parts, PeerNetwork};
 pub use door::Door;
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
+use routes::Route;
+pub use routes::{Usual, router, suits_loop};
 use searched::{BATON_KEY, SQL_KEY, Searched, first_field};
 use unanswered::{Missing, Unanswered};
 
@@ -74,6 +75,7 @@ pub struct Sql {
     is_draining: AtomicBool,
     is_closing: AtomicBool,
     missing: Missing,
+    name: probe::SignedName,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -101,6 +103,14 @@ struct Call {
     body: Bytes,
 }
 
+impl Call {
+    /// Whether its first statement shows that it needs a home which may commit. The body need not be valid.
+    fn starts_as_writer(&self) -> bool {
+        let shows_it = |sql: String| plainly_writes(&sql) || verb(&sql) == Verb::Begin;
+        self.may_write.is_ok() && first_field(&self.body, SQL_KEY).flatten().is_some_and(shows_it)
+    }
+}
+
 /// The answer to a [`Call`].
 #[derive(Serialize, Deserialize)]
 struct Answered {
@@ -121,52 +131,12 @@ struct Decoded {
 
 /// A call that has its share of the node's time and memory.
 enum Admitted {
-    /// It starts a stream, and plainly writes. That is enough to pass it on, so only the node that
-    /// runs it decodes it.
+    /// It starts a stream, and plainly writes or begins a transaction. That is enough to pass it on,
+    /// so only the node that runs it decodes it.
     Undecoded(Ticket),
+    /// The same for one whose baton shows an open transaction, and the other node that holds it.
+    HeldElsewhere(Ticket, Baton, String),
     Decoded(Box<Decoded>),
-}
-
-fn is_pipeline(request: &extract::Request) -> bool {
-    let path = request.uri().path();
-    request.method() == Method::POST
-        && path.starts_with("/v1/volumes/")
-        && path.ends_with("/pipeline")
-}
-
-/// Whether a request may begin on the loop. In HTTP/2, it would bring its connection's other streams.
-pub fn suits_loop(request: &extract::Request) -> bool {
-    let is_short = request.body().size_hint().exact().is_some_and(|it| it <= LOOP_BYTES_MAX as u64);
-    is_short && request.version() < Version::HTTP_2 && is_pipeline(request)
-}
-
-pub fn router(sql: Arc<Sql>) -> Router {
-    let mut router = Router::new();
-    // A JavaScript client drops the last part of a URL that lacks its final slash. It also refuses
-    // a query, so the option is a part of the path.
-    for part in ["/sql/unsaved", "/sql", "", "/at/{at}/sql", "/at/{at}"] {
-        let answer = |endpoint, may_drop_stream| {
-            post(move |State(sql): State<Arc<Sql>>, Extension(caller), params, body| {
-                // Or each layer around it would copy this large future.
-                Box::pin(sql.serve(endpoint, part, may_drop_stream, caller, params, body))
-            })
-        };
-        let path = |end| format!("/v1/volumes/{{volume}}{part}/{end}");
-        router = router
-            .route(&path("v2"), get(()))
-            .route(&path("v3"), get(()))
-            // Go's client speaks this version. Its pool closes streams, and ignores that answer.
-            .route(&path("v2/pipeline"), answer(Endpoint::Pipeline, true))
-            .route(&path("v3/pipeline"), answer(Endpoint::Pipeline, false))
-            .route(&path("v3/cursor"), answer(Endpoint::Cursor, false));
-    }
-    router
-        .route("/v1/probe", get(probe::answer))
-        .route("/v1/volumes/{volume}/replay", get(replays::check))
-        .route("/v1/status/volumes", get(overview::report))
-        .route("/v1/volumes/{volume}/status", get(diagnosis::report))
-        .route("/v1/volumes/{volume}/transactions/{id}", delete(diagnosis::end_transaction))
-        .with_state(sql)
 }
 
 impl Sql {
@@ -189,6 +159,7 @@ impl Sql {
             is_draining: false.into(),
             is_closing: false.into(),
             missing: Missing::default(),
+            name: probe::SignedName::default(),
             network: PeerNetwork::new(
                 address.clone(),
                 keys.clone(),
@@ -200,9 +171,7 @@ impl Sql {
 
     async fn serve(
         self: Arc<Self>,
-        endpoint: Endpoint,
-        options: &str,
-        may_drop_stream: bool,
+        Route { endpoint, shows_unsaved, may_drop_stream }: Route,
         caller: Caller,
         params: Params,
         body: Body,
@@ -220,7 +189,7 @@ impl Sql {
             may_write,
             past: None,
             author: caller.grant().subject().cloned(),
-            shows_unsaved: options.ends_with("unsaved"),
+            shows_unsaved,
             may_drop_stream,
             as_report: reports::time_max().map_or(AsReport::Never, |_| AsReport::IfNeeded),
             id,
@@ -253,13 +222,17 @@ impl Sql {
             } else {
                 caller.grant().may_write(&volume)
             };
-            let first_sql = || first_field(&call.body, SQL_KEY).flatten();
-            let is_small = call.body.len() <= SMALL_BYTES_MAX;
             let is_closing = self.is_closing();
-            let is_new_writer =
-                baton.is_none() && lapse.is_none() && !is_closing && call.may_write.is_ok();
-            if is_new_writer && is_small && first_sql().is_some_and(|sql| plainly_writes(&sql)) {
-                return Ok((Admitted::Undecoded(ticket), hold, arrived_at));
+            let is_plain = call.body.len() <= SMALL_BYTES_MAX && lapse.is_none() && !has_gap;
+            match baton.as_deref().filter(|_| is_plain).map(|it| self.other_holder(&call.body, it))
+            {
+                Some(Some((baton, holder))) => {
+                    return Ok((Admitted::HeldElsewhere(ticket, baton, holder), hold, arrived_at));
+                }
+                None if is_plain && !is_closing && call.starts_as_writer() => {
+                    return Ok((Admitted::Undecoded(ticket), hold, arrived_at));
+                }
+                _ => {}
             }
             let decoded = self.decode(&call, Admitted::Undecoded(ticket)).await?;
             let gap = || Error::Unavailable("an earlier request with this baton broke off".into());
@@ -281,14 +254,13 @@ impl Sql {
             }
         };
         let outline = match &admitted {
-            Admitted::Undecoded(_) => None,
+            Admitted::Undecoded(_) | Admitted::HeldElsewhere(..) => None,
             Admitted::Decoded(it) => {
                 Some(Outline::of(endpoint, &it.request.requests, it.sent_baton.clone()))
             }
         };
         let body = call.body.clone();
-        let may_be_report = call.as_report == AsReport::IfNeeded && outline.is_some();
-        let again = may_be_report.then(|| Box::new(call.clone()));
+        let again = (call.as_report == AsReport::IfNeeded).then(|| Box::new(call.clone()));
         let answered = match (self.route(call, admitted, arrived_at).await, again) {
             (Err(Refused::Ended(failure)), Some(call)) if failure.needs_report() => {
                 Box::pin(self.run_past_limits(&caller, *call, arrived_at)).await
@@ -421,7 +393,7 @@ impl Sql {
 
     async fn decode(self: &Arc<Self>, call: &Call, admitted: Admitted) -> Result<Decoded, Failure> {
         let _ticket = match admitted {
-            Admitted::Undecoded(ticket) => ticket,
+            Admitted::Undecoded(ticket) | Admitted::HeldElsewhere(ticket, ..) => ticket,
             Admitted::Decoded(decoded) => return Ok(*decoded),
         };
         let decoded = if call.body.len() > SMALL_BYTES_MAX {

@@ -9,6 +9,7 @@ use axum::{Json, extract::State, http::HeaderValue};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use fencepost_core::Error;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -35,9 +36,18 @@ pub async fn answer(State(sql): State<Arc<Sql>>, mut params: Params) -> Answer<J
     Ok(Json(json!({ "is_silent": is_silent })))
 }
 
+/// This node's name as it was last signed, with the number of that secret.
+#[derive(Default)]
+pub struct SignedName(Mutex<Option<(u32, HeaderValue)>>);
+
 impl Sql {
     pub(super) fn signed_name(&self) -> HeaderValue {
-        let sealed = self.keys.seal([PREFIX, self.address.as_bytes()].concat());
-        BASE64_URL_SAFE_NO_PAD.encode(sealed).try_into().expect("Base64 is fit for a header")
+        let (secret, mut last) = (self.keys.common(), self.name.0.lock());
+        last.take_if(|(number, _)| *number != secret);
+        let sign = || {
+            let sealed = self.keys.seal([PREFIX, self.address.as_bytes()].concat());
+            BASE64_URL_SAFE_NO_PAD.encode(sealed).try_into().expect("Base64 is fit for a header")
+        };
+        last.get_or_insert_with(|| (secret, sign())).1.clone()
     }
 }

@@ -72,7 +72,7 @@ impl Outline {
         Self { endpoint, baton, parts, goes_on: false, aim }
     }
 
-    /// Of a request that starts a stream, and was passed on undecoded.
+    /// Of a request that was passed on undecoded.
     pub async fn of_body(endpoint: Endpoint, searched: Searched, body: &Bytes) -> Self {
         match requests::decode(endpoint, body) {
             Ok(body) => Self::of(endpoint, &body.requests, body.baton),
