@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, sync::Weak, time::Duration};
 
+use fencepost_bucket::loop_number;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
@@ -28,6 +29,8 @@ pub struct Purpose {
 struct Idle {
     purpose: Purpose,
     since: Instant,
+    /// The loop that last used it, and so [watches](crate::socket) it.
+    watcher: Option<usize>,
     line: Line,
 }
 
@@ -44,13 +47,14 @@ pub struct Loan<'a> {
 }
 
 impl IdleLines {
-    /// Starts a call, with an idle connection if there is one.
+    /// Starts a call, with an idle connection if there is one. Another loop's costs three system calls more.
     pub fn lend<'a>(&'a self, purpose: Purpose, address: &'a str) -> (Loan<'a>, Option<Line>) {
-        let (now, mut all) = (Instant::now(), self.0.lock());
+        let (now, here, mut all) = (Instant::now(), loop_number(), self.0.lock());
         let take_last = || {
             let lines = all.get_mut(address)?;
             let fits = |idle: &Idle| idle.purpose == purpose && now - idle.since < IDLE_TIME_MAX;
-            Some(lines.remove(lines.iter().rposition(fits)?).line)
+            let near = lines.iter().rposition(|idle| idle.watcher == here && fits(idle));
+            Some(lines.remove(near.or_else(|| lines.iter().rposition(fits))?).line)
         };
         let line = std::iter::from_fn(take_last).find_map(|mut it| it.is_open().then_some(it));
         (Loan { lines: &self.0, purpose, address, unanswered_since: Some(now) }, line)
@@ -66,7 +70,8 @@ impl Loan<'_> {
         }
         let lines = all.entry(self.address.into()).or_default();
         if lines.len() < IDLE_MAX {
-            lines.push(Idle { purpose: self.purpose.clone(), since: Instant::now(), line });
+            let (purpose, since) = (self.purpose.clone(), Instant::now());
+            lines.push(Idle { purpose, since, watcher: loop_number(), line });
         }
     }
 }
