@@ -223,6 +223,10 @@ impl Service for Engine {
         in_time(self.pages.read(volume, at, pages)).await
     }
 
+    fn read_now(&self, volume: &VolumeName, state: Head, pages: &[PageNo]) -> Option<Vec<Page>> {
+        self.pages.read_now(volume, state, pages)
+    }
+
     async fn commits(
         &self,
         volume: &VolumeName,

@@ -118,6 +118,11 @@ pub trait Service: Send + Sync {
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)>;
 
+    /// Pages of a recent durable state, if memory has them all. Those past the end are zeros.
+    fn read_now(&self, _volume: &VolumeName, _state: Head, _pages: &[PageNo]) -> Option<Vec<Page>> {
+        None
+    }
+
     /// Up to `limit` commits after `after`. At least one, unless `after` is a fresh head.
     async fn commits(
         &self,

@@ -332,6 +332,12 @@ impl Disk {
         if let Some(found) = reports::read(source.head, pages) {
             return found;
         }
+        let Remote { service, volume, .. } = &self.remote;
+        if source.turn.is_none()
+            && let Some(found) = service.read_now(volume, source.head, pages)
+        {
+            return Ok(found);
+        }
         match source.turn.as_ref().filter(|_| self.gives_way) {
             Some(turn) => {
                 let found = self.wait(async |_| turn.transaction.read_cached(pages).await)?;

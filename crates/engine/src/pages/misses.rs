@@ -12,7 +12,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, zero_page};
+use fencepost_core::{Error, Head, Lsn, Page, PageNo, Result, VolumeName, zero_page};
 use fencepost_history::Priority;
 use futures::{FutureExt, future::select};
 use tokio::time::{sleep, timeout};
@@ -97,6 +97,13 @@ impl Pages {
             found = miss.found;
         }
         Ok(found.into_iter().collect())
+    }
+
+    /// See [`Service::read_now`](fencepost_service::Service::read_now).
+    pub fn read_now(&self, volume: &VolumeName, at: Head, pages: &[PageNo]) -> Option<Vec<Page>> {
+        let replica = self.replicas.get(volume).filter(|it| it.used().is_some())?;
+        let is_known = replica.state_at(at.lsn)?.is_same(&at);
+        is_known.then(|| replica.read_all(at, pages))?
     }
 
     async fn pages_in_memory(
