@@ -10,6 +10,7 @@
 //!   dropped, and it queues again.
 
 mod attempt;
+mod commit;
 pub mod cores;
 mod pool;
 mod runs;
@@ -49,6 +50,7 @@ use crate::streams::{Baton, Number, Stream, Streams, gone};
 use crate::volumes::{Volume, Volumes};
 use crate::words::{leave_open, run_no_query};
 use attempt::{Attempt, BRIEF_TIME_MAX, Ran};
+use commit::Commit;
 pub use pool::set_spare_memory;
 use runs::Runs;
 pub use seats::{Seat, Seats};
@@ -235,6 +237,13 @@ impl Runner {
         stream.entry.as_ref().inspect(|it| it.note_request(request, concurrent.as_ref()));
         // This costs a round trip to the sequencer, so statements that stay on a snapshot do without.
         let needs_turn = concurrent.as_ref().map_or(will_queue, |it| it.needs_turn(will_queue));
+        if let Some(concurrent) = concurrent.clone()
+            && open.as_deref().is_some_and(|open| self.commits_at_once(request, &volume, open))
+        {
+            let (request, stream) = (request.clone(), stream.clone());
+            let commit = Commit { request, remote, volume, stream, concurrent, deadline };
+            return Box::pin(commit.run(self.clone(), open.expect("it was looked at"))).await;
+        }
         if let Some(ticket) = stream.ticket.as_mut().filter(|_| needs_turn) {
             timeout_at(deadline, ticket.renew(&remote)).await.map_err(|_| Failure::late())??;
         }

@@ -174,6 +174,28 @@ fn only_roll_back(requests: &[StreamRequest]) -> bool {
     }
 }
 
+/// Whether the requests start with a COMMIT that is sure to run, and run no other statement.
+pub fn only_commit(requests: &[StreamRequest]) -> bool {
+    use StreamRequest::{Batch, Execute, Sequence};
+    let is_bare = |stmt: &hrana::Stmt| {
+        stmt.sql_id.is_none() && stmt.args.is_empty() && stmt.named_args.is_empty()
+    };
+    let sql = match requests.first() {
+        Some(Execute(execute)) if is_bare(&execute.stmt) => &execute.stmt.sql,
+        Some(Sequence(sequence)) if sequence.sql_id.is_none() => &sequence.sql,
+        Some(Batch(batch)) => match steps(&batch.batch) {
+            [BatchStep { condition: None, stmt }] if is_bare(stmt) => &stmt.sql,
+            _ => &None,
+        },
+        _ => &None,
+    };
+    let commits = |sql: &str| {
+        let is_spelt = |word| spells(sql, &[word]) || spells(sql, &[word, "TRANSACTION"]);
+        ["COMMIT", "END"].into_iter().any(is_spelt) && !sql.contains('\0')
+    };
+    sql.as_deref().is_some_and(commits) && !run_statements(&requests[1..])
+}
+
 pub fn changes_schema(sql: &str) -> bool {
     starts_with_any(sql, &["ALTER", "CREATE", "DROP"])
 }

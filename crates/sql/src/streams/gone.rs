@@ -43,6 +43,11 @@ impl Ticket {
         !self.watch.must_look(turn.tenure(), turn.state.lsn)
     }
 
+    /// Whether the sequencer is known to have changed, going by a `permit` that the node has had.
+    pub fn is_behind(&self, permit: Permit) -> bool {
+        self.watch.after_look_in(permit.tenure).is_some()
+    }
+
     /// Looks for a ban now if the sequencer has changed, so that no turn has to wait for that.
     pub async fn renew(&mut self, remote: &Remote) -> Result<(), Failure> {
         let Some(homes) = remote.service.homes() else { return Ok(()) };
