@@ -92,4 +92,13 @@ A lone replay begins at the floor, and its rate doubles about every half second.
 An independent record of the promises, by a model, kept an edge's one core full with 300 tills that never paused, at 2,500 sales a second on four shops. Current subscribers stayed current, and late feeds of pages became level.
 Twelve late subscribers of rows never waited over 18 s for a commit, but their backlog grew from 254,000 commits to 980,000 in 180 s. Their decoder ran for under 8% of the time.
 So the floor of the rate is not enough there. By the code, it grows only by the feeds that wait at that moment, and starts again whenever none does. A feed waits in turn for its read and for its decoder, so the two are seldom counted together.
-That was not traced, and is not fixed. [The worst day](worst-day.md#what-stands-in-the-way) seems to meet the same.
+[The worst day](worst-day.md#what-stands-in-the-way) seemed to meet the same.
+
+The floor now remembers for 4 s how fast the backlogs grow, and the time for which feeds have queued runs down in place of starting again. A test on a paused clock holds that. The run above was not repeated.
+
+## What rows and batches count as
+
+The floor is meant to take a quarter of a core, at 8 µs for each commit that it counts. With [kept rows](kept-rows.md), a profile of the worst day at 280 shops gave about 20 µs for an event of rows, which counted as 1.4 commits.
+A batch of 2,000 prices took the nodes 36 ms there, and 68 ms at full size, and counted as 32. So on full cores the floor took two to three times its share from the sales. Both now count twice as much.
+
+A lower floor for all feeds was rejected by arithmetic. A node that is late for other reasons would take over 45 s for the backlog that the simulator's test allows 40.

@@ -65,6 +65,8 @@ struct Followed {
     brake: Weak<Brake>,
     /// Since its last commit, in a feed that lets volumes rest.
     idle_ticks: u32,
+    /// Whether it has had an item since it was added.
+    has_moved: bool,
     /// Set if it has had a turn since its last item from the window, with what that has paid for the next.
     turn: Option<f64>,
 }
@@ -282,6 +284,7 @@ impl Cursors {
             is_deleted,
             brake,
             idle_ticks: 0,
+            has_moved: false,
             turn: None,
         });
     }
@@ -406,6 +409,9 @@ impl Cursors {
     fn look(&mut self, number: usize) -> Result<Option<FeedItem>> {
         let bytes_max = if self.has_portions_of_one() { FETCH_BYTES } else { ITEM_BYTES_MAX };
         let bytes_max = bytes_max.min(self.feeds.buffer.item_bytes_max());
+        if self.volumes.get(number).is_some_and(|volume| volume.has_moved) {
+            self.make_way(number);
+        }
         let Some(volume) = self.volumes.get_mut(number) else { return Ok(None) };
         if volume.progress == Progress::InTable
             && let Some(cursor) = self.table.as_ref().and_then(|table| table.take_back(number))
@@ -457,8 +463,14 @@ impl Cursors {
         }
     }
 
+    /// How many times each of its commits counts for the pace. Only feeds of rows take portions.
+    fn weight(&self) -> f64 {
+        if self.lent.is_some() { pace::WITH_ROWS } else { 1.0 }
+    }
+
     /// Whether these commits from the window may go now. If not, it looks again in its turn.
     fn may_send(&mut self, number: usize, commits: &[Arc<Commit>]) -> bool {
+        let weight = self.weight();
         let Followed { replica, cursor, progress, turn, .. } = &mut self.volumes[number];
         let (paid, late_from) =
             (turn.take(), commits[0].head.time.0 + LATE_AFTER.as_micros() as u64);
@@ -467,12 +479,12 @@ impl Cursors {
         }
         let count = pace::count(commits);
         if paid.is_some() || count < TURN_COMMITS_MIN {
-            self.feeds.pace.charge(count - paid.unwrap_or(0.0));
+            self.feeds.pace.charge(weight * (count - paid.unwrap_or(0.0)));
             return true;
         }
         (*progress, *turn) = (Progress::Behind, Some(count));
         let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
-        let turn = async move { feeds.pace.turn(&replica, after, count).await };
+        let turn = async move { feeds.pace.turn(&replica, after, count, weight).await };
         self.fetches.push(turn.map(move |()| (number, None)).boxed());
         false
     }
@@ -531,7 +543,7 @@ impl Cursors {
     ) -> Result<()> {
         let volume = &mut self.volumes[number];
         let last = check_follow_on(&volume.replica, volume.cursor, commits)?;
-        (volume.cursor, volume.idle_ticks) = (last.into(), 0);
+        (volume.cursor, volume.idle_ticks, volume.has_moved) = (last.into(), 0, true);
         let is_deleted = last.deleted;
         self.deleted = self.deleted + usize::from(is_deleted) - usize::from(volume.is_deleted);
         volume.is_deleted = is_deleted;
@@ -564,6 +576,7 @@ impl Cursors {
         let (feeds, replica, after) = (self.feeds.clone(), replica.clone(), cursor.lsn);
         let charge = self.lent.as_ref().map(|lent| lent.charge(FETCH_BYTES));
         let (doubts_before, most) = (self.doubts_before, self.fetch_size.commits_max());
+        let weight = self.weight();
         let fetch = async move {
             let _charge = charge;
             let host = feeds.env.host.clone();
@@ -573,13 +586,13 @@ impl Cursors {
                 let mut expected = 0.0;
                 if missed > UNPACED_COMMITS_MAX {
                     expected = missed.min(most).min(READ_COMMITS) as f64;
-                    pace.turn(&replica, after, expected).await;
+                    pace.turn(&replica, after, expected, weight).await;
                 }
                 let (crowd, room) = (pace.is_crowded(), buffer.room());
                 let read = reads.missed_commits(&replica, after, most, doubts_before, crowd, room);
                 let read = timeout(FETCH_PATIENCE, read).await;
                 let read = read.unwrap_or_else(|_| Some(Err(out_of_time())))?;
-                pace.charge(read.as_deref().map_or(0.0, pace::count) - expected);
+                pace.charge(weight * (read.as_deref().map_or(0.0, pace::count) - expected));
                 // An empty prefetch would pass for one that has been dropped.
                 let whole =
                     read.and_then(|it| check_no_gap(&replica.volume, after, &it).map(|_| it));

@@ -26,6 +26,8 @@ const RATE_MIN: f64 = 30_000.0;
 /// Once feeds have queued for this long, their volumes' new commits come on top of that rate. So a
 /// backlog shrinks even on a machine that is always late. Until then, sales work off theirs first.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How fast backlogs grow is remembered for about this long, as a feed waits only part of the time.
+const GROWTH_MEMORY: Duration = Duration::from_secs(4);
 /// So many commits may be taken ahead of the rate.
 const BURST: f64 = 4_000.0;
 /// The rate settles where [`delay`] is this on average. A node with time to spare has about half of it.
@@ -38,13 +40,15 @@ const FALL_MAX: f64 = 4.0;
 const COMMIT_BYTES: f64 = 8192.0;
 /// What is done once for all feeds at a place, such as their read, counts as so many commits.
 const PLACE_COMMITS: f64 = 32.0;
+/// A commit counts so many times in a feed of rows, which fetches, unpacks and sends those too.
+pub const WITH_ROWS: f64 = 2.0;
 /// Decoding a commit's rows counts as so many.
 const DECODED_COMMITS: f64 = 8.0;
 /// A new decoder must read pages too. Each of its volume's counts as so many, up to a limit.
 const COLD_PAGE_COMMITS: f64 = 6.0;
 const COLD_DECODER_COMMITS_MAX: f64 = 3000.0;
-/// A statement counts as so many, with the rows that its followers decode.
-const STATEMENT_COMMITS: f64 = 2.0;
+/// A statement counts as so many, with the decoding of its rows.
+const STATEMENT_COMMITS: f64 = 4.0;
 /// A batch has a client that waits, so it starts after this long even without a turn. Nor does it
 /// count as more than so many commits, which keeps a lone loader's next batch from waiting long.
 const BATCH_PATIENCE: Duration = Duration::from_secs(1);
@@ -94,10 +98,10 @@ impl Pace {
     }
 
     /// Waits until so many commits may be sent. Feeds that wait at about the same place of a volume go
-    /// together, so that they share their reads.
-    pub async fn turn(self: &Arc<Self>, replica: &Replica, after: Lsn, commits: f64) {
+    /// together, so that they share their reads. Each counts `weight` times.
+    pub async fn turn(self: &Arc<Self>, replica: &Replica, after: Lsn, commits: f64, weight: f64) {
         let place = FxBuildHasher.hash_one((&replica.volume, after.0 / READ_COMMITS));
-        self.wait(place, commits, replica.commits_per_s()).await;
+        self.wait(place, weight * commits, weight * replica.commits_per_s()).await;
     }
 
     /// Waits until the rows of so many old commits may be decoded.
@@ -154,16 +158,18 @@ impl Pace {
 
     /// Ends once no feed is late, so that a quiet node is not woken.
     async fn run(self: Arc<Self>) {
-        let (mut rate, mut crowded_for) = (RATE_MIN, Duration::ZERO);
+        let (mut rate, mut crowded_for, mut growth) = (RATE_MIN, Duration::ZERO, 0.0);
         loop {
             let began = Instant::now();
             let delay = delay(&*self.host).await;
             let (passed, state) = (began.elapsed().min(PAUSE_MAX), &mut *self.state.lock());
-            crowded_for =
-                if state.order.is_empty() { Duration::ZERO } else { crowded_for + passed };
-            let floor =
-                RATE_MIN + state.new_per_s * crowded_for.div_duration_f64(PATIENCE).min(1.0);
             let is_used_up = state.debt > BURST / 2.0 || !state.order.is_empty();
+            crowded_for = match is_used_up {
+                true => PATIENCE.min(crowded_for + passed),
+                false => crowded_for.saturating_sub(passed),
+            };
+            growth = state.new_per_s.max(growth * (1.0 - passed.div_duration_f64(GROWTH_MEMORY)));
+            let floor = RATE_MIN + growth * crowded_for.div_duration_f64(PATIENCE);
             rate = next_rate(rate, delay, passed, is_used_up).max(floor);
             state.debt = (state.debt - rate * passed.as_secs_f64()).max(0.0);
             state.give_turns();
@@ -297,11 +303,23 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_batch_gives_way_on_a_late_node_but_only_for_a_while() {
         let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
-        let batches = (0..20).map(|_| pace.turn_to_run(2000).map(|()| began.elapsed()));
+        let batches = (0..20).map(|_| pace.turn_to_run(1000).map(|()| began.elapsed()));
         let waits = join_all(batches).await;
         let early = waits.iter().filter(|wait| **wait < BATCH_PATIENCE).count();
         assert!(waits[0].is_zero() && (5..10).contains(&early), "{waits:?}");
         assert_eq!(waits.iter().max(), Some(&BATCH_PATIENCE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_feed_that_works_between_its_turns_catches_up_on_a_node_that_is_always_late() {
+        let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
+        let (new_per_s, mut sent) = (1.5 * RATE_MIN, 0.0);
+        while sent <= new_per_s * began.elapsed().as_secs_f64() + 1e5 {
+            assert!(began.elapsed().as_secs() < 150, "it starves");
+            pace.wait(0, 2000.0, new_per_s).await;
+            sleep(Duration::from_millis(20)).await;
+            sent += 2000.0;
+        }
     }
 
     #[tokio::test(start_paused = true)]

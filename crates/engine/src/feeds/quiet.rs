@@ -2,7 +2,8 @@
 //!
 //! A volume that is level *rests*: the feed keeps only its cursor, and asks each shard's sequencer
 //! which volumes have moved. One that has is *due*, and then *awake*: it is followed like any other
-//! until it has been level for a while. A sequencer that cannot tell what has moved, as after a
+//! until it has been level for a while, or others wait for its place.
+//! A sequencer that cannot tell what has moved, as after a
 //! takeover, has its shard listed. So the heads here are never older than the shard's bookmark.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -191,10 +192,17 @@ impl Quiet {
         Some((volume, Some(cursor)))
     }
 
-    /// Takes a volume back, unless it is known to have moved on, or lacks the prefix.
-    pub fn rest(&mut self, volume: &VolumeName, cursor: Cursor) -> bool {
-        let entry = self.entry(volume).filter(|entry| entry.head <= cursor.lsn);
-        entry.map(|entry| (entry.cursor, entry.state) = (cursor, State::Resting)).is_some()
+    /// Takes a volume back, unless it lacks the prefix. It is due again if it is known to have moved on.
+    pub fn rest(&mut self, volume: &VolumeName, cursor: Cursor, is_level: bool) -> bool {
+        let Some(entry) = self.entry(volume) else { return false };
+        let has_all_news = entry.head <= cursor.lsn;
+        if is_level && !has_all_news {
+            // Its replica has yet to hear of that, and a new one would be no sooner.
+            return false;
+        }
+        (entry.cursor, entry.state) = (cursor, if is_level { State::Resting } else { State::Due });
+        self.due.extend((!is_level).then(|| volume.clone()));
+        true
     }
 
     /// Whether the volumes that are not awake were level at a time for which `is_recent` holds.

@@ -12,6 +12,7 @@
 //! | `queued`, `cut-off` | As `torn`, but reads wait for [`Scripted::release`]. The second's head never comes. |
 //! | `hot`, `quiet` | Transactions finish, and feeds wake, in bursts as with a real engine. Their feeds have 300 and about 10 sales a second. |
 //! | `crowded` | Its attempts keep one large commit together. Those of `queued` keep one each. |
+//! | `chain-…` | A feed of that prefix starts with [`CHAIN_VOLUMES`] of them, at LSN 1. Their reads are counted, and never return. |
 //! | any other | It has 2 GiB of zeros, and its feed has commits of one page without end. |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,8 @@ use tokio_util::sync::CancellationToken;
 const SLOT_GAP: Duration = Duration::from_millis(8);
 const SLOTS_IN_FLIGHT: u32 = 7;
 
+pub const CHAIN_VOLUMES: usize = 1000;
+
 /// Where nodes leave their marks.
 pub static BUCKET: LazyLock<Arc<MemoryBucket>> = LazyLock::new(Arc::default);
 
@@ -46,6 +49,7 @@ pub static BUCKET: LazyLock<Arc<MemoryBucket>> = LazyLock::new(Arc::default);
 pub struct Scripted {
     pub release: CancellationToken,
     pub commits_started: AtomicUsize,
+    pub chain_reads: AtomicUsize,
     /// Pages that feeds and reads have given out.
     pub pages_given: Arc<AtomicUsize>,
     /// Every open attempt holds a clone.
@@ -193,6 +197,10 @@ impl Service for Scripted {
         at: At,
         pages: &[PageNo],
     ) -> Result<(Head, Vec<Page>)> {
+        if volume.as_str().starts_with("chain-") {
+            self.chain_reads.fetch_add(1, SeqCst);
+            std::future::pending::<()>().await;
+        }
         if matches!(volume.as_str(), "queued" | "cut-off") {
             self.release.cancelled().await;
         }
@@ -269,6 +277,11 @@ impl Service for Scripted {
     }
 
     async fn follow(&self, request: Follow) -> Result<Feed> {
+        if request.prefix.as_deref() == Some("chain-") {
+            let start = |number| (format!("chain-{number}").parse().unwrap(), Lsn(1).into());
+            let started = FeedItem::Started((0..CHAIN_VOLUMES).map(start).collect());
+            return Ok(stream::iter([Ok(started)]).boxed());
+        }
         let (volume, given) = (request.cursors[0].0.clone(), self.pages_given.clone());
         behave(&volume).await?;
         let started = FeedItem::Started(vec![(volume.clone(), Lsn::EMPTY.into())]);

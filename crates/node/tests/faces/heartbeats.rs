@@ -1,6 +1,8 @@
 //! A feed that waits for its pages.
 
-use crate::Node;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::{Node, engine::CHAIN_VOLUMES};
 
 /// Reads the feed until it has said `words`. A client gives up on a silence long before this does.
 async fn hear(feed: &mut reqwest::Response, words: &str) -> String {
@@ -27,4 +29,15 @@ async fn a_feed_that_gets_neither_its_pages_nor_a_head_ends_with_the_cause() {
     let node = Node::start("");
     let mut feed = node.get("cut-off/feed?after=0&pages=true").await;
     assert!(!hear(&mut feed, "no answer from the object store").await.contains("heartbeat"));
+}
+
+/// A sale's own miss would queue behind all of them.
+#[tokio::test]
+async fn a_feed_reads_for_only_some_of_its_snapshots_at_once() {
+    let (node, client) = (Node::start(""), reqwest::Client::builder().no_proxy().build().unwrap());
+    let url = format!("http://{}/v1/feed?prefix=chain-&snapshot=true", node.address);
+    let mut feed = client.get(url).send().await.unwrap();
+    hear(&mut feed, ": heartbeat\n\n").await;
+    let reads = node.engine.chain_reads.load(SeqCst);
+    assert!((1..CHAIN_VOLUMES / 2).contains(&reads), "{reads}");
 }

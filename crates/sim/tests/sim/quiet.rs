@@ -136,3 +136,24 @@ fn volumes_in_trouble_hold_up_no_others() {
         }
     });
 }
+
+#[test]
+fn busy_volumes_that_a_slow_reader_never_gets_level_give_way_to_others() {
+    script(setup, async |clients| {
+        let (sequencer, all) = (open_tills(&clients).await, tills(0..TILLS));
+        let (busy, quiet) = (&all[..2 * AWAKE_MAX], &all[TILLS - 20..]);
+        let mut follower = Follower::of_prefix("till-", true);
+        follower.connect(&clients, clients.cluster.node(2)).await.unwrap();
+        level(&clients, &mut follower).await;
+        for round in 0..200 {
+            sell_in(&clients, sequencer, busy).await;
+            if round == 20 {
+                sell_in(&clients, sequencer, quiet).await;
+            }
+            follower.next(&clients).await.expect("it goes on");
+        }
+        assert!(follower.is_caught_up(&clients, quiet));
+        level(&clients, &mut follower).await;
+        follower.record(&clients, true);
+    });
+}

@@ -110,10 +110,11 @@ impl Cursors {
                 idle.push(number);
             }
         }
+        idle.retain(|number| self.is_current(*number));
         idle.into_iter().for_each(|number| self.rest(number));
     }
 
-    /// Lets a volume rest as soon as it is level, if others wait for its place.
+    /// Lets a volume rest if others wait for its place. One that is not level queues again, behind them.
     pub(super) fn make_way(&mut self, number: usize) {
         if self.is_crowded() && self.resting.as_ref().is_some_and(|it| it.quiet.has_due()) {
             self.rest(number);
@@ -125,14 +126,17 @@ impl Cursors {
         self.resting.as_ref().is_some_and(is_past)
     }
 
-    /// Does nothing unless the reader has all of the volume that is known here.
+    /// Does nothing while some of its commits are on their way to the reader.
     fn rest(&mut self, number: usize) {
         let Followed { replica, cursor, progress, brake, .. } = &self.volumes[number];
         if *progress == Progress::Watching
             && brake.strong_count() == 0
             && !self.prefetches.contains_key(&number)
-            && self.is_current(number)
-            && self.resting.as_mut().is_some_and(|it| it.quiet.rest(&replica.volume, *cursor))
+            && let is_level = self.is_current(number)
+            && self
+                .resting
+                .as_mut()
+                .is_some_and(|it| it.quiet.rest(&replica.volume, *cursor, is_level))
         {
             let Followed { replica, is_deleted, .. } = self.volumes.remove(number);
             replica.unwatch(&self.alerts);

@@ -9,9 +9,8 @@ use std::task::{Context, Poll, ready};
 use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
 
 use async_stream::try_stream;
-use fencepost_core::limits::CURSORS_MAX;
 use fencepost_core::{Commit, Error, Lsn, Result, VolumeName};
-use fencepost_service::{At, Brake, Feed, FeedItem, Portion};
+use fencepost_service::{At, Brake, Deferrable, Feed, FeedItem, Portion};
 use futures::stream::{BoxStream, FuturesUnordered, StreamFuture};
 use futures::{FutureExt, Stream, StreamExt};
 use rustc_hash::FxHashMap;
@@ -23,7 +22,7 @@ use super::{Bulk, Caller, Database, Item, LARGE_COMMIT_BYTES, RowOptions, is_old
 use crate::api::delivery::HEARTBEAT_GAP;
 
 /// The volumes of one feed that catch up at once, as each mostly waits for the bucket. A volume that
-/// is level needs no place among them.
+/// is level needs no place among them. As many again are at their snapshots.
 const CATCHING_UP_MAX: usize = 256;
 /// The largest commits that a feed which interleaves has under way at once. Any other feed has room
 /// for one, or for several smaller ones, as the rest could only wait and hold memory.
@@ -37,7 +36,8 @@ type Items = BoxStream<'static, Result<Item>>;
 /// What makes them.
 struct Strand {
     database: Database,
-    catching_up: Arc<Semaphore>,
+    /// It needs one for a snapshot, or for old commits.
+    places: Arc<Semaphore>,
     reports_troubles: bool,
 }
 
@@ -58,6 +58,8 @@ pub struct Merge {
     /// If those are a worker's.
     skips: Option<SkipWatch>,
     catching_up: Arc<Semaphore>,
+    /// Sales' misses would queue behind the reads of any more.
+    at_snapshots: Arc<Semaphore>,
     bulk: Arc<Bulk>,
     heartbeats: Interval,
 }
@@ -85,19 +87,19 @@ impl Merge {
             unstarted: BTreeSet::new(),
             running: BTreeSet::new(),
             catching_up: Semaphore::new(CATCHING_UP_MAX).into(),
+            at_snapshots: Semaphore::new(CATCHING_UP_MAX).into(),
             bulk: Bulk::new(large * LARGE_COMMIT_BYTES),
             heartbeats,
         };
-        let at_once = if snapshots.len() > CURSORS_MAX { CATCHING_UP_MAX } else { snapshots.len() };
         merge.snapshots.extend(snapshots.iter().map(|(it, lsn)| (it.clone(), (*lsn, None))));
         let mut volumes = snapshots.into_iter().map(|(volume, _)| volume);
-        volumes.by_ref().take(at_once).for_each(|volume| merge.start_snapshot(volume));
+        volumes.by_ref().take(CATCHING_UP_MAX).for_each(|volume| merge.start_snapshot(volume));
         merge.unstarted = volumes.collect();
         merge
     }
 
     fn start_snapshot(&mut self, volume: VolumeName) {
-        let strand = self.strand(&volume).snapshot(self.snapshots[&volume].0);
+        let strand = self.strand(&volume, &self.at_snapshots).snapshot(self.snapshots[&volume].0);
         self.strands.push(strand.boxed().into_future());
         self.running.insert(volume);
     }
@@ -112,10 +114,10 @@ impl Merge {
         }
     }
 
-    fn strand(&self, volume: &VolumeName) -> Strand {
+    fn strand(&self, volume: &VolumeName, places: &Arc<Semaphore>) -> Strand {
         Strand {
             database: Database::new(&self.caller, volume, &self.options.tables, &self.bulk),
-            catching_up: self.catching_up.clone(),
+            places: places.clone(),
             reports_troubles: self.options.reports_troubles,
         }
     }
@@ -128,7 +130,9 @@ impl Merge {
         if let Some((_, next)) = self.snapshots.get_mut(&portion.volume) {
             return *next = Some(portion);
         }
-        let strand = self.strand(&portion.volume).rows(portion.commits, Some(portion.brake));
+        let strand = self
+            .strand(&portion.volume, &self.catching_up)
+            .rows(portion.commits, Some(portion.brake));
         self.strands.push(strand.boxed().into_future());
     }
 
@@ -213,9 +217,13 @@ impl Strand {
     fn snapshot(self, lsn: Lsn) -> impl Stream<Item = Result<Item>> {
         let start = async move {
             let Database { caller, volume, .. } = &self.database;
-            let place = self.catching_up.acquire().await;
+            let place = self.places.acquire().await;
             let head = caller.service().head(volume, At::Lsn(lsn)).await;
             drop(place);
+            if let Ok(head) = &head {
+                let work = Deferrable::Decoding { volume, commits: 1, cold_pages: head.page_count };
+                caller.service().await_spare_time(work).await;
+            }
             self.rows(head.map(|head| vec![fencepost_rows::snapshot(head).into()]), None)
         };
         start.flatten_stream()
@@ -232,8 +240,8 @@ impl Strand {
             let database = &self.database;
             loop {
                 let mut done = 0;
-                let is_behind = brake.is_some() && rest.first().is_some_and(|next| is_old(next));
-                let place = if is_behind { Some(self.catching_up.acquire().await) } else { None };
+                let is_behind = brake.is_none() || rest.first().is_some_and(|next| is_old(next));
+                let place = if is_behind { Some(self.places.acquire().await) } else { None };
                 for await item in database.parts(&rest) {
                     match item {
                         Ok(item) => {
