@@ -24,4 +24,4 @@ A first model of a starved hub only paused it, for up to 250 ms at a time. No la
 ## What is left
 
 Rationing cuts a lane's load until its links are quick. Where the host is the cause, no cut helps, so the limit falls to its least: to 130-400 commits a second on hubs that had just carried 2,700.
-The lane now leaves before that, but only if a better hub is idle or the other lanes have room.
+The lane now leaves before that, but only if a better hub is idle or the other lanes have room. Since 0.8, [a delay of up to 120 ms no longer keeps the limit down](late-nodes-keep-a-lane-rationing.md).

@@ -8,7 +8,8 @@
 //! together get half of the capacity if they need it. And no heavy one counts as wanting more than
 //! that half or than all of them, so a flood gains nothing by its size.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, sync::Arc, time::Duration};
 
 use fencepost_core::VolumeName;
 use rustc_hash::FxHashMap;
@@ -31,6 +32,8 @@ const BLAMELESS_TICKS: u32 = 60;
 const CALM_TICKS: u32 = 5;
 /// The weight of the latest tick in the links' own delay.
 const OWN_DELAY_WEIGHT: f64 = 0.02;
+/// The ticks whose delays are kept.
+const DELAYS_KEPT: usize = 20;
 /// A volume is heavy for a while after it has made this share of the offered load.
 const HEAVY_SHARE: f64 = 1.0 / 16.0;
 const HEAVY_FOR: Duration = Duration::from_secs(3);
@@ -74,6 +77,8 @@ pub(crate) struct Admission {
     delay: Duration,
     /// A running mean of that while the link is not full, as busy machines have some delay anyway.
     own_delay: Duration,
+    /// The last ticks' delays, oldest first.
+    delays: VecDeque<Duration>,
     slow_ticks: u32,
     calm_ticks: u32,
     /// Counts down from when links were last slow.
@@ -135,6 +140,7 @@ impl Admission {
         self.light.advance(elapsed);
         self.heavy.values_mut().for_each(|(queue, _)| queue.advance(elapsed));
         self.adjust_limit(now, delay, spent, is_backed_up);
+        self.accept_lasting_delay(now);
         match self.limit.as_ref().map(Limit::rate) {
             Some(rate) => {
                 self.find_heavy(now);
@@ -180,6 +186,21 @@ impl Admission {
             _ if self.calm_ticks >= CALM_TICKS => self.limit = None,
             (Some(limit), Some(_)) => limit.adjust(now, queue, was_reached && !is_backed_up),
             _ => {}
+        }
+    }
+
+    /// Takes a delay that no cut ends for the links' own. Nodes that are short of CPU answer late
+    /// whatever they are sent, and the limit would fall to its least and stay there.
+    fn accept_lasting_delay(&mut self, now: Duration) {
+        self.delays.push_back(self.delay);
+        self.delays.drain(..self.delays.len().saturating_sub(DELAYS_KEPT));
+        let Some(limit) = self.limit.as_mut().filter(|it| it.cuts_in_vain(now)) else { return };
+        let mut delays = Vec::from_iter(self.delays.iter().copied());
+        let median = *delays.select_nth_unstable(self.delays.len() / 2).1;
+        // A longer one may be the queue of a link that carries still less.
+        if median <= DELAY_FULL {
+            self.own_delay = median;
+            limit.begin_run(now);
         }
     }
 

@@ -22,6 +22,11 @@ const CUT_MIN: f64 = 0.7;
 const RISE_MIN: f64 = 0.002;
 const RISE_FREE: f64 = 0.15;
 const RISE_MAX: f64 = 0.5;
+/// Cuts that are closer than this make one run.
+const RUN_GAP: Duration = Duration::from_secs(2);
+/// A run that has lasted this long, and has left less than this share, would have drained a queue.
+const LONG_RUN: Duration = Duration::from_secs(4);
+const LONG_RUN_SHARE: f64 = 0.7;
 
 pub(super) struct Limit {
     /// The rate while links delay nothing.
@@ -31,6 +36,8 @@ pub(super) struct Limit {
     delay: Duration,
     has_risen: bool,
     cut_at: Duration,
+    /// When the latest run of cuts began, and the free rate before it.
+    run: (Duration, f64),
 }
 
 impl Limit {
@@ -39,7 +46,7 @@ impl Limit {
     pub fn new(rate: f64, delay: Duration, now: Duration) -> Self {
         let too_high = RATE_MIN.max(rate);
         let free_rate = too_high * (CYCLE + DELAY_AIM).div_duration_f64(CYCLE);
-        Self { free_rate, too_high, delay, has_risen: false, cut_at: now }
+        Self { free_rate, too_high, delay, has_risen: false, cut_at: now, run: (now, free_rate) }
     }
 
     pub fn rate(&self) -> f64 {
@@ -63,9 +70,23 @@ impl Limit {
             if std::mem::take(&mut self.has_risen) {
                 self.too_high = self.too_high.midpoint(self.free_rate);
             }
+            if now > self.cut_at + RUN_GAP {
+                self.begin_run(now);
+            }
             self.cut_at = now;
             self.free_rate = RATE_MIN.max(self.free_rate * share.max(CUT_MIN));
         }
+    }
+
+    /// Whether the delay has just called for another cut, after many that should have ended it.
+    pub fn cuts_in_vain(&self, now: Duration) -> bool {
+        let (began, before) = self.run;
+        self.cut_at == now && now >= began + LONG_RUN && self.free_rate < before * LONG_RUN_SHARE
+    }
+
+    /// Forgets the cuts so far, but keeps the rate.
+    pub fn begin_run(&mut self, now: Duration) {
+        self.run = (now, self.free_rate);
     }
 
     pub fn is_at_minimum(&self) -> bool {

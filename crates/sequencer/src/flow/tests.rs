@@ -22,6 +22,8 @@ struct Lane {
     admission: Admission,
     now: Duration,
     queued_bytes: f64,
+    /// How late the nodes answer, whatever they are sent.
+    lateness: Duration,
 }
 
 /// What became of a volume's load: the bytes a second that went on, and the share that was refused.
@@ -52,7 +54,7 @@ impl Lane {
             }
             self.queued_bytes = (self.queued_bytes - link / 10.0).max(0.0);
             self.now += TICK;
-            let delay = Duration::from_secs_f64(self.queued_bytes / link);
+            let delay = Duration::from_secs_f64(self.queued_bytes / link) + self.lateness;
             self.admission.tick(self.now, Some(delay), false);
         }
         fates
@@ -83,6 +85,19 @@ fn a_short_shortage_refuses_nothing_and_leaves_no_trace() {
     fates.extend(lane.run(4, LINK, &offers));
     assert!(fates.iter().all(|fate| fate.refused == 0.0));
     assert!(!lane.admission.is_rationing());
+}
+
+#[test]
+fn late_nodes_do_not_keep_the_limit_down_once_the_link_has_room() {
+    for lateness in [45, 70, 110].map(Duration::from_millis) {
+        let (mut lane, offers) = (Lane { lateness, ..Lane::default() }, beside_light(&[], 0.6));
+        lane.run(2, LINK / 4.0, &offers);
+        assert!(lane.admission.is_rationing());
+        lane.run(8, LINK, &offers);
+        let fates = lane.run(20, LINK, &offers);
+        assert!(fates.iter().all(|fate| fate.refused == 0.0), "{lateness:?}: {:?}", fates[0]);
+        assert!(lane.admission.longest_wait().is_zero());
+    }
 }
 
 #[test]

@@ -94,7 +94,9 @@ impl Suspects {
             let usual = [median(others().map(|other| other.1)), quick(busy.map(|other| other.1))];
             let usual = usual.into_iter().flatten().fold(0.0, f64::max);
             let looks = self.evidence.get(&hub.address).copied().unwrap_or(0);
-            let stands_out = *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR);
+            // Where all round trips are late, no share can be far above the usual one.
+            let stands_out =
+                *share > SLOW_SHARE_MIN.max(usual * SLOW_FACTOR) || is_weak(hub, lanes);
             let own = || lanes.iter().filter(|lane| lane.node == hub.address);
             let commits_per_s: f64 = own().map(|lane| lane.load.commits_per_s).sum();
             let well = self.ran_well.remove(&hub.address);

@@ -30,6 +30,8 @@ struct Cluster {
     is_slow: bool,
     /// For what share of the time a hub's tasks cannot run.
     lateness: Box<dyn Fn(&str) -> f64>,
+    /// The share of round trips that are late because of the nodes at their other ends.
+    late_trips_share_min: f64,
 }
 
 impl Cluster {
@@ -49,6 +51,7 @@ impl Cluster {
             capacity: Box::new(|_| f32::MAX),
             is_slow: false,
             lateness: Box::new(|_| 0.02),
+            late_trips_share_min: 0.0,
         }
     }
 
@@ -87,10 +90,11 @@ impl Cluster {
             let commits: f32 = shards.iter().map(|(_, demand)| demand.commits).sum();
             let saved = commits.min((self.capacity)(node));
             let is_full = saved < commits || self.is_slow;
+            let late_trips_share = (self.lateness)(node).max(self.late_trips_share_min);
             let load = Load {
                 commits_per_s: saved.into(),
                 is_full,
-                late_trips_share: if is_full { 1.0 } else { (self.lateness)(node) },
+                late_trips_share: if is_full { 1.0 } else { late_trips_share },
                 shards,
                 ..Load::default()
             };
@@ -337,6 +341,17 @@ fn a_full_lane_among_many_leaves_its_hub() {
     assert_eq!((0..10).filter(|_| cluster.look(&peak)).count(), 1);
     assert!(cluster.homes.len() == 20 && !cluster.is_any_full(&peak));
     assert_eq!(cluster.changes(&peak), 0);
+}
+
+#[test]
+fn so_it_does_while_half_of_the_other_lanes_round_trips_are_late() {
+    let (mut cluster, peak) = (Cluster::large(), trade(60_000.0));
+    cluster.changes(&peak);
+    let weak = cluster.homes[&Lane(3)].clone();
+    cluster.capacity = Box::new(move |hub| if hub == weak { 500.0 } else { f32::MAX });
+    cluster.late_trips_share_min = 0.5;
+    assert_eq!((0..4).filter(|_| cluster.look(&peak)).count(), 1);
+    assert!(cluster.homes.len() == 20 && !cluster.is_any_full(&peak));
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod growth;
 mod heirs;
 mod homes;
 mod large;
+mod late_nodes;
 mod peak;
 mod short_cpu;
 mod slow_hubs;
