@@ -2,7 +2,8 @@
 //!
 //! Work that has yet to start waits in a queue, and is refused only there. A client that waits costs
 //! nothing and sends nothing, whereas one that is refused comes back. So all work may wait as long
-//! as a burst lasts, and new work is refused sooner only if it finds its queue full.
+//! as a burst lasts. Once new work has waited in vain, its queue takes only what will start in time,
+//! as a refusal on arrival costs least.
 //!
 //! Work on which something has been spent has a queue of its own, which gets most of each round.
 
@@ -15,6 +16,8 @@ use fencepost_core::limits::BURST_TIME_MAX;
 pub const REQUEST_PLACES: usize = 8;
 /// New work is sure of one in this many of a round's places.
 const NEW_SHARE: usize = 4;
+/// In an overload, new work is taken only if it seems sure to start within this.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(1500);
 
 /// Which work is refused last.
 #[derive(Clone, Copy)]
@@ -43,12 +46,20 @@ pub struct Admission<T> {
     places: usize,
 }
 
-struct Queue<T>(VecDeque<Waiter<T>>);
+struct Queue<T> {
+    waiters: VecDeque<Waiter<T>>,
+    /// How many it has started in all.
+    started: usize,
+    /// How many it starts in an [`OVERLOAD_WAIT`]. It is set from a refusal until the queue is empty.
+    in_time: Option<usize>,
+}
 
 struct Waiter<T> {
     work: T,
     places: usize,
     came_at: Duration,
+    /// The queue's count when it came.
+    started_before: usize,
 }
 
 impl Priority {
@@ -60,8 +71,8 @@ impl Priority {
 impl<T> Admission<T> {
     /// At most `new_max` pieces of new work wait.
     pub fn new(new_max: usize) -> Self {
-        let (new, preferred) = (Queue(VecDeque::new()), Queue(VecDeque::new()));
-        Self { new, preferred, new_max, places: 0 }
+        let queue = || Queue { waiters: VecDeque::new(), started: 0, in_time: None };
+        Self { new: queue(), preferred: queue(), new_max, places: 0 }
     }
 
     /// Takes a place, if this round has one left.
@@ -77,17 +88,18 @@ impl<T> Admission<T> {
             Priority::New => &mut self.new,
             Priority::PassedOn | Priority::InSession => &mut self.preferred,
         };
-        queue.0.push_back(Waiter { work, places: priority.places(), came_at: now });
+        let (places, started_before) = (priority.places(), queue.started);
+        queue.waiters.push_back(Waiter { work, places, came_at: now, started_before });
         Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.new.0.is_empty() && self.preferred.0.is_empty()
+        self.new.waiters.is_empty() && self.preferred.waiters.is_empty()
     }
 
     /// Whether new work would be refused.
     pub fn is_full(&self) -> bool {
-        self.new.0.len() >= self.new_max
+        self.new.waiters.len() >= self.new.in_time.unwrap_or(usize::MAX).min(self.new_max)
     }
 
     /// Begins a round with so many `places`, and gives the work that leaves the queues.
@@ -104,13 +116,21 @@ impl<T> Queue<T> {
     /// Gives how many of the places are `left` afterwards.
     fn serve(&mut self, now: Duration, mut left: usize, verdicts: &mut Vec<(T, Verdict)>) -> usize {
         while left > 0
-            && let Some(Waiter { work, places, came_at }) = self.0.pop_front()
+            && let Some(Waiter { work, places, came_at, started_before }) = self.waiters.pop_front()
         {
             // No refusal leaves a place unused.
-            let is_refused = now > came_at + BURST_TIME_MAX && places * self.0.len() > left;
+            let waited = now - came_at;
+            let is_refused = waited > BURST_TIME_MAX && places * self.waiters.len() > left;
+            self.started += usize::from(!is_refused);
+            if is_refused || self.in_time.is_some() {
+                let started = (self.started - started_before).max(1) as f64;
+                self.in_time =
+                    Some((started * OVERLOAD_WAIT.div_duration_f64(waited)).ceil() as usize);
+            }
             left = left.saturating_sub(if is_refused { 0 } else { places });
             verdicts.push((work, if is_refused { Verdict::Refuse } else { Verdict::Start }));
         }
+        self.in_time.take_if(|_| self.waiters.is_empty());
         left
     }
 }
@@ -178,6 +198,20 @@ mod tests {
         assert!(fates.iter().all(|fate| fate.is_new || fate.waited_ms <= ROUND_MS));
         let mut after = fates.iter().filter(|fate| fate.came_ms > 18_100);
         assert!(after.all(|fate| (fate.waited_ms, fate.verdict) == (0, Verdict::Start)));
+    }
+
+    #[test]
+    fn a_queue_that_is_too_long_for_a_slow_node_soon_refuses_on_arrival_too() {
+        let mut admission = Admission::new(NEW_MAX);
+        let (mut late_refusals, mut starts) = (0, 0);
+        for now in (0..2000).map(|round| Duration::from_millis(round * ROUND_MS)) {
+            (0..6).for_each(|_| _ = admission.push(now, Priority::New, ()));
+            for ((), verdict) in admission.begin_round(now, 2 * REQUEST_PLACES) {
+                starts += usize::from(verdict == Verdict::Start);
+                late_refusals += usize::from(verdict == Verdict::Refuse && now.as_secs() >= 6);
+            }
+        }
+        assert_eq!((starts, late_refusals), (4000, 0));
     }
 
     #[test]
