@@ -209,6 +209,8 @@ impl Runner {
     ) -> Result<Reply, Failure> {
         let remote = Remote { past: request.past, ..self.remote(&request.volume) };
         let (mut stream, open) = self.streams.resume(request, &remote, deadline).await?;
+        let asker = Arc::new(());
+        stream.asker = Arc::downgrade(&asker);
         let outcome = self.run_on(request, remote, &mut stream, open, deadline).await;
         outcome.map_err(|failure| self.streams.note_failure(&stream, failure))
     }

@@ -9,7 +9,8 @@ mod line;
 mod room;
 mod table;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 
 use fencepost_core::{Lsn, VolumeName};
 use fencepost_service::Permit;
@@ -53,6 +54,8 @@ pub struct Stream {
     pub writer: Option<Writer>,
     /// That of its open transaction, or of the one that its request seems to leave open.
     pub entry: Option<Arc<open::Entry>>,
+    /// It lives for as long as somebody waits for the answer to its running request.
+    pub asker: Weak<()>,
     /// Set while a request has taken it from this node's held streams.
     run: Option<Arc<Run>>,
     /// Set once it has been admitted.
@@ -105,6 +108,7 @@ impl Stream {
             ticket: None,
             writer: None,
             entry: None,
+            asker: Weak::new(),
             run: None,
             visit: None,
             slot: None,

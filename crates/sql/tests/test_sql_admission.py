@@ -1,12 +1,14 @@
 """A transaction is refused for load at its first request, or never."""
 
+import json
 import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError, Stream, metrics
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError, Stream, metrics
+from test_sql_cold import wait_until
 
 PLACES_OF_A_SHOP = 512
 
@@ -41,3 +43,17 @@ def test_idle_connections_leave_open_files_for_a_new_till(start_cluster):
         for _ in range(300):
             idle.enter_context(socket.create_connection(("127.0.0.1", node.port)))
         assert Stream(node.url, "shop").script(SHOP).one(TEA) == 10
+
+
+def test_a_run_stops_when_its_client_has_left(start_cluster):
+    [node] = start_cluster(nodes=1).nodes
+    Stream(node.url, "shop").script(SHOP)
+    endless = {"sql": f"{COUNT_TO.format(10**15)} SELECT count(*) FROM n"}
+    body = json.dumps({"requests": [{"type": "execute", "stmt": endless}]})
+    head = "POST /v1/volumes/shop/sql/v3/pipeline HTTP/1.1\r\nHost: localhost"
+    with socket.create_connection(("127.0.0.1", node.port)) as link:
+        link.sendall(f"{head}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+        wait_until(lambda: node.thread_seconds("sql-reader") > 0.05)
+        before = metrics(node.url)
+    wait_until(lambda: metrics(node.url)["run_seconds_count"] > before["run_seconds_count"])
+    assert metrics(node.url)["run_seconds_sum"] - before["run_seconds_sum"] < 4, "its limit is 5"

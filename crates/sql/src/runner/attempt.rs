@@ -138,7 +138,9 @@ impl Attempt {
         if !writes && (can_start_again || self.is_on_snapshot()) {
             waiting::allow_restart();
         }
-        match cores::watching(writes, claim, can_start_again, || {
+        // The pages of a prefetch run are of use to others too.
+        let asker = (kind != Kind::Prefetching).then(|| self.stream.asker.clone());
+        match cores::watching(writes, claim, can_start_again, asker, || {
             self.run(source, kind, Pace::Apart)
         }) {
             (Err(failure), true) if failure.is_too_slow() || failure.is_late() => {

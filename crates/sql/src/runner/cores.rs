@@ -6,8 +6,11 @@
 //!
 //! Runs that are short, or that get enough, need no claim. One that has waited in vain goes without,
 //! unless many volumes wait. So a few whose runaways hold all claims shut nobody out.
+//!
+//! A run also stops once nobody waits for its answer.
 
-use std::{cell::RefCell, sync::LazyLock, time::Duration};
+use std::sync::{LazyLock, Weak};
+use std::{cell::RefCell, time::Duration};
 
 use fencepost_core::VolumeName;
 use parking_lot::Mutex;
@@ -52,6 +55,7 @@ struct Run {
     /// Whether it has been short of a core while all claims were taken.
     has_met_crowd: bool,
     has_stopped: bool,
+    asker: Option<Weak<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,11 +99,13 @@ pub async fn claim(volume: &VolumeName, writes: bool, until: Instant) -> Option<
     }
 }
 
-/// Also says whether other runs are to blame, should `work` have run out of time.
+/// Also says whether other runs are to blame, should `work` have run out of time. It stops when its
+/// `asker` is dropped.
 pub fn watching<T>(
     writes: bool,
     claim: Option<Claim>,
     can_start_again: bool,
+    asker: Option<Weak<()>>,
     work: impl FnOnce() -> T,
 ) -> (T, bool) {
     let first = Clocks { ready: Instant::now(), cpu: memory::thread_time() };
@@ -111,6 +117,7 @@ pub fn watching<T>(
         last: first,
         has_met_crowd: false,
         has_stopped: false,
+        asker,
     }));
     let (result, run) = (work(), RUN.take().expect("the work leaves it in place"));
     let has_had_its_time = memory::thread_time() - first.cpu >= RUN_TIME_MAX * 3 / 4;
@@ -134,7 +141,7 @@ impl Run {
             self.has_met_crowd |= self.claims.available_permits() == 0;
             self.has_stopped |= self.can_start_again && self.claim.is_none();
         }
-        self.has_stopped
+        self.has_stopped || self.asker.as_ref().is_some_and(|it| it.strong_count() == 0)
     }
 
     fn is_starved(&mut self) -> bool {
