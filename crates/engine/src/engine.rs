@@ -310,6 +310,10 @@ impl Service for Engine {
         self.transactions.begin_unchecked(volume, Start::ReservedTurn(turn)).await
     }
 
+    async fn admit(&self, volume: &VolumeName) -> Result<()> {
+        self.transactions.admit(volume).await
+    }
+
     fn begin_optimistic(
         &self,
         volume: &VolumeName,

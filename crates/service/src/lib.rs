@@ -204,13 +204,20 @@ pub trait Service: Send + Sync {
         self.begin(volume, Some(turn), &[]).await
     }
 
-    /// The same, but it does not wait for this node's own [reservation](Homes::reserve) to end.
+    /// The same, but it does not wait for this node's own [reservation](Homes::reserve) to end. Nor
+    /// does a full lane hold it back, so its transaction must have been [admitted](Self::admit).
     async fn begin_reserved(
         &self,
         volume: &VolumeName,
         turn: Duration,
     ) -> Result<Box<dyn Transaction>> {
         self.begin_unchecked(volume, turn).await
+    }
+
+    /// Waits, or refuses, while the volume's lane rations. It is for the start of a transaction that
+    /// will ask for a [reserved turn](Self::begin_reserved) later, when others may be waiting for it.
+    async fn admit(&self, _volume: &VolumeName) -> Result<()> {
+        Ok(())
     }
 
     /// Starts a transaction on this node's latest state, for a writer that expects no rival and will

@@ -231,7 +231,15 @@ impl Runner {
         }
         let concurrent = match open {
             Some(_) => Concurrent::resume(request, &mut open)?,
-            None => Concurrent::begin(request, &remote, &volume, stream).await,
+            None => {
+                let begun = Concurrent::begin(request, &remote, &volume, stream).await;
+                if let Some(begun) = &begun {
+                    let admitted = timeout_at(deadline, self.service.admit(&request.volume));
+                    admitted.await.map_err(|_| Failure::late())??;
+                    begun.restart_time();
+                }
+                begun
+            }
         };
         if stream.entry.is_none() && leave_open(&request.requests) {
             stream.entry = Some(volume.open.add());

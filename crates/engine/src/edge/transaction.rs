@@ -89,8 +89,32 @@ impl Transactions {
         start: Start,
     ) -> Result<Box<dyn Transaction>> {
         let deadline = Instant::now() + REQUEST_TIME_MAX;
-        let (replica, head) = self.await_start(volume).await?;
+        let (replica, head) = match start {
+            Start::ReservedTurn(_) => self.await_link(volume).await?,
+            _ => self.await_start(volume).await?,
+        };
         Ok(self.enter(replica, head, start, deadline, None).await?)
+    }
+
+    /// A lane that is away holds nothing back here, as its transactions may only read.
+    pub async fn admit(&self, volume: &VolumeName) -> Result<()> {
+        if !self.routes.is_linked(volume) || self.routes.admits(volume) {
+            return Ok(());
+        }
+        Box::pin(in_time(self.routes.admit(volume, &*self.env.host))).await.map(drop)
+    }
+
+    /// As [`Self::await_start`], for a transaction that has been [admitted](Self::admit).
+    async fn await_link(&self, volume: &VolumeName) -> Result<(Arc<Replica>, Head)> {
+        let replica = self.replicas.get(volume).filter(|_| self.routes.is_linked(volume));
+        if let Some(ready) = replica.and_then(|it| it.used().map(|head| (it, head))) {
+            return Ok(ready);
+        }
+        Box::pin(in_time(async {
+            self.routes.link(volume.shard()).await?;
+            self.reads.replica(volume).await
+        }))
+        .await
     }
 
     /// Waits for `turn`, and for further ones until one has every commit acknowledged so far.

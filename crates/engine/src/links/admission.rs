@@ -51,6 +51,11 @@ impl Link {
 }
 
 impl Routes {
+    /// Whether a volume's lane has a sequencer.
+    pub fn is_linked(&self, volume: &VolumeName) -> bool {
+        self.link_now(volume.shard()).is_some_and(|link| link.is_trusted())
+    }
+
     /// Lets work on a volume start if it need not wait. Otherwise nothing is counted.
     pub fn admits(&self, volume: &VolumeName) -> bool {
         let link = self.link_now(volume.shard()).filter(|link| link.is_open(volume));

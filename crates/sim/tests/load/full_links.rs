@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use fencepost_core::Error;
+use fencepost_service::Service;
 use fencepost_sim::world::{Capacity, Way, ms};
+use futures::future::join_all;
 
 use crate::chain::*;
 
@@ -95,6 +98,31 @@ fn three_times_what_the_link_carries() {
 #[test]
 fn three_times_what_the_link_carries_with_relays() {
     squeeze_shops(SMALL, Limit { bytes: 1.0, packets: 1e3, buffer: BY_DELAY }, 3.0, 0.9, 0.6);
+}
+
+/// A concurrent transaction of SQL asks for its turn last, when its shop's other sales wait for it.
+#[test]
+fn a_full_lane_holds_a_transaction_back_at_its_start_and_not_at_its_reserved_turn() {
+    Shape { has_relays: false, ..SMALL }.run(async |chain| {
+        let usual = chain.pass(4).await;
+        let (bytes_per_s, _) = chain.busiest(&usual, Way::Out);
+        let capacity = Capacity { bytes_per_s, packets_per_s: 1e9, buffer: BY_DELAY };
+        chain.cluster.interfaces.limit(chain.sequencer(), Way::Out, Some(capacity));
+        chain.trade.factor.set(3.0);
+        chain.pass(5).await;
+        let shop = &chain.trade.shops[0];
+        let node = chain.cluster.node(shop.nodes[0]);
+        let starts =
+            node.wait(join_all((0..20).map(|_| node.engine.admit(&shop.volume)))).await.unwrap();
+        assert!(starts.iter().any(|start| matches!(start, Err(Error::Overloaded(_)))));
+        for _ in 0..5 {
+            let turn = async { node.engine.begin_reserved(&shop.volume, ms(500)).await.map(drop) };
+            node.wait(turn).await.unwrap().unwrap();
+        }
+        chain.cluster.interfaces.limit(chain.sequencer(), Way::Out, None);
+        chain.trade.factor.set(1.0);
+        chain.close().await;
+    });
 }
 
 /// The test that collapsed on separate machines: one lane at 2,400 sales a second.
