@@ -174,6 +174,15 @@ def test_the_home_decodes_a_commit_of_many_rows_once_for_all_followers(start_clu
     assert taken == [decoded_afresh(cluster, *feed) for feed in feeds]
 
 
+def test_the_home_does_not_go_through_a_table_for_rows_that_it_would_not_keep(start_cluster):
+    cluster = start_cluster(nodes=2)
+    home, follower = cluster.urls
+    execute(home, "BEGIN; CREATE TABLE sales AS SELECT 1 pence; COMMIT")
+    execute(home, "ALTER TABLE sales ADD till DEFAULT 7")
+    assert rows_of(follower, "shop", 1)
+    assert [counts(url)["decoded"] for url in cluster.urls] == [0, 1]
+
+
 def test_kept_rows_pass_to_no_other_history(start_cluster):
     """A fork has the LSNs of its parent, and a restore brings its old states back."""
     cluster, dice = start_cluster(nodes=2), random.Random(4)

@@ -14,10 +14,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use fencepost_core::attachment::WANTED_COMMITS;
 use fencepost_core::{Commit, Error, Head, Lsn, Page, PageNo, Proposal, Result, VolumeName};
+use fencepost_dbfile::header::{SCHEMA_COOKIE, number};
 use fencepost_proto::encode_rows;
 use fencepost_rows::{Reader, Source, Tables};
 use fencepost_service::{At, Deferrable, RowKeeper, Service, Transaction};
-use futures::TryStreamExt;
+use futures::{TryStreamExt, try_join};
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync::Cache};
 use tokio::runtime::Handle;
@@ -271,8 +272,19 @@ impl Durable {
         }
     }
 
-    /// Keeps the rows of those commits that leave the schema alone, and have few enough.
+    async fn schema_cookie(&self, lsn: Lsn) -> Result<u32> {
+        Ok(number(&self.read(lsn, &[0]).await?[0], SCHEMA_COOKIE))
+    }
+
+    /// Keeps the rows of those commits that have few enough, unless one changes the schema. That may
+    /// take a whole table to decode, and the asker must do so in any case.
     async fn decode(self, commits: Vec<Arc<Commit>>) -> Result<()> {
+        let (Some(first), Some(last)) = (commits.first(), commits.last()) else { return Ok(()) };
+        let (before, after) = (first.lsn().previous(), last.lsn());
+        let cookies = try_join!(self.schema_cookie(before), self.schema_cookie(after))?;
+        if cookies.0 != cookies.1 {
+            return Ok(());
+        }
         let mut reader = self.shared.model.lock().for_another();
         for (place, commit) in commits.iter().enumerate() {
             reader.read_ahead(&self, &commits[place..]).await?;
