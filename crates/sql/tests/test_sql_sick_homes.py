@@ -3,6 +3,7 @@
 import socket
 import sqlite3
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -118,3 +119,29 @@ def test_a_query_is_not_in_doubt_when_its_home_and_its_sequencer_freeze(start_cl
         node.pause()
     with pytest.raises(SqlError, match="UNAVAILABLE"):
         till.run(TEA)
+
+
+def test_a_node_without_bucket_and_peers_sends_its_tills_away_at_once(start_cluster, stream):
+    cluster = start_cluster(nodes=1)
+    healthy = stream(0, cluster).script(SHOP)
+    cluster.env["AWS_ACCESS_KEY_ID"] = "lost"
+    cluster.add_node("--no-lanes")
+    (hub, lost), deadline = cluster.nodes, time.monotonic() + 60
+    assert stream(1, cluster).one(TEA) == 10
+    cluster.set_store_faults({"kind": "hang", "client": "lost"})
+    hub.pause()
+    with ThreadPoolExecutor(600) as pool:
+        while "refuses SQL" not in lost.log.read_text():
+            assert time.monotonic() < deadline
+            pool.submit(stream(1, cluster).run, TEA)
+            time.sleep(0.1)
+        with pytest.raises(SqlError, match=r"UNAVAILABLE.*cut off"):
+            stream(1, cluster).run(SELL)
+        hub.resume()
+        cluster.set_store_faults()
+    while True:
+        assert time.monotonic() < deadline
+        with suppress(SqlError):
+            stream(1, cluster).run(TEA)
+            break
+    assert healthy.one(TEA) == 10
