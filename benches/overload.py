@@ -12,6 +12,7 @@ node take batches all the while.
 
 import argparse
 import asyncio
+import gc
 import json
 import math
 import random
@@ -35,6 +36,8 @@ KINDS = ["batch", "immediate", "deferred", "one-row", "node", "node-interactive"
 NODES_SHOPS, OTHER_SHOPS, OTHER_SALES_PER_S = 100, 10, 200
 CROWDS, CROWD_S = (24, 60, 180, 540), 4
 USUAL_S, SURGE_S, AFTER_S = 10, 10, 15
+# For each process. They connect before the first customer comes.
+TILLS = 2000
 # A second counts as usual if its p99 is within this factor of that before the surge.
 RECOVERED_FACTOR = 1.5
 
@@ -53,6 +56,7 @@ class Tills:
         self.url, self.kind, self.shops = urlsplit(url), kind, shops
         self.idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
         self.sales: list[Sale] = []
+        self.busy = 0
 
     async def send(self, shop: str, baton: str | None, texts: list[str], closes: bool) -> Any:
         requests = [{"type": "execute", "stmt": {"sql": text}} for text in texts]
@@ -104,14 +108,24 @@ class Tills:
 
         await asyncio.gather(*(till() for _ in range(tills)))
 
-    async def customers(self, due: float, spells: list[tuple[float, float]]) -> None:
+    async def customers(self, tills: int, due: float, spells: list[tuple[float, float]]) -> None:
         """Each spell is its end and its rate."""
+        address = self.url.hostname, self.url.port
+        self.idle = [await asyncio.open_connection(*address) for _ in range(tills)]
+        gc.disable()
         async with asyncio.TaskGroup() as tasks:
             for until, rate in spells:
                 while (due := due + random.expovariate(rate)) < until:
                     if due > time.monotonic():
                         await asyncio.sleep(due - time.monotonic())
-                    tasks.create_task(self.sell(due))
+                    if self.busy < tills:
+                        self.busy += 1
+                        tasks.create_task(self.sell(due)).add_done_callback(self.leave)
+                    else:
+                        self.sales.append(Sale(due, due, "no free till"))
+
+    def leave(self, _: object) -> None:
+        self.busy -= 1
 
 
 def run(tills: Tills, method: str, *args: object) -> list[Sale]:
@@ -157,12 +171,16 @@ def measure(url: str, kind: str, processes: int) -> None:
             until = time.monotonic() + CROWD_S + 1
             sales = in_all("crowd", crowd // processes, until)
             rates.append(round(saved_per_s(sales, until - CROWD_S, until)))
-        capacity, start = max(rates), time.monotonic() + 1
+        capacity, start = max(rates), time.monotonic() + 3
         surge = start + 2 + USUAL_S
         calm, end = surge + SURGE_S, surge + SURGE_S + AFTER_S
-        beside = pool.submit(run, others, "customers", start, [(end, OTHER_SALES_PER_S)])
+        beside = pool.submit(
+            run, others, "customers", TILLS // 4, start, [(end, OTHER_SALES_PER_S)]
+        )
         each = capacity / processes
-        sales = in_all("customers", start, [(surge, each / 2), (calm, each * 3), (end, each / 2)])
+        sales = in_all(
+            "customers", TILLS, start, [(surge, each / 2), (calm, each * 3), (end, each / 2)]
+        )
         other_sales = beside.result()
     usual = p99_ms(sales, surge - USUAL_S, surge - 1)
     after = [p99_ms(sales, calm + it, calm + it + 1) for it in range(AFTER_S)]
