@@ -64,6 +64,26 @@ A second reader, a model, compared each with the test that it replaces.
 | `two_programs_that_have_deadlocked_are_kept_apart` | Looser by one victim, as one seed has four. Stricter in that none may begin after the first deadlock. |
 | `test_only_a_rival_fails_an_open_transaction_when_its_sequencer_changes` | It kills the sequencer, since a clean stop now waits. The reader saw no test of a clean stop beside a transaction that is silent or has only read. |
 | Of a write through a second connection | **Weaker,** by the new 5 s. An insert there now waits, and no test says how that ends. |
-| The new upgrade from the real 0.7 | **Too lenient.** It finds a lost or doubled sale, but retries `SQLITE_BUSY` also while a new node stops. The upgrade to a made-up next release allows none. |
+| The new upgrade from the real 0.7 | Too lenient at first, as it retried `SQLITE_BUSY` also while a new node stopped. It now excuses only a sale that began before a node of 0.7 had stopped. |
 
 Nobody compared the two tests of a feed's shelf and lots, which were only renamed, nor `test_tills_do_not_deadlock_when_the_first_of_their_locks_becomes_shared` by its name.
+
+### In the work on speed
+
+Another model, which had written none of it, read each change to an existing test from eab9980c to af82fe8a. Where it was in doubt, it ran the old test on the new build.
+
+| tests | verdict |
+|---|---|
+| `a_hold_out_of_the_order_is_a_risk_though_nobody_else_is_there`, and the habits' tests of the gate | They went with the old gate. Nothing then showed that a blind write out of order is a risk, or that a program with no company is judged. The first is restored for the new gate, and shows both. |
+| `only_locks_that_are_taken_out_of_order_count_as_a_risk` | As strict. Its successors count waits at the gate and deadlocks, and no longer an inner signal. |
+| `two_programs_that_have_deadlocked_are_kept_apart` | Stricter: at most one deadlock for four, and a bound on the wait. |
+| The scheduler's rule that no two hold one lock | Looser than its new rule needed. It let a second lock pass any reader that had ever sent its commit. That commit must now still be on its way. |
+| `test_a_program_that_reads_before_it_writes_takes_the_gate_too` | It now shows the node both orders first, so it no longer covers a new program. The old test still passes, but only if no step takes 0.5 s. The scheduler's own tests cover a new program. |
+| `test_a_lone_begin_immediate_does_some_of_the_waiting_in_a_long_line` | Deleted with its mechanism, and the old test fails. Its purpose holds. With 40 to 100 tills on three rows in any order, no transaction failed. With 130 and 180, the only error was `OVERLOADED` with nothing run. |
+| `test_a_till_that_waits_for_a_paused_one_stops_no_sale_of_another_table` | Stricter, as it was expected to fail. Its wait rose from 1.5 s to 3, which still ends before the pause does. It also passed with 1.5 s. |
+| `test_a_row_is_one_tills_alone_however_it_and_its_rival_come_to_it` | Stricter, since a step that helped the old gate is gone. |
+| `test_a_shop_without_feeds_of_rows_gets_none_attached` | As strict. A late feed's rows now count as attached, so it demands that nothing is decoded before the feed, and each commit once after. |
+| `test_nor_one_in_a_wal_that_is_beside_another_path` | It no longer imports a closed database through a hard link, which [is now refused](bugs/import-misses-a-dead-programs-wal.md). The check against a loss is the same. |
+| The budget's queue of 11 requests, now 9 | As exact, with an eighth reserved. |
+| Of a change of unit, a trigger's copy, a dead program's `-wal`, a damaged consumer, a hook's scheme, versioning, the observer and the pages' ages | As strict or stricter. Four had been expected to fail. |
+| Three planted faults of the old gate | The old code is gone. Four faults in the new gate and order take their place. |

@@ -322,6 +322,25 @@ fn a_line_at_the_gate_goes_in_by_growing_crowds_unless_its_program_would_deadloc
 }
 
 #[test]
+fn a_hold_out_of_the_order_is_a_risk_though_nobody_else_is_there() {
+    let cases = [(hold(3), false), (hold(1), true), (heed(2), false), (heed(1), true)];
+    for (at, (next, is_risk)) in cases.into_iter().enumerate() {
+        let mut scheduler = Scheduler::default();
+        for _ in 0..20 {
+            let (usual, _) = at_gate(&mut scheduler, Kind::Immediate, 0);
+            transfer(&mut scheduler, usual, [1, 2]);
+            let (sale, _) = at_gate(&mut scheduler, Kind::Immediate, 0);
+            assert!(scheduler.ask(sale, hold(2)));
+            scheduler.note_silent(sale, Duration::MAX);
+            assert!(scheduler.ask(sale, next.clone()));
+            scheduler.end(sale, None);
+        }
+        let are_inside = [(); 2].map(|()| at_gate(&mut scheduler, Kind::Immediate, 0).1);
+        assert_eq!(are_inside, [true, !is_risk], "case {at}");
+    }
+}
+
+#[test]
 fn one_that_has_stalled_keeps_out_only_those_with_whom_it_is_known_to_deadlock() {
     let mut scheduler = Scheduler::default();
     for rows in [[1, 2], [2, 1]] {

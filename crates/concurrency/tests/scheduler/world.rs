@@ -327,7 +327,7 @@ impl World {
         for other in self.open().filter(|it| !it.may_be_evicted && it.work.told.contains_key(&row))
         {
             let is_kept = other.work.exclusive.contains(&row) && !other.has_sent;
-            assert!((!is_exclusive || other.has_sent) && !is_kept, "two hold one lock");
+            assert!((!is_exclusive || other.sent.is_some()) && !is_kept, "two hold one lock");
             let is_held = other.holds && !other.steps.is_empty();
             assert!(!(is_held && open.holds), "two clients may act on one row");
         }
