@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use crate::{Page, Roll, Standing};
 
-/// Of one measurement, for the cursors that are the most commits behind.
+/// Of one measurement, for each consumer's cursors that are the most commits behind.
 const LOOKS_MAX: usize = 1024;
 const LOOKS_AT_ONCE: usize = 32;
 const LOOKING_TIME_MAX: Duration = Duration::from_secs(1);
@@ -122,18 +122,26 @@ impl Backlog {
     pub async fn date(&mut self, service: &dyn Service, roll: &Roll) {
         let mut chosen = BTreeSet::new();
         for (_, packed) in roll {
-            for (volume, after) in self.cursors(&packed.unpack_in_turn(Share::ALL).await) {
+            let (standing, mut own) = (packed.unpack_in_turn(Share::ALL).await, BTreeSet::new());
+            for (volume, after) in self.cursors(&standing) {
                 let commits = self.commits(volume, after);
                 let is_head_next = commits == 1 && self.head_time(volume).is_some();
                 if commits > 0 && !is_head_next {
-                    chosen.insert((Reverse(commits), volume.clone(), after));
+                    own.insert((Reverse(commits), volume, after));
                 }
+                if own.len() > LOOKS_MAX {
+                    own.pop_last();
+                }
+            }
+            // Consumers take turns, so that one with a wide backlog hides no other that is stuck.
+            for (turn, (commits, volume, after)) in own.into_iter().enumerate() {
+                chosen.insert((turn, commits, volume.clone(), after));
                 if chosen.len() > LOOKS_MAX {
                     chosen.pop_last();
                 }
             }
         }
-        let looks = stream::iter(chosen).map(|(_, volume, after)| async move {
+        let looks = stream::iter(chosen).map(|(_, _, volume, after)| async move {
             let next = service.head(&volume, At::Lsn(after.next())).await;
             (volume, after, next)
         });

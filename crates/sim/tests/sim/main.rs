@@ -17,6 +17,7 @@ mod forks;
 mod frozen;
 mod inbox;
 mod kept_rows;
+mod lag;
 mod lanes;
 mod listings;
 mod locks;
