@@ -137,11 +137,18 @@ def test_it_does_not_renumber_rows_under_an_index(cluster):
     for shop, script in shops.items():
         cluster.run("sql", shop, f"CREATE TABLE c(name); {script}")
         cluster.run("sql", shop, "DELETE FROM s WHERE rowid = 1; DELETE FROM c WHERE rowid = 1")
-        check_refusal(cluster, shop, 'may renumber the rows of "c"')
-        cluster.run("sql", shop, "CREATE INDEX by_name ON c(name)")
         assert NAME.encode() not in content(cluster, shop, kept(cluster, shop))
         search = "SELECT c.name FROM s('bob') JOIN c ON c.rowid = s.rowid"
         assert "bob" in cluster.run("sql", shop, search)
+
+
+def test_nor_rows_whose_rowids_only_a_program_knows(cluster):
+    fill = "INSERT INTO c VALUES (randomblob(9000)), ('bob')"
+    cluster.run("sql", "shop", f"CREATE TABLE c(name); {fill}")
+    cluster.run("sql", "shop", "DELETE FROM c WHERE rowid = 1")
+    before = head(cluster, "shop")
+    assert kept(cluster, "shop") == before + 1
+    assert "bob" in cluster.run("sql", "shop", "SELECT name FROM c WHERE rowid = 2")
 
 
 def test_it_clears_a_number_that_divides_a_tables_pages(cluster):

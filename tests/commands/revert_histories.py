@@ -7,9 +7,12 @@ tell rows apart where `revert` has only their keys.
 import itertools
 import json
 import random
+from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
 from urllib.request import ProxyHandler, Request, build_opener
+
+import fencepost
 
 HTTP = build_opener(ProxyHandler({}))
 NOTE = "slip"
@@ -46,6 +49,7 @@ class Shop:
 
     def __init__(self, node: str, volume: str, seed: int) -> None:
         self.url, self.volume = f"{node}/v1/volumes/{volume}/sql/v3/pipeline", volume
+        self.node = node
         self.dice, self.numbers = random.Random(seed), itertools.count(1)
         self.tables: list[Table] = []
         self.triggers: dict[str, str] = {}
@@ -194,8 +198,10 @@ class Shop:
         self.commit(statements)
 
     def vacuum(self, _: Table) -> None:
+        """A till's renumbers a table without a key, which a node's does not."""
         self.script.append("VACUUM")
-        assert self.send(["VACUUM"]) == [[]]
+        with closing(fencepost.connect(self.volume, self.node)) as till:
+            till.execute("VACUUM")
 
     def rebuild(self, table: Table) -> None:
         name, columns = table.name, ", ".join(COLUMNS)

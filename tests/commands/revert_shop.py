@@ -1,7 +1,10 @@
 """One volume, for the tests of `fencepost revert`."""
 
 import json
+from contextlib import closing
 from typing import Any
+
+import fencepost
 
 from .conftest import Commands
 
@@ -15,6 +18,12 @@ class Shop:
 
     def sql(self, sql: str) -> list[Any]:
         return self.commands.values(sql)
+
+    def renumber(self) -> None:
+        """A node's `VACUUM` keeps rowids, but a till's does not. It needs the extension."""
+        nodes = self.commands.env["FENCEPOST_NODE"].split(",")
+        with closing(fencepost.connect(self.commands.volume, nodes)) as till:
+            till.execute("VACUUM")
 
     def push(self, sql: str, note: str = "push") -> None:
         self.sql(f"BEGIN; SELECT fencepost_note('{note}'); {sql}; COMMIT")

@@ -328,11 +328,11 @@ def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
     assert "virtual table f" in shop.refusal(note="direct")
 
 
-def test_a_rowid_that_has_gone_to_another_row_is_not_trusted(shop):
+def test_a_rowid_that_has_gone_to_another_row_is_not_trusted(shop, extension):
     shop.sql("CREATE TABLE t(name, price); INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 0)")
     shop.push("UPDATE t SET price = 0 WHERE name = 'b'")
     shop.sql("DELETE FROM t WHERE name = 'a'")
-    shop.sql("VACUUM")
+    shop.renumber()
     assert shop.sql("SELECT name FROM t WHERE rowid = 2") == ["c"]
     assert len(shop.revert()[2]) == 1
     assert shop.sql("SELECT price FROM t WHERE name = 'c'") == [0]

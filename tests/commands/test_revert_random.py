@@ -114,7 +114,9 @@ def check(shop, flaws, line, left):
 
 
 @pytest.mark.parametrize("first", SEEDS[::SHOPS_IN_A_RUN])
-def test_later_work_is_intact_and_each_change_is_undone_or_listed(start_cluster, binary, first):
+def test_later_work_is_intact_and_each_change_is_undone_or_listed(
+    start_cluster, binary, extension, first
+):
     cluster = start_cluster(1, latency="0")
     seeds = range(first, min(first + SHOPS_IN_A_RUN, SEEDS.stop))
     with ThreadPoolExecutor(4) as pool:

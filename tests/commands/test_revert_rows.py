@@ -407,11 +407,11 @@ def test_a_version_and_a_sequence_go_back_or_are_listed(shop):
     assert shop.revert()[1]["state"] == "done"
 
 
-def test_a_vacuum_that_moves_equal_rows_is_not_taken_for_an_update(shop):
+def test_a_vacuum_that_moves_equal_rows_is_not_taken_for_an_update(shop, extension):
     shop.sql("CREATE TABLE t(name, n); INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 0), ('c', 0)")
     shop.push("UPDATE t SET n = 0 WHERE name = 'b'")
     shop.sql("DELETE FROM t WHERE name = 'a'")
-    shop.sql("VACUUM")
+    shop.renumber()
     assert shop.revert()[2] == [("t", 2, "changed", "n")]
     assert shop.sql("SELECT n FROM t") == [0, 0, 0]
 

@@ -5,7 +5,7 @@ mod nodes;
 use std::{collections::BTreeMap, mem::discriminant, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use fencepost_bucket::{Mark, RollCall, Store, probe_versions};
+use fencepost_bucket::{Mark, RollCall, Store, StoredMark, probe_versions};
 use fencepost_consumers::{Consumers, Erased, begin_erasing, end_erasing, retention};
 use fencepost_core::{Error, Head, Lsn, VolumeName};
 use fencepost_history::Pin;
@@ -152,10 +152,17 @@ async fn clear_deleted_rows(
     for (volume, Doubts { indexes, .. }) in &doubts {
         lines.extend(indexes.iter().map(|it| line(volume, it)));
     }
+    let renumbering =
+        patiently(&is_late, async || nodes_that_renumber(store, &args.roll).await).await?;
     for (volume, doubts) in doubts.iter().filter(|_| args.lsn.is_none()) {
-        let harm = doubts.harm_of_vacuum.iter();
-        let harm = harm.filter(|_| !is_clean(states[volume], doubts, false));
-        lines.extend(harm.map(|it| line(volume, it)));
+        let is_at_risk = !renumbering.is_empty() && !is_clean(states[volume], doubts, false);
+        if let Some(table) = doubts.keyless_table.as_ref().filter(|_| is_at_risk) {
+            let harm = format!(
+                "a VACUUM on a node of release 0.7 would renumber the rows of {table:?}; create an \
+                 index on that table, or upgrade these nodes: {renumbering}"
+            );
+            lines += &line(volume, &harm);
+        }
     }
     // No shop is vacuumed for a command that will refuse anyway.
     let will_refuse = !lines.is_empty();
@@ -306,6 +313,13 @@ async fn refuse_old_nodes(store: &Store, roll: &Roll) -> Result<()> {
         mark.strike(store).await?;
     }
     Ok(())
+}
+
+/// The addresses of those whose `VACUUM` is SQLite's own, and keeps no rowids.
+async fn nodes_that_renumber(store: &Store, roll: &Roll) -> Result<String, Error> {
+    let marks = StoredMark::list(store).await?;
+    let nodes = marks.iter().map(|mark| &mark.node);
+    Ok(addresses(nodes.filter(|node| node.release.starts_with("0.7.") && !roll.is_gone(node))))
 }
 
 /// They include those of dry runs' forks, whose histories have the same rows.

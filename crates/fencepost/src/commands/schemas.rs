@@ -1,7 +1,6 @@
 //! For `fencepost verify` and `erase`: what in the shops' databases needs an operator's attention.
 
 mod delete_marks;
-mod rowids;
 mod traces;
 mod vacuums;
 
@@ -57,14 +56,19 @@ pub async fn find(store: &Store, reads_records: bool) -> anyhow::Result<Findings
     Ok(findings)
 }
 
+const KEYLESS: &str = "SELECT min(name) FROM sqlite_schema AS it
+    WHERE type = 'table' AND rootpage AND name NOT GLOB 'sqlite_*'
+    AND NOT EXISTS (SELECT 1 FROM pragma_table_info(it.name) WHERE pk)
+    AND NOT EXISTS (SELECT 1 FROM pragma_index_list(it.name))";
+
 /// What may keep a deleted row in one state.
 #[derive(Default)]
 pub struct Doubts {
     /// What is wrong with each full-text index or R-tree that a `VACUUM` would not mend.
     pub indexes: Vec<String>,
     pub traces: Traces,
-    /// What a `VACUUM` would spoil.
-    pub harm_of_vacuum: Option<String>,
+    /// A table with neither a primary key nor an index, whose rows SQLite's own `VACUUM` renumbers.
+    pub keyless_table: Option<String>,
     /// With traces, the last state up to this one that a `VACUUM` seems to have made.
     pub last_vacuum: Option<Head>,
     /// With traces, whether all earlier states are gone.
@@ -217,7 +221,7 @@ impl Volume<'_> {
                 let database = rusqlite::Connection::open(copy.path())?;
                 doubts.traces = traces::find(copy.path(), &schema)?;
                 doubts.indexes = delete_marks::find(&database)?;
-                doubts.harm_of_vacuum = rowids::find(&database)?;
+                doubts.keyless_table = database.query_row(KEYLESS, [], |it| it.get(0))?;
             }
             doubts.indexes.extend(stale_indexes::find(copy.path(), &indexes)?);
             anyhow::Ok(doubts)
