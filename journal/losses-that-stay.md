@@ -35,5 +35,12 @@ In each case two runs look the same to Fencepost, and need opposite answers. We 
 | The backup keeps a consumer that was deleted by hand | Reporting each object that has gone. | A source that was recovered from an older generation lacks some rightly, and its backup would fail for good. |
 | `ROLLBACK TO` keeps the note of an attached volume | A write to the main database's watcher of savepoints. | That takes the main database's write lock, which may be another shop's. |
 | [A total goes back although `revert` leaves its row](bugs/revert-reports-more-than-it-did.md) | Leaving the total too. | That is right only if all of its rows are left. With some left, either value is wrong. |
+| Python's `transact` runs again behind a proxy that refuses `/replay` | Raising instead. | Behind such a proxy each restart of a node would fail a sale. The second run is a whole transaction on the volume as it then is. |
+| An operator's end is lost with the first answer | A mark under the transaction's id, which the driver keeps. | A reader has no id. And the program has seen nothing of the first try, so the second is as if it had begun later. |
+| A salvage of a supposed copy runs beside a paused node | Demanding `--gone` for each node that is listed. | A true copy lists the original's running nodes. Operators would learn to name running nodes as gone. |
+| [SQL's times go back](bugs/times-go-back-with-the-primary.md) | Keeping SQL's clock at or behind the sequencer's. | One slow sequencer would then date the sales of all its shops, and a primary knows that clock only to within a commit's time. |
+| `ROLLBACK TO` and an attached volume's note, by another way | A watcher in the temporary database, which locks no shop. | The program would find that table in its schema. And a change of that schema makes SQLite expire all of the connection's statements. |
 
 One run with nodes of 0.5 [lost a fork's parent](open-leads.md). We did not repeat it.
+
+Each row on losses and wrong answers has a test that is expected to fail, but for a far node's lock after a takeover. We tried four faults in the simulator, and none let a rival in early. We guess that this is because all its links have one latency, so that no successor is near.

@@ -3,12 +3,20 @@
 Only `pytest.fail` counts as the bug, so a test whose steps stop working fails outright.
 """
 
+import json
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from unittest.mock import patch
 
 import pytest
+from independent.clocks import Clocks
+
+import fencepost
 
 KNOWN = {"strict": True, "raises": pytest.fail.Exception}
 
@@ -63,6 +71,51 @@ def test_a_second_target_takes_no_rows_from_the_first(cluster, volume, tmp_path)
         hook.shutdown()
     if has_run and not bodies:
         pytest.fail("the hook lacks the sale")
+
+
+@pytest.mark.xfail(**KNOWN, reason="a recovered source may rightly lack it")
+def test_a_backup_reports_a_consumer_that_was_deleted_by_hand(start_cluster):
+    cluster, backup = start_cluster(nodes=1), ["backup", "--to", "s3://test/vault"]
+    cluster.run("sql", "shop", "CREATE TABLE t(a)")
+    with fencepost.Client(cluster.urls) as client:
+        client.save_cursors("audit", {"shop": 1})
+    cluster.run(*backup)
+    assert cluster.keys("consumers/") == ["consumers/audit"]
+    cluster.s3("DELETE", "consumers/audit")
+    with start(cluster, *backup) as again:
+        if "audit" not in "".join(again.communicate()):
+            pytest.fail("the backup is silent")
+
+
+# The pause may come just as the lease runs out.
+@pytest.mark.xfail(**KNOWN | {"strict": False}, reason="each vouches for the other's clock")
+def test_two_nodes_that_are_paused_with_their_clocks_give_no_old_head(
+    start_cluster, binary, tmp_path
+):
+    def head(node):
+        with closing(HTTPConnection("127.0.0.1", node.port)) as http:
+            http.request("GET", "/v1/volumes/shop")
+            return json.load(http.getresponse())["head"]
+
+    cluster, clocks = start_cluster(nodes=0), Clocks(binary, tmp_path)
+    for name, options in [("hub", []), ("edge", ["--no-lanes"])]:
+        with patch.dict(cluster.env, clocks.variables(name), AWS_ACCESS_KEY_ID="paused"):
+            cluster.add_node(*options)
+    hub, edge = cluster.nodes
+    cluster.run("sql", "shop", "CREATE TABLE t(a)")
+    assert [head(edge) for _ in range(50)] == [1] * 50
+    with clocks.stopped("hub", hub.pid), clocks.stopped("edge", edge.pid):
+        cluster.add_node()
+        cluster.run("sql", "shop", "INSERT INTO t VALUES (1)", "--node", cluster.urls[2])
+        cluster.nodes[2].pause()
+        cluster.set_store_faults({"kind": "hang", "client": "paused"})
+    with ThreadPoolExecutor(1) as pool:
+        told = pool.submit(head, edge)
+        wait([told], 1)
+        cluster.set_store_faults()
+        cluster.nodes[2].resume()
+    if told.result() == 1:
+        pytest.fail("the sale is missing")
 
 
 @pytest.mark.xfail(**KNOWN, reason="no trigger ties the index to a table")

@@ -180,3 +180,22 @@ def test_a_lone_write_is_refused_in_a_block_that_may_never_end(connect):
     db.__exit__(None, None, None)
     db.execute("UPDATE ledger SET debit = 1, credit = 1")
     assert books(connect()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stack looks like an open one")
+def test_nor_does_a_stack_that_is_cut_short_lose_a_lone_write(connect):
+    class CutShort(ExitStack):
+        def __exit__(self, *_):
+            raise Late
+
+    db = connect()
+    db.isolation_level = None
+    with suppress(Late), CutShort() as stack:
+        stack.enter_context(db)
+    try:
+        db.execute("UPDATE ledger SET debit = 1, credit = 1")
+    except sqlite3.Error:
+        return
+    saved = books(connect())
+    db.__exit__(None, None, None)
+    assert saved == 1

@@ -209,6 +209,38 @@ def test_but_not_one_that_an_operator_has_ended(
     assert saved() == (10, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the driver cannot ask")
+def test_nor_one_whose_volume_was_deleted(db, relay, cluster, volume):
+    def sell(db):
+        db.execute(SELL)
+        if relay.faults:
+            cluster.run("delete", volume)
+            cluster.run("sql", volume, "CREATE TABLE stock(count); CREATE TABLE sale(id)")
+        db.execute(SALE)
+
+    relay.is_for_sql_alone, relay.faults = True, [("request", SALE)]
+    with pytest.raises(dbapi.OperationalError):
+        db.transact(sell)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no baton to ask with")
+def test_an_operators_end_outlasts_the_loss_of_the_first_answer(
+    db, relay, cluster, volume, open_transactions
+):
+    def forward_and_end(path, body):
+        answer = Relay.forward(relay, path, body)
+        if not relay.faults and not ended:
+            [held] = open_transactions()
+            cluster.run("status", volume, "--end", held)
+            ended.append(held)
+        return answer
+
+    ended, relay.forward, relay.faults = [], forward_and_end, [("answer", SELL)]
+    with pytest.raises(dbapi.OperationalError, match="operator"):
+        db.execute(SELL)
+        assert ended
+
+
 def test_settling_survives_the_loss_of_its_own_answers(db, relay, saved):
     db.execute(SELL)
     relay.faults = [("answer", "COMMIT"), ("answer", "ROLLBACK")] * 2

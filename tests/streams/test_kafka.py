@@ -149,6 +149,17 @@ def test_so_it_does_if_the_consumer_is_removed_under_its_sink(cluster, broker, s
     assert "keeps to the first 3" in ends(sink("--once"))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing else has the count")
+def test_and_if_its_count_is_missing_as_from_a_backup_of_0_6(cluster, broker, sink, volume):
+    broker.partitions = 3
+    ends(sink("--once"))
+    [count] = cluster.keys(f"partitions/{volume}/")
+    cluster.s3("DELETE", count)
+    broker.partitions = 16
+    if "keeps to the first 3" not in ends(sink("--once")):
+        pytest.fail("the shops move to other partitions")
+
+
 def test_a_topic_with_fewer_partitions_than_before_gets_no_row(cluster, broker, sink, volume):
     broker.partitions = 3
     ends(sink("--once"))

@@ -49,10 +49,10 @@ def transact(till, *statements):
         till.run(sql)
 
 
-def send_commit(till):
+def send(till, sql):
     """Gives its connection, from which nothing has been read."""
-    commit = {"type": "execute", "stmt": {"sql": "COMMIT"}}
-    body, node = json.dumps({"baton": till.baton, "requests": [commit]}), urlsplit(till.node)
+    request = {"type": "execute", "stmt": {"sql": sql}}
+    body, node = json.dumps({"baton": till.baton, "requests": [request]}), urlsplit(till.node)
     head = f"POST /v1/volumes/{till.volume}/sql/v3/pipeline HTTP/1.1\r\nHost: {node.netloc}"
     link = socket.create_connection((node.hostname, node.port))
     link.sendall(f"{head}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
@@ -72,7 +72,7 @@ def test_a_commit_on_its_way_keeps_its_rows_though_its_request_is_over(
         with pytest.raises(SqlError, match="OUTCOME_UNKNOWN"):
             first.run("COMMIT")
     else:
-        with send_commit(first):
+        with send(first, "COMMIT"):
             while not any(
                 it.get('replays_total{outcome="same"}') for it in map(metrics, cluster.urls)
             ):
@@ -235,6 +235,19 @@ def test_requests_gain_a_holder_no_time(shop):
                     == 0
                 )
     writer.result()
+    assert time.monotonic() - began >= 5
+
+
+# On a busy machine the rival may be as slow as a lock that lasts would make it.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a hang-up ends the transaction")
+def test_a_till_keeps_its_rows_when_its_connection_breaks_in_a_wait(shop):
+    till = shop()
+    payer, began = till(), time.monotonic()
+    payer.run("BEGIN IMMEDIATE", IS_PAID)
+    till().run("BEGIN IMMEDIATE", DELIVER)
+    with send(payer, SELL):
+        time.sleep(0.3)
+    till().run("BEGIN IMMEDIATE", IS_PAID)
     assert time.monotonic() - began >= 5
 
 

@@ -106,6 +106,11 @@ def test_no_index_of_the_last_release_misses_a_row(upgraded, tmp_path):
     assert "ok" in upgraded.run("sql", "copy", "PRAGMA integrity_check").split()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upgrade rebuilds no index")
+def test_an_index_of_the_last_release_still_matches_its_table(upgraded):
+    assert rows(upgraded, "PRAGMA integrity_check") == [["ok"]]
+
+
 def test_a_unique_one_takes_no_row_twice(upgraded):
     again = "INSERT OR IGNORE INTO only SELECT * FROM only"
     for refused in again, "CREATE UNIQUE INDEX another ON term(sin(x))":

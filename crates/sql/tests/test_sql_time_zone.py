@@ -95,6 +95,26 @@ def test_every_node_goes_by_the_setting_and_one_that_missed_it_refuses(in_three_
     assert times(cluster, cluster.nodes[-1]) == IN_NEW_YORK
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="each reads it in its own time"
+)
+def test_no_two_nodes_differ_while_the_zone_changes(start_cluster):
+    cluster = start_cluster(nodes=0)
+    cluster.env |= {"TZ": "UTC0", "AWS_ACCESS_KEY_ID": "late"}
+    cluster.add_node()
+    cluster.env["AWS_ACCESS_KEY_ID"] = "prompt"
+    cluster.run("sql", "shop", "CREATE TABLE t(a)")
+    assert times(cluster, cluster.nodes[0]) == IN_UTC
+    cluster.set_store_faults({"kind": "hang", "client": "late", "path": "time-zone"})
+    change = [cluster.release, "time-zone", "America/New_York", "--store", cluster.store_url]
+    with subprocess.Popen(change, env=cluster.env, stderr=subprocess.PIPE) as command:
+        command.stderr.readline()
+        command.kill()
+    cluster.add_node()
+    if [times(cluster, node) for node in cluster.nodes] == [IN_UTC, IN_NEW_YORK]:
+        pytest.fail("one state has two local times")
+
+
 def test_a_machine_that_counts_leap_seconds_gives_the_same_times(start_cluster, tmp_path):
     """The C library would take those seconds off even a time in UTC."""
     counts = struct.pack(">6I", 0, 0, 1, 0, 1, 4)

@@ -318,6 +318,16 @@ async fn no_salvage_runs_beside_a_node_whatever_the_prefix_is_taken_for() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a salvage runs beside a paused node")]
+async fn nor_beside_a_paused_one_of_an_original_that_is_taken_for_a_copy() {
+    let cluster = start_shop().await;
+    cluster.node(0).process().pause();
+    let salvage = run(&cluster, "log-buckets", &["--salvage", "--copy"]).await;
+    drop(cluster);
+    assert!(salvage.is_err(), "a salvage runs beside a paused node");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_damaged_setting_is_replaced_by_naming_the_buckets_again() {
     let mut cluster = start_shop().await;
     let (main, urls) = (objects(cluster.store()), urls(&cluster).join(","));

@@ -380,6 +380,15 @@ async fn a_slow_third_bucket_gives_the_batches_that_a_half_emptied_one_has_lost(
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a commit is lost")]
+async fn so_does_one_that_takes_over_a_second() {
+    let rig = Rig::new().await;
+    rig.plant(&[B], 0, 0).await;
+    rig.paths[B].delay_ms.store(1500, Relaxed);
+    assert_eq!(rig.take().await.unwrap(), [1], "a commit is lost");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bucket_that_freezes_in_a_takeover_does_not_hold_it_up() {
     let rig = Rig::new().await;
     rig.plant(&[A, B, C], 0, 0).await;

@@ -79,6 +79,23 @@ fn nor_do_any_when_the_buckets_clock_jumps_ahead_with_the_nodes() {
 }
 
 #[test]
+#[should_panic(expected = "fresh history is dropped")]
+fn nor_when_the_node_restarts_after_that_jump() {
+    script(one_node, async move |clients| {
+        let cluster = &clients.cluster;
+        cluster.start_all().await;
+        set_retention(&cluster.operator(), Some(KEEP)).await.unwrap();
+        commit_five(&clients).await;
+        sleep(KEEP / 4).await;
+        cluster.store.jump_clock(Duration::from_hours(1));
+        cluster.restart_cold().await;
+        cluster.process(0).skew_clock(HOUR_US);
+        sleep(KEEP / 2).await;
+        assert!(is_kept(&clients).await, "fresh history is dropped");
+    });
+}
+
+#[test]
 fn a_longer_retention_stops_a_pass_that_is_writing_or_concluding() {
     for (folder, puts_before) in [(SEGMENTS, 0), ("expiry/", 1)] {
         script(one_node, async move |clients| {

@@ -1,9 +1,9 @@
 //! A fork's id is sent again, with the same request or with another.
 
-use fencepost_core::{Checksum, Error, Lsn, Result, Timestamp};
+use fencepost_core::{Changes, Checksum, Error, Fork, Lsn, Proposal, Resize, Result, Timestamp};
 use fencepost_service::{At, ForkRequest, Service};
 use fencepost_sim::world::{Process, ms};
-use fencepost_sim::{Clients, script};
+use fencepost_sim::{Clients, sale, script};
 use tokio::time::sleep;
 
 use crate::stage::*;
@@ -71,5 +71,24 @@ fn a_used_name_is_a_conflict_on_any_base() {
             let onto_itself = ForkRequest { base, ..request("shop", At::Head) };
             assert_eq!(fork(&clients, 0, onto_itself).await, Err(Error::Conflict { head }));
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a fork of another state is called saved")]
+fn so_is_one_of_a_fork_that_release_0_5_made_with_a_later_time() {
+    script(three_nodes, async |clients| {
+        open_shop(&clients).await;
+        let head = clients.head(&clients.cluster.node(0), &shop(), At::Head).await;
+        let (head, node) = (head.unwrap().unwrap(), clients.cluster.node(0));
+        let ForkRequest { volume, id, .. } = request("copy", At::Head);
+        // It did not record how the state was named.
+        let changes = Changes::Fork(Fork::from((shop(), head)).into());
+        let resize = Resize::To(head.page_count);
+        let old = Proposal { id, changes, resize, ..sale(&volume, Lsn::EMPTY) };
+        node.wait(node.engine.commit(old)).await.unwrap().unwrap();
+        sell(&clients, 0).await;
+        let answer = fork(&clients, 0, request("copy", At::Time(Process::true_time()))).await;
+        assert!(answer.is_err(), "a fork of another state is called saved");
     });
 }

@@ -55,6 +55,24 @@ async fn a_copy_with_every_commit_feeds_the_backup_only_once_it_takes_over() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the backup has taken the snapshot's sale")]
+async fn nor_does_a_snapshot_that_has_the_name_and_the_dates_of_its_source() {
+    let (live, mut drill) = (Shell::new().await, Spare::new().await);
+    let backup = drill.backup();
+    live.sell(1);
+    live.cluster.stop_nodes().await;
+    live.succeeds(&backup);
+    drill.0.put_back_unseen(&live.objects().await).await;
+    start_node(&mut drill.0).await;
+    drill.0.ok(OTHER_SALE);
+    let before = drill.keys("generations/").await;
+    drill.0.ok(&format!("{backup} || true"));
+    let after = drill.keys("generations/").await;
+    drop((live, drill));
+    assert_eq!(after, before, "the backup has taken the snapshot's sale");
+}
+
+#[tokio::test]
 async fn a_take_over_brings_back_no_setting_that_a_recovery_has_undone() {
     let (live, drill) = (Shell::new().await, Spare::new().await);
     live.sell(1);

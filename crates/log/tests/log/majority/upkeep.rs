@@ -364,3 +364,31 @@ async fn a_bucket_that_is_mended_counts_again_though_no_lane_runs() {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(rig.take().await, Ok(vec![]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a commit is lost")]
+async fn no_commit_goes_with_a_server_that_has_two_of_the_buckets() {
+    let rig = Rig::new().await;
+    rig.cut_only(&[C]);
+    assert!(rig.acknowledges(0).await);
+    rig.cut_only(&[A, B]);
+    assert_eq!(rig.salvage(&["a".into(), "b".into()]).await.len(), 1, "a commit is lost");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a commit is lost")]
+async fn a_clone_with_the_originals_address_and_dates_deletes_none_of_its_commits() {
+    let rig = Rig::new().await;
+    let clone = rig.main.through(|_| Arc::new(MemoryBucket::default()));
+    for Listed { key, .. } in rig.main.list("").await.unwrap() {
+        clone.create(&key, rig.main.get(&key).await.unwrap().unwrap().bytes).await.unwrap();
+    }
+    let setting = LogSetting::load(&clone).await.unwrap();
+    assert!(rig.acknowledges(0).await);
+    if setting.provenance(&clone).await == Ok(Provenance::Original) {
+        let manifest = take(&clone, "clone").await.unwrap().unwrap().manifest;
+        let slots = manifest.slots(&clone, rig.epoch);
+        collect_from_log_buckets(&slots, LANE, rig.epoch.slot(1), 7).await;
+    }
+    assert_eq!(rig.take().await, Ok(vec![1]), "a commit is lost");
+}
