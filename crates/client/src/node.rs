@@ -194,6 +194,11 @@ impl Node {
         within(&self.url, by, opened).await.map_err(Fault::before_sending)
     }
 
+    /// The session that was opened last, if any. It may have ended.
+    pub fn last_session(&self) -> Option<Arc<Session>> {
+        self.session.lock().get()?.as_ref().ok().cloned()
+    }
+
     /// The stream that new feeds join.
     pub fn feeds(&self) -> Arc<Feeds> {
         let mut current = self.feeds.lock();

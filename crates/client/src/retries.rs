@@ -146,7 +146,13 @@ impl Retries {
         self.state.lock().node_for(shard_of(volume))
     }
 
-    /// The same, unless that is a spare which is slow to `connect`, and others are left. A lost zone
+    /// The same, unless the volume's shard is down.
+    pub fn node_if_up(&self, volume: &VolumeName) -> Option<usize> {
+        let (state, shard) = (self.state.lock(), volume.shard().index());
+        state.shards[shard].outage.is_none().then(|| state.node_for(shard))
+    }
+
+    /// The node to ask, unless that is a spare which is slow to `connect`, and others are left. A lost zone
     /// takes several of a client's nodes, and a sale has no time to wait for each to fail.
     pub async fn reachable_node<F: Future>(
         &self,

@@ -67,6 +67,15 @@ impl Nodes {
         Tries::new(self.deadline(), Some(volume))
     }
 
+    /// Refuses a new transaction if the queue that it would join is full. In an outage it waits elsewhere.
+    pub fn admit(&self, volume: &VolumeName, deadline: Deadline) -> Result<(), ErrorKind> {
+        let session = self.retries.node_if_up(volume).and_then(|it| self.all[it].last_session());
+        match session.is_some_and(|session| session.is_full(volume, deadline)) {
+            true => Err(Fault::Shed.into_kind()),
+            false => Ok(()),
+        }
+    }
+
     /// Tries a call that is safe to repeat, until it has a lasting answer or the time is up.
     pub async fn ask<'a, T, F>(self: &'a Arc<Self>, call: impl Fn(Try<'a>) -> F) -> Result<T>
     where

@@ -131,8 +131,13 @@ impl Session {
 
     /// Whether new calls should come here.
     pub fn is_open(&self) -> bool {
-        let waiting = self.waiting.lock();
-        waiting.ended.is_none() && !waiting.is_mute
+        self.waiting.lock().is_open()
+    }
+
+    /// Whether a transaction that has just begun is refused as overloaded.
+    pub fn is_full(&self, volume: &VolumeName, deadline: Deadline) -> bool {
+        let waiting = &mut *self.waiting.lock();
+        waiting.is_open() && !waiting.starts.admits(volume, deadline, Instant::now())
     }
 
     /// Sends a call, and waits for its answer until `by`.
@@ -241,6 +246,10 @@ impl Session {
 }
 
 impl Waiting {
+    fn is_open(&self) -> bool {
+        self.ended.is_none() && !self.is_mute
+    }
+
     /// Gives a call its number, and returns it if it is to be sent now.
     fn enter(
         &mut self,

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use crate::{VolumeName, deadline::Deadline};
 use bound::Bound;
-use line::{Line, Queue, Waiter, pop_if};
+use line::{Arrival, Line, Queue, Waiter, pop_if};
 use replay::Replay;
 
 /// The starts that may be on their way, and as many again for each [`AHEAD_TIME`] of round trip.
@@ -42,7 +42,7 @@ const WINDOW: usize = 24;
 const GROWTH_PAUSE: Duration = Duration::from_secs(4);
 /// With fewer calls than this in flight, a backlog is not spread out.
 const FEW_CALLS: usize = 64;
-/// A start is refused only behind one that has waited this long. So a burst of any size gets in, and
+/// The first start is refused only behind one that has waited this long. So a burst of any size gets in, and
 /// so does a volume whose starts keep moving beside a flood on another.
 const STANDING: Duration = Duration::from_secs(1);
 
@@ -91,8 +91,9 @@ pub struct Starts<T> {
     /// All starts that wait.
     queued: usize,
     bound: Bound,
-    /// When a start was last refused.
+    /// When a start was last refused: any, and one for the length of its shard's line.
     full_at: Option<Instant>,
+    line_full_at: Option<Instant>,
 }
 
 const QUIET: usize = 0;
@@ -103,6 +104,8 @@ struct Volume<T> {
     window: usize,
     /// If that was within [`GROWTH_PAUSE`].
     refused_at: Option<Instant>,
+    /// When a start was last refused for the number that wait here.
+    full_at: Option<Instant>,
     /// The calls that have places in the window, and the starts among them that the node has.
     in_flight: usize,
     unanswered: usize,
@@ -132,6 +135,7 @@ impl<T> Default for Starts<T> {
             queued,
             bound,
             full_at: None,
+            line_full_at: None,
         }
     }
 }
@@ -139,20 +143,37 @@ impl<T> Default for Starts<T> {
 impl<T> Starts<T> {
     /// Whether a start may be [offered](Self::offer). If not, its caller is told `overloaded`.
     pub fn admits(&mut self, name: &VolumeName, deadline: Deadline, now: Instant) -> bool {
-        let is_old = |since: Instant| now - since >= STANDING;
         // It has waited elsewhere, for a node or after a refusal, and is no part of the present load.
-        if is_old(deadline.began()) {
+        if now - deadline.began() >= STANDING {
             self.bound.excuse();
             return true;
         }
-        if self.queued == 0 || !self.bound.is_passed(self.queued, deadline.queue_time(), now) {
+        if self.queued == 0 {
             return true;
         }
-        let in_volume = self.volumes.get(name).and_then(|it| it.waiting.keys().next().copied());
+        let is_long = self.bound.is_passed(self.queued, deadline.queue_time(), now);
+        let is_long_for_overload = self.bound.is_passed_in_overload(self.queued);
+        if !is_long && !is_long_for_overload {
+            return true;
+        }
+        let is_full = |first: Option<Arrival>, full_at: Option<Instant>| {
+            let waited = first.map_or(Duration::ZERO, |(since, _)| now - since);
+            (is_long && waited >= STANDING)
+                || (is_long_for_overload && waited >= WAIT_IN_OVERLOAD && is_recent(full_at, now))
+        };
         let in_shard = self.lines[QUIET].head(name.shard()).map(|(arrival, _)| arrival);
-        let is_refused = in_volume.into_iter().chain(in_shard).any(|(since, _)| is_old(since));
-        self.full_at = is_refused.then_some(now).or(self.full_at);
-        !is_refused
+        if is_full(in_shard, self.line_full_at) {
+            self.line_full_at = Some(now);
+        } else if let Some(volume) = self.volumes.get_mut(name)
+            && is_full(volume.waiting.keys().next().copied(), volume.full_at.max(self.line_full_at))
+        {
+            volume.full_at = Some(now);
+        } else {
+            return true;
+        }
+        self.full_at = Some(now);
+        self.bound.arrived();
+        false
     }
 
     /// Returns the start if it is to be sent at once. Each that is sent must be [ended](Self::ended).
@@ -164,6 +185,7 @@ impl<T> Starts<T> {
         since: Instant,
         now: Instant,
     ) -> Option<T> {
+        self.bound.arrived();
         let shard = name.shard();
         let is_free = self.has_room()
             && self.has_room_in(shard, since, now)
@@ -284,7 +306,7 @@ impl<T> Starts<T> {
     }
 
     fn next_in_line(&self, now: Instant) -> Option<(usize, Shard)> {
-        let is_full = self.full_at.is_some_and(|at| now < at + STANDING);
+        let is_full = is_recent(self.full_at, now);
         let firsts = [QUIET, BUSY].into_iter().filter_map(|line| {
             let (arrival, shard) = self.lines[line]
                 .heads
@@ -350,11 +372,12 @@ impl<T> Starts<T> {
         all: &'a mut FxHashMap<VolumeName, Volume<T>>,
         name: &VolumeName,
     ) -> &'a mut Volume<T> {
-        let (waiting, refused_at, in_flight, unanswered) = Default::default();
+        let (waiting, refused_at, full_at, in_flight, unanswered) = Default::default();
         all.entry(name.clone()).or_insert(Volume {
             waiting,
             window: WINDOW,
             refused_at,
+            full_at,
             in_flight,
             unanswered,
         })
@@ -365,6 +388,10 @@ impl<T> Volume<T> {
     fn has_room(&self) -> bool {
         self.in_flight < self.window
     }
+}
+
+fn is_recent(full_at: Option<Instant>, now: Instant) -> bool {
+    full_at.is_some_and(|at| now < at + STANDING)
 }
 
 #[cfg(test)]

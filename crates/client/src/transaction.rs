@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::Instant;
 
 use crate::commit::{check_page, random_id};
@@ -26,7 +27,7 @@ pub struct Transaction {
     client: Client,
     volume: VolumeName,
     /// Begun with the first read, so that the pages come along.
-    attempt: Option<Attempt>,
+    attempt: Option<Box<Attempt>>,
     draft: Draft,
     id: CommitId,
     note: Option<String>,
@@ -57,16 +58,20 @@ impl Client {
         volume: &str,
         run: impl AsyncFnOnce(&mut Transaction) -> Result<T, E> + Clone,
     ) -> Result<Committed<T>, E> {
-        self.transact_until(Deadline::of_transaction(self.nodes.timeout), volume, run).await
+        let volume: VolumeName = volume.parse().map_err(Error::from)?;
+        let deadline = Deadline::of_transaction(self.nodes.timeout);
+        self.nodes.admit(&volume, deadline).map_err(Error::from)?;
+        // Boxed, so that a transaction which is refused takes next to no memory. In an overload most
+        // are, and their tasks would otherwise fill the thread that the others need.
+        Box::pin(self.transact_until(deadline, volume, run)).await
     }
 
     async fn transact_until<T, E: From<Error>>(
         &self,
         deadline: Deadline,
-        volume: &str,
+        volume: VolumeName,
         run: impl AsyncFnOnce(&mut Transaction) -> Result<T, E> + Clone,
     ) -> Result<Committed<T>, E> {
-        let volume: VolumeName = volume.parse().map_err(Error::from)?;
         let mut tries = Tries::of_transaction(deadline, &volume);
         let (mut attempt, mut attempts) = (None, 0);
         let cache_user = self.upkeep.use_cache(&volume);
@@ -83,11 +88,10 @@ impl Client {
             let own_time = transaction.own_time();
             self.slow_runs.note(&volume, own_time);
             let turn = tries.deadline.ran(attempts, own_time);
-            match transaction.finish(result.is_ok(), turn, own_time).await {
-                Ok(Outcome::Done(lsn)) => {
-                    return result.map(|value| Committed { value, lsn, attempts });
-                }
-                Ok(Outcome::Again(next)) => attempt.insert(next).follow_chain().await,
+            // Boxed, so that a transaction which waits to start does not carry room for its commit.
+            match transaction.finish(result.is_ok(), turn, own_time).boxed().await {
+                Ok(Some(lsn)) => return result.map(|value| Committed { value, lsn, attempts }),
+                Ok(None) => attempt = transaction.attempt.take(),
                 Err(error) if error.is_refusal() && !transaction.is_shed => {
                     Box::pin(self.nodes.pause(&mut tries, error.into_kind()))
                         .await
@@ -105,9 +109,9 @@ impl Client {
         volume: &str,
         run: impl AsyncFnOnce(&mut Transaction) -> Result<T> + Clone,
     ) -> Result<Committed<T>> {
-        let mut tries = self.nodes.tries();
+        let (volume, mut tries): (VolumeName, _) = (volume.parse()?, self.nodes.tries());
         loop {
-            match self.transact_until(tries.deadline, volume, run.clone()).await {
+            match self.transact_until(tries.deadline, volume.clone(), run.clone()).await {
                 Err(error) if error.is_overloaded() => {
                     self.nodes.pause(&mut tries, error.into_kind()).await?;
                 }
@@ -121,7 +125,7 @@ impl Transaction {
     fn new(
         client: Client,
         volume: VolumeName,
-        attempt: Option<Attempt>,
+        attempt: Option<Box<Attempt>>,
         uses_cache: bool,
         deadline: Deadline,
     ) -> Self {
@@ -205,38 +209,35 @@ impl Transaction {
         }
     }
 
+    /// The run's attempt, which the first call starts.
     async fn begun(&mut self, pages: &[PageNo]) -> Result<&mut Attempt> {
-        let mut attempt = self.take_attempt(pages).await?;
-        attempt.set_deadline(self.deadline.extended(self.own_time()));
-        Ok(self.attempt.insert(attempt))
-    }
-
-    async fn take_attempt(&mut self, pages: &[PageNo]) -> Result<Attempt> {
-        match (&self.spoiled, self.attempt.take()) {
-            (Some(error), _) => Err(error.clone()),
-            (None, Some(attempt)) => Ok(attempt),
-            (None, None) => {
-                let asked = Instant::now();
-                let mut begun = self
-                    .client
-                    .begin_on(&self.volume, pages, None, self.uses_cache, self.deadline)
-                    .await;
-                if let Ok(attempt) = &mut begun {
-                    self.client.upkeep.note_start(asked.elapsed());
-                    attempt.follow_chain().await;
-                }
-                self.start_took = asked.elapsed();
-                self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
-                begun
+        self.spoiled.clone().map_or(Ok(()), Err)?;
+        if self.attempt.is_none() {
+            let asked = Instant::now();
+            let begun = async {
+                let Self { client, volume, uses_cache, deadline, .. } = &*self;
+                let begun = client.begin_on(volume, pages, None, *uses_cache, *deadline);
+                let mut attempt = Box::new(begun.await?);
+                client.upkeep.note_start(asked.elapsed());
+                attempt.follow_chain().await;
+                Ok(attempt)
             }
+            .await;
+            self.start_took = asked.elapsed();
+            self.is_shed = begun.as_ref().is_err_and(Error::is_overloaded);
+            self.attempt = Some(begun?);
         }
+        let deadline = self.deadline.extended(self.own_time());
+        let attempt = self.attempt.as_mut().expect("it has started");
+        attempt.set_deadline(deadline);
+        Ok(attempt)
     }
 
     async fn fetch(&mut self, pages: &[PageNo]) -> Result<()> {
         let needed: Vec<_> = pages.iter().copied().filter(|page| self.draft.needs(*page)).collect();
         if !needed.is_empty() {
             let lacks = |attempt: &Attempt| needed.iter().any(|p| attempt.cached(*p).is_none());
-            if !self.uses_cache && self.attempt.as_ref().is_some_and(lacks) {
+            if !self.uses_cache && self.attempt.as_deref().is_some_and(lacks) {
                 self.client.upkeep.note_second_read(&self.volume);
             }
             let fetched = async { self.begun(&needed).await?.read(&needed).await }.await;
@@ -251,30 +252,54 @@ impl Transaction {
         result.inspect_err(|error| self.spoiled = Some(error.clone()))
     }
 
+    /// Ends the run. After a conflict it gives `None`, and holds the attempt for the next.
     async fn finish(
         &mut self,
         succeeded: bool,
         turn: Option<Duration>,
         own_time: Duration,
-    ) -> Result<Outcome> {
+    ) -> Result<Option<Lsn>> {
         if !succeeded && self.attempt.is_none() && self.spoiled.is_none() {
             // It failed without looking at the volume, so there is nothing to confirm.
-            return Ok(Outcome::Done(Lsn::EMPTY));
+            return Ok(Some(Lsn::EMPTY));
         }
-        let mut attempt = self.take_attempt(&[]).await?;
+        self.begun(&[]).await?;
+        let mut attempt = self.attempt.take().expect("it has started");
         attempt.set_deadline(self.deadline.extended(own_time));
         let (draft, note) = (std::mem::take(&mut self.draft), self.note.take());
         let reads = draft.reads(attempt.page_count());
         let retry = turn.map(|turn| Retry { turn, pages: draft.pages_read() });
-        if !(succeeded && (draft.has_changes() || note.is_some())) {
+        let outcome = if succeeded && (draft.has_changes() || note.is_some()) {
+            let mut commit = Commit::on(self.volume.clone(), attempt.base(), self.id.clone())
+                .note(note.unwrap_or_default());
+            commit.reads = Some(reads);
+            (commit.resize, commit.writes) = draft.changes(attempt.page_count());
             drop(draft);
-            return attempt.confirm(reads, retry).await;
+            attempt.commit(commit, retry).await?
+        } else {
+            drop(draft);
+            attempt.confirm(reads, retry).await?
+        };
+        match outcome {
+            Outcome::Done(lsn) => return Ok(Some(lsn)),
+            Outcome::Again(next) => self.attempt.insert(next.into()).follow_chain().await,
         }
-        let mut commit = Commit::on(self.volume.clone(), attempt.base(), self.id.clone())
-            .note(note.unwrap_or_default());
-        commit.reads = Some(reads);
-        (commit.resize, commit.writes) = draft.changes(attempt.page_count());
-        drop(draft);
-        attempt.commit(commit, retry).await
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An overload makes tens of thousands of each in a second, in memory that the kernel must clear.
+    #[test]
+    fn a_transaction_takes_little_memory_until_it_starts_and_next_to_none_if_it_is_refused() {
+        let client = Client::new("http://127.0.0.1:1").unwrap();
+        let sale = async |transaction: &mut Transaction| transaction.read(0).await;
+        let refused = size_of_val(&client.transact("shop", sale));
+        let (deadline, shop) = (client.nodes.deadline(), "shop".parse().unwrap());
+        let waiting = size_of_val(&client.transact_until(deadline, shop, sale));
+        assert!(refused < 256 && waiting < 2048, "{refused} and {waiting} bytes");
     }
 }

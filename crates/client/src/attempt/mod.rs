@@ -8,7 +8,7 @@ use fencepost_cache::{self as cache, Held};
 use fencepost_core::limits::{READ_PAGES_MAX, REQUEST_TIME_MAX};
 use fencepost_core::{BuiltOn, ChainRole, Proposal};
 use fencepost_proto::{self as proto, AttemptRead, Begin, Finish, call, finish};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::time::Instant;
 
 use crate::commit::size_bytes;
@@ -115,15 +115,18 @@ impl Client {
 
     /// An attempt that goes without the cache must not reach the application, as it has no
     /// [`Attempt::head`].
-    pub(crate) async fn begin_on(
-        &self,
-        volume: &VolumeName,
-        pages: &[PageNo],
+    ///
+    /// Its future's type is erased, or an application that spawns a transaction would come near the
+    /// compiler's limit on recursion.
+    pub(crate) fn begin_on<'a>(
+        &'a self,
+        volume: &'a VolumeName,
+        pages: &'a [PageNo],
         turn: Option<Duration>,
         uses_cache: bool,
         deadline: Deadline,
-    ) -> Result<Attempt> {
-        self.start(volume, pages, turn, None, uses_cache, deadline).await
+    ) -> BoxFuture<'a, Result<Attempt>> {
+        self.start(volume, pages, turn, None, uses_cache, deadline).boxed()
     }
 
     /// A `waiter` waits for as long as the node lets one call, and is then to ask again at once.

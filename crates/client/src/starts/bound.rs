@@ -4,6 +4,9 @@
 //! whatever has piled up only because the node was slower than that rate. So an outage, a restart or
 //! a cold cache fills no queue at the usual load, and a load above the best rate soon does.
 //!
+//! That lets a short surge pass. One that has filled the queue and goes on gains nothing by a long
+//! queue, which then holds only [`TIME_IN_OVERLOAD`] at the present rate.
+//!
 //! `journal/bounded-queue.md` has the rules that lost.
 
 use std::{collections::VecDeque, time::Duration};
@@ -20,6 +23,8 @@ const FIRST_RATE: usize = 10_000;
 /// The excuse loses this share in each period at the best rate. Most periods fall a little short of the best,
 /// and in a lasting overload that would add up without end.
 const FADING: f64 = 0.02;
+/// What the queue holds in a lasting overload. It is enough to keep the node busy.
+const TIME_IN_OVERLOAD: Duration = Duration::from_millis(400);
 
 pub struct Bound {
     /// The starts that were sent in each recent period, and the most of them.
@@ -28,14 +33,19 @@ pub struct Bound {
     /// When the present period began, and the starts that it has sent.
     began: Option<Instant>,
     sent: usize,
+    /// The starts that have come in that period, refused ones too.
+    arrived: usize,
+    /// Whether more came in the last period than the best has sent.
+    is_outrun: bool,
     /// The starts that would no longer wait if the node had always worked at the best rate.
     excused: f64,
 }
 
 impl Default for Bound {
     fn default() -> Self {
-        let rates = [FIRST_RATE].into();
-        Self { rates, best_rate: FIRST_RATE, began: None, sent: 0, excused: 0.0 }
+        let (rates, best_rate) = ([FIRST_RATE].into(), FIRST_RATE);
+        let (began, sent, arrived, is_outrun, excused) = Default::default();
+        Self { rates, best_rate, began, sent, arrived, is_outrun, excused }
     }
 }
 
@@ -44,6 +54,11 @@ impl Bound {
     pub fn sent(&mut self, queued: usize, now: Instant) {
         self.end_period(queued, now);
         self.sent += 1;
+    }
+
+    /// Notes a start that is offered or refused.
+    pub fn arrived(&mut self) {
+        self.arrived += 1;
     }
 
     /// Notes a start that an outage has held back before it reached the queue.
@@ -57,6 +72,12 @@ impl Bound {
         queued as f64 >= self.excused + self.best_rate as f64 * time.div_duration_f64(PERIOD)
     }
 
+    /// The same for a queue that has just been full, if the overload goes on.
+    pub fn is_passed_in_overload(&self, queued: usize) -> bool {
+        let rate = self.rates.back().copied().unwrap_or(0);
+        self.is_outrun && queued as f64 >= rate as f64 * TIME_IN_OVERLOAD.div_duration_f64(PERIOD)
+    }
+
     fn end_period(&mut self, queued: usize, now: Instant) {
         let age = now - *self.began.get_or_insert(now);
         if age < PERIOD {
@@ -68,7 +89,9 @@ impl Bound {
             self.rates.drain(..self.rates.len().saturating_sub(PERIODS_KEPT));
             self.best_rate = self.rates.iter().copied().max().unwrap_or(sent);
         }
-        let shortfall = self.best_rate as f64 * age.div_duration_f64(PERIOD) - sent as f64;
+        let at_best = self.best_rate as f64 * age.div_duration_f64(PERIOD);
+        self.is_outrun = std::mem::take(&mut self.arrived) as f64 > at_best;
+        let shortfall = at_best - sent as f64;
         let kept = 1.0 - FADING * sent as f64 / self.best_rate as f64;
         self.excused = (kept * self.excused + shortfall).min(queued as f64);
         self.began = Some(now);

@@ -90,10 +90,26 @@ async fn a_lasting_overload_is_refused_on_arrival_until_it_ends() {
     let mut shop = Shop::new().await;
     shop.run(10, 2400, 400).await;
     let (refused, queue) = shop.run(60, 2400, 400).await;
-    // The node is never idle, and the queue has about a sixth of the timeout.
-    assert!(refused.abs_diff(60 * 2000) < 400 && queue <= 6 * 400, "{refused} and {queue}");
-    assert_eq!(shop.run(12, 200, 400).await.1, 0);
+    // The node is never idle, and the queue has about half a second of its work.
+    assert!(refused.abs_diff(60 * 2000) < 400 && queue <= 200, "{refused} and {queue}");
+    assert_eq!(shop.run(1, 200, 400).await.1, 0);
     assert_eq!((shop.run(3, 200, 100).await.0, shop.run(3, 200, 400).await), (0, (0, 0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_surge_that_fits_the_queue_refuses_nothing_even_after_an_overload() {
+    let mut shop = Shop::new().await;
+    shop.run(20, 2400, 400).await;
+    shop.run(2, 200, 400).await;
+    assert_eq!(shop.run(4, 800, 400).await.0, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_follows_an_overload_refuses_nothing() {
+    let mut shop = Shop::new().await;
+    shop.run(20, 2400, 400).await;
+    shop.run(2, 200, 0).await;
+    assert_eq!(shop.run(10, 200, 0).await.0, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,9 +123,9 @@ async fn an_overload_is_bounded_although_nothing_is_saved() {
 async fn a_full_queue_refuses_only_the_volumes_that_fill_it() {
     let mut shop = Shop::new().await;
     shop.run(10, 2400, 400).await;
-    while shop.admits('a') {
-        offer(&mut shop.starts, 'a', 1, Instant::now());
-    }
+    offer(&mut shop.starts, 'a', 400, Instant::now());
+    tokio::time::advance(WAIT_IN_OVERLOAD).await;
+    assert!(!shop.admits('a'));
     for _ in 0..10 * WINDOW {
         assert!(shop.admits('b'));
         offer(&mut shop.starts, 'b', 1, Instant::now());
