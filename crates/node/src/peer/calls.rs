@@ -7,7 +7,7 @@
 //! connection while pings pass on others. So the byte 0 goes before an answer for each beat that it
 //! takes, which tells a slow answer from a dead connection.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use fencepost_bucket::leave_loop;
@@ -15,13 +15,14 @@ use futures::FutureExt;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use prometheus_client::metrics::counter::Counter;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::trust::Trust;
-use crate::bounds::LOOP_BYTES_MAX;
+use crate::bounds::{LOOP_BYTES_MAX, SMALL_BYTES_MAX};
 
 /// The largest question or answer.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -42,9 +43,40 @@ pub fn patience(question: &[u8]) -> Duration {
     SILENCE_MAX + BYTE_TIME * question.len() as u32
 }
 
+/// The memory for large answers that are arriving. One that finds none is left unread until there is,
+/// as it may be that of a commit, and so cannot be refused.
+pub struct Room {
+    free: Arc<Semaphore>,
+    bytes: usize,
+}
+
+/// An answer, which keeps its share of the [`Room`].
+struct Counted {
+    bytes: BytesMut,
+    _share: OwnedSemaphorePermit,
+}
+
+impl Room {
+    pub fn new(bytes: usize) -> Self {
+        Self { free: Semaphore::new(bytes).into(), bytes }
+    }
+
+    /// An answer that is larger than the room takes all of it.
+    async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let share = self.free.clone().acquire_many_owned(bytes.min(self.bytes) as u32);
+        share.await.expect("it is never closed")
+    }
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 /// One end of such a connection.
-pub struct Line {
-    socket: TokioIo<Upgraded>,
+pub struct Line<S = TokioIo<Upgraded>> {
+    socket: S,
     /// Of the questions that this end has asked, and of their answers.
     bytes: Counter,
 }
@@ -57,17 +89,24 @@ impl Line {
     pub fn counted(socket: Upgraded, bytes: Counter) -> Self {
         Self { socket: TokioIo::new(socket), bytes }
     }
+}
 
+impl<S: AsyncRead + AsyncWrite + Unpin> Line<S> {
     /// Whether the other side is not known to have closed it since the last answer.
     pub fn is_open(&mut self) -> bool {
         unconstrained(self.socket.read_u8()).now_or_never().is_none()
     }
 
     /// Fails once nothing has arrived for `patience`. The line is then of no more use.
-    pub async fn ask(&mut self, question: Bytes, patience: Duration) -> io::Result<Bytes> {
+    pub async fn ask(
+        &mut self,
+        question: Bytes,
+        patience: Duration,
+        room: Option<&Room>,
+    ) -> io::Result<Bytes> {
         self.bytes.inc_by(question.len() as u64);
         timeout(patience, self.send(question)).await??;
-        let answer = self.receive(patience).await?;
+        let answer = self.receive(patience, room).await?;
         self.bytes.inc_by(answer.len() as u64);
         Ok(answer)
     }
@@ -80,7 +119,9 @@ impl Line {
         trust: Trust,
         answer: impl Fn(Bytes) -> F,
     ) -> io::Result<()> {
-        while let Some(question) = stopping.run_until_cancelled(self.receive(IDLE_TIME_MAX)).await {
+        while let Some(question) =
+            stopping.run_until_cancelled(self.receive(IDLE_TIME_MAX, None)).await
+        {
             trust.check()?;
             let mut answer = std::pin::pin!(answer(question?));
             let answer = loop {
@@ -108,8 +149,8 @@ impl Line {
     }
 
     /// The other side sends nothing after a message until it has had one, so no byte is left over.
-    async fn receive(&mut self, patience: Duration) -> io::Result<Bytes> {
-        let mut bytes = BytesMut::with_capacity(FIRST_READ_BYTES);
+    async fn receive(&mut self, patience: Duration, mut room: Option<&Room>) -> io::Result<Bytes> {
+        let (mut bytes, mut share) = (BytesMut::with_capacity(FIRST_READ_BYTES), None);
         loop {
             if timeout(patience, self.socket.read_buf(&mut bytes)).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
@@ -126,10 +167,16 @@ impl Line {
             if length > LOOP_BYTES_MAX {
                 leave_loop().await;
             }
+            if let Some(room) = room.take_if(|_| length > SMALL_BYTES_MAX) {
+                share = Some(Box::pin(room.take(length)).await);
+            }
             match length.checked_sub(arrived).ok_or(io::ErrorKind::InvalidData)? {
                 0 => {
                     bytes.advance(bytes.len() - length);
-                    return Ok(bytes.freeze());
+                    return Ok(match share {
+                        Some(_share) => Bytes::from_owner(Counted { bytes, _share }),
+                        None => bytes.freeze(),
+                    });
                 }
                 rest => bytes.reserve(rest),
             }
@@ -140,4 +187,31 @@ impl Line {
 fn check_length(bytes: usize) -> io::Result<()> {
     let too_large = || io::Error::other(format!("a call has at most {MESSAGE_BYTES_MAX} bytes"));
     (bytes <= MESSAGE_BYTES_MAX).then_some(()).ok_or_else(too_large)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::duplex;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_answer_is_read_only_once_there_is_room_and_a_small_one_at_once() {
+        let room = Room::new(3 * SMALL_BYTES_MAX);
+        let ask = async |length| {
+            let [mut near, mut far] = <[_; 2]>::from(duplex(4096))
+                .map(|socket| Line { socket, bytes: Counter::default() });
+            tokio::spawn(async move {
+                far.receive(SILENCE_MAX, None).await?;
+                far.send(vec![7; length].into()).await
+            });
+            near.ask(Bytes::new(), SILENCE_MAX, Some(&room)).await.unwrap()
+        };
+        let first = ask(2 * SMALL_BYTES_MAX).await;
+        let mut second = std::pin::pin!(ask(4 * SMALL_BYTES_MAX));
+        assert!(timeout(2 * SILENCE_MAX, &mut second).await.is_err());
+        assert_eq!(ask(SMALL_BYTES_MAX).await.len(), SMALL_BYTES_MAX);
+        drop(first);
+        assert_eq!(second.await, vec![7; 4 * SMALL_BYTES_MAX]);
+    }
 }

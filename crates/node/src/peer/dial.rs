@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
-use super::calls::{self, Line};
+use super::calls::{self, Line, Room};
 use super::{CALL_ROUTE, CONNECT_ROUTE, FROM_HEADER, PROOF_HEADER, UPGRADE};
 use super::{
     INTRODUCTION, Membership, VERSION_HEADER, frames,
@@ -55,6 +55,7 @@ pub struct PeerNetwork {
     tls: Tls,
     membership: Arc<Membership>,
     idle: IdleLines,
+    room: Option<Room>,
     /// The address of each link that it has dialled, for as long as that is open.
     linked: Mutex<Vec<Weak<str>>>,
     warned: Mutex<Option<Instant>>,
@@ -69,9 +70,15 @@ impl PeerNetwork {
             tls,
             membership,
             idle: IdleLines::default(),
+            room: None,
             linked: Mutex::default(),
             warned: Mutex::default(),
         }
+    }
+
+    /// The large answers that it reads at a time then take at most this much, or are one.
+    pub(crate) fn reading_within(self, bytes: usize) -> Self {
+        Self { room: Some(Room::new(bytes)), ..self }
     }
 
     /// Asks one question on a route of peers. It fails once its connection is silent for `patience`.
@@ -94,7 +101,8 @@ impl PeerNetwork {
                 Line::counted(socket, bytes)
             }
         };
-        let answer = line.ask(question, patience).await.map_err(Unanswered::Sent)?;
+        let answer =
+            line.ask(question, patience, self.room.as_ref()).await.map_err(Unanswered::Sent)?;
         loan.answered(line);
         Ok(answer)
     }

@@ -59,6 +59,8 @@ const HOME_HEADER: &str = "fencepost-home";
 const HEAD_TIME_MAX: Duration = Duration::from_secs(1);
 /// A request with so many statements is no sale, and gives way to those, unless it may hold a lock.
 const LONG_BATCH_STATEMENTS: usize = 256;
+/// Answers on their way from other nodes take this part of the budget for transfers, on top of it.
+const ARRIVING_SHARE: usize = 2;
 /// A large answer goes to its connection in pieces of this size.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -165,7 +167,8 @@ impl Sql {
                 keys.clone(),
                 tls.clone(),
                 membership.clone(),
-            ),
+            )
+            .reading_within(budgets.transfers / ARRIVING_SHARE),
         })
     }
 
