@@ -257,6 +257,8 @@ pub struct Metered {
     pub refusal: Option<Refusal>,
     /// Whether it could not have been [brief](Pace::Brief).
     pub was_long: bool,
+    /// Whether it could not have run [on the loop](Pace::OnLoop).
+    pub was_unfit_for_loop: bool,
     /// The time that it spent in [`wait`].
     pub waited: Duration,
 }
@@ -264,7 +266,7 @@ pub struct Metered {
 /// Runs `work` on a connection that has `bytes`, and keeps that count current.
 pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T, Metered) {
     let mut account = Account::new(*bytes, Allowance::of_connection());
-    let apart = (pace == Pace::Apart).then(Slice::timed_from_now);
+    let mut apart = (pace == Pace::Apart).then(Slice::timed_from_now);
     if pace != Pace::Apart {
         account.slice = Some(Slice::new(Instant::now(), pace));
         account.allowance.stack_bytes = SMALL_STACK_DEPTH_MAX;
@@ -272,9 +274,11 @@ pub fn metered<T>(bytes: &mut usize, pace: Pace, work: impl FnOnce() -> T) -> (T
     }
     let (result, account) = account.run(work);
     *bytes = account.bytes;
-    let was_long = account.is_long || apart.is_some_and(|mut it| it.is_over(Instant::now()));
     let (overdraft, refusal) = (account.overdraft(), account.refusal);
-    (result, Metered { overdraft, refusal, was_long, waited: account.waited })
+    let was_long = account.is_long || apart.as_mut().is_some_and(|it| it.is_over(Instant::now()));
+    let was_unfit_for_loop =
+        was_long || apart.or(account.slice).is_some_and(|it| it.has_outlasted_loop());
+    (result, Metered { overdraft, refusal, was_long, was_unfit_for_loop, waited: account.waited })
 }
 
 /// Runs `work` that keeps none of SQLite's memory, and says why it was refused some, if it was.

@@ -38,6 +38,11 @@ impl Slice {
         Self { look_at: Instant::now() + timed, end: Some(thread_time() + timed), timed }
     }
 
+    /// Whether the work so far would have had its time on the loop.
+    pub fn has_outlasted_loop(&self) -> bool {
+        self.end.is_some_and(|end| thread_time() + self.timed > end + LOOP_TIME_MAX - UNTIMED)
+    }
+
     pub fn is_over(&mut self, now: Instant) -> bool {
         if now < self.look_at {
             return false;
@@ -52,4 +57,24 @@ impl Slice {
 /// The CPU time that this thread has had.
 pub fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it starts at 0")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_for_a_core_does_not_make_work_unfit_for_the_loop() {
+        let mut slice = Slice::new(Instant::now(), Pace::Brief);
+        for _ in 0..2 {
+            std::thread::sleep(LOOP_TIME_MAX);
+            assert!(!slice.is_over(Instant::now()));
+        }
+        let (is_unfit, so_far) = (slice.has_outlasted_loop(), thread_time());
+        // A host that takes the core away may have that counted as the thread's time.
+        let used = so_far + slice.timed - slice.end.unwrap();
+        assert!(!is_unfit || used > LOOP_TIME_MAX - UNTIMED);
+        while thread_time() < so_far + LOOP_TIME_MAX {}
+        assert!(slice.has_outlasted_loop());
+    }
 }

@@ -171,7 +171,7 @@ impl Attempt {
         let (is_brief, mut undone, mut refused_in) = (pace != Pace::Apart, None, None);
         let deadline = if is_brief { deadline.min(began + BRIEF_TIME_MAX) } else { deadline };
         let (mut waits, mut on_its_way) = (0, Charge::default());
-        let (outcome, Metered { overdraft, refusal, was_long, waited }) =
+        let (outcome, Metered { overdraft, refusal, was_long, was_unfit_for_loop, waited }) =
             metered(report.as_ref().map(|it| (it, &remote)), &mut bytes, pace, || {
                 if may_become_report {
                     memory::restrict(2 * cache_bytes_max());
@@ -257,7 +257,7 @@ impl Attempt {
         }
         let has_met_limit = |failure: &Failure| failure.is_too_slow() || failure.is_out_of_memory();
         let is_dropped = is_brief && (was_refused || outcome.as_ref().is_err_and(has_met_limit));
-        volume.threads.note_run(kind, is_dropped || was_long, began.elapsed());
+        volume.threads.note_run(kind, is_dropped || was_long, was_unfit_for_loop);
         if is_dropped {
             // A cold volume is no reason for other volumes' runs to go apart.
             return Err(if waits > 0 { Failure::must_wait() } else { Failure::long() });

@@ -28,7 +28,6 @@ use tokio::time::Instant;
 use super::pool::{Pool, THREAD_BYTES};
 use super::waiting::Berths;
 use crate::limits::node_bytes_max;
-use crate::sqlite::memory::LOOP_TIME_MAX;
 
 /// The places for each kind of reader, and of writer.
 const READERS_MAX: usize = 64;
@@ -186,12 +185,12 @@ impl Share {
         yield_loop().await;
     }
 
-    pub fn note_run(&self, kind: Kind, was_long: bool, took: Duration) {
+    pub fn note_run(&self, kind: Kind, was_long: bool, was_unfit_for_loop: bool) {
         let count = |runs: &AtomicU8, has_failed| {
             let left = runs.load(Relaxed).saturating_sub(1);
             runs.store(if has_failed { PROBATION_RUNS } else { left }, Relaxed);
         };
         count(&self.probation[kind as usize], was_long);
-        count(&self.off_loop, was_long || took > LOOP_TIME_MAX);
+        count(&self.off_loop, was_long || was_unfit_for_loop);
     }
 }
