@@ -225,4 +225,4 @@ def test_a_sink_goes_on_beside_a_segment_that_goes_while_its_node_runs(shops):
     with shops.sink.start("--every", "0") as process:
         for sale in 3, 4, 5:
             shops.sell(2, sale)
-            until(lambda sale=sale: sale in sold(shops.sink), process)
+            until(lambda sale=sale: shops.sink.files() and sale in sold(shops.sink), process)
