@@ -36,6 +36,8 @@ SEARCHES = [
     "customer = {0}",
     "customer = {0} AND state = 'unpaid'",
     "customer >= {0} AND customer < {0} + 1",
+    "customer = {0} AND state > 'paid'",
+    "customer IN ({0}, -1) AND state BETWEEN 'u' AND 'v'",
     "(id = {0} OR code = 'none')",
 ]
 # So does this, among more rows than a transaction can lock one by one.
@@ -149,6 +151,51 @@ def test_a_row_is_one_tills_alone_however_it_and_its_rival_come_to_it(
         assert not is_in, f"{tries} passed {takes} for order {order}"
         if len(tries) > 1 and tries[-1][-1] != "COMMIT":
             second.run("ROLLBACK")
+
+
+# Each stores bookings so that SQLite can search a room's days.
+BOOKINGS = [
+    "); CREATE INDEX by_day ON bookings(room, day)",
+    "); CREATE INDEX by_day ON bookings(room DESC, day DESC, guest)",
+    "); CREATE INDEX by_day ON bookings(room, floor, day)",
+    "); CREATE INDEX by_day ON bookings(room, day) WHERE floor = 1",
+    ", UNIQUE (room, floor, day))",
+    ", PRIMARY KEY (room, floor, day)) WITHOUT ROWID",
+]
+ROOMS = ["room = 'r{0}'", "room = 'R{0}'", "room IN ('r{0}', 'attic')"]
+# Each has day 5. A room has a booking on day 1, and one on day 9.
+DAYS = ["day BETWEEN 4 AND 6", "day > 4.5 AND day < 6", "day >= 5", "day <= 5", "day IS NOT NULL"]
+BOOK = [
+    "INSERT INTO bookings VALUES ('r{0}', 1, 5, 'rival')",
+    "INSERT INTO bookings VALUES ('R{0}', 1.0, '5', 'rival')",
+    "UPDATE bookings SET day = 5 WHERE room = 'r{0}' AND floor = 1 AND day = 9",
+    "UPDATE bookings SET room = 'r{0}', day = 5 WHERE room = 'annex{0}' AND floor = 1",
+]
+
+
+@pytest.mark.parametrize("layout", BOOKINGS)
+def test_nobody_books_a_day_that_a_till_has_found_free_but_other_rooms_go_on(
+    cluster, volume, stream, layout
+):
+    dice, second = random.Random(layout), stream()
+    columns = "room TEXT COLLATE NOCASE, floor INTEGER, day INTEGER, guest"
+    first = stream().script(f"CREATE TABLE log(line); CREATE TABLE bookings({columns}{layout}")
+    rows = "('r{0}', 1, 1, ''), ('r{0}', 1, 9, ''), ('annex{0}', 1, 1, '')"
+    for room in range(8):
+        cluster.make_busy(volume)
+        send(first, [[f"INSERT INTO bookings VALUES {rows}"]], room)
+        told = dice.choice(["day", "guest", "count(*)", "max(day)"])
+        found = f"{dice.choice(ROOMS)} AND floor = 1 AND {dice.choice(DAYS)}"
+        takes, tries = f"SELECT {told} FROM bookings WHERE {found}", dice.choice(BOOK)
+        send(first, [["BEGIN IMMEDIATE"], [takes]], room)
+        # Had this waited, it would have taken the first till's locks, and failed its commit.
+        send(second, [[BOOK[0]]], 100 + room)
+        with ThreadPoolExecutor(1) as pool:
+            late = pool.submit(send, second, [[tries]], room)
+            is_in = bool(wait([late], WINDOW_S).done)
+            first.run("INSERT INTO log VALUES ('booked')", "COMMIT")
+        late.result()
+        assert not is_in, f"{tries} passed {takes}"
 
 
 JOBS = """
