@@ -206,13 +206,18 @@ impl Scheduler {
         assert!(own.need.replace(need).is_none(), "a transaction waits for one thing at a time");
         own.passes_queue = false;
         let is_held_up = self.holders(asker).next().is_some();
-        let leaves_place =
-            is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker);
+        if is_held_up && !self.transactions[&asker].is_place_told && self.leave_place(asker) {
+            // Without its place it may have the locks at once, but its run must not go on with what it has drawn.
+            self.woken.insert(asker);
+            self.break_deadlocks(asker);
+            self.grant_all();
+            return false;
+        }
         let is_granted = self.try_grant(asker) || {
             self.break_deadlocks(asker);
-            !leaves_place && self.take_grant(asker)
+            self.take_grant(asker)
         };
-        if leaves_place || !self.woken.is_empty() {
+        if !self.woken.is_empty() {
             self.grant_all();
         }
         is_granted

@@ -423,3 +423,15 @@ fn a_writer_passes_a_reader_whose_commit_is_sent_but_follows_it_if_that_is_lost(
     assert_eq!(scheduler.poll(), Some((writer, Verdict::Granted)));
     assert_eq!(scheduler.standing_on(writer, tip(0)), Standing::Behind);
 }
+
+#[test]
+fn one_that_gives_up_its_place_to_pass_a_sent_reader_must_draw_again() {
+    let mut scheduler = Scheduler::default();
+    let [reader, writer] = [(); 2].map(|()| scheduler.begin(Kind::Deferred));
+    assert!(scheduler.ask(reader, exclusive(1)));
+    scheduler.draw_time(writer, 0, 5, Lsn(0));
+    scheduler.note_sent(reader, tip(1));
+    assert!(!scheduler.ask(writer, locks(|it| it.write(Item::Row(STOCK, 1), 1))));
+    assert_eq!(scheduler.poll(), Some((writer, Verdict::Granted)));
+    assert!(!scheduler.has_place(writer));
+}
