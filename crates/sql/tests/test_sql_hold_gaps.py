@@ -5,15 +5,21 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from hrana import COUNT_TO, SqlError
 
-SHOP = f"""CREATE TABLE fees(id INTEGER PRIMARY KEY, code UNIQUE, state, n);
+SHOP = f"""CREATE TABLE fees(id INTEGER PRIMARY KEY, code UNIQUE, state, n, payer, month);
     CREATE INDEX by_state ON fees(code, state); CREATE TABLE tills(id INTEGER PRIMARY KEY, n);
     CREATE UNIQUE INDEX due ON fees(code) WHERE state = 'due';
-    {COUNT_TO.format(100)} INSERT INTO fees SELECT i, 'c' || i, 'due', 0 FROM n;
+    CREATE UNIQUE INDEX wide ON fees(code, state); CREATE UNIQUE INDEX with_id ON fees(state, id);
+    CREATE UNIQUE INDEX by_month ON fees(payer, state, month);
+    {COUNT_TO.format(100)} INSERT INTO fees SELECT i, 'c' || i, 'due', 0, i, 1 FROM n;
     INSERT INTO tills SELECT id, 0 FROM fees"""
 TESTS = {
     "in the row": "SET n = n + 1 WHERE id = {0}",
     "in an index": "INDEXED BY by_state SET n = n + 1 WHERE code = 'c{0}'",
     "in an index's WHERE": "INDEXED BY due SET n = n + 1 WHERE code = 'c{0}'",
+    "in a key that is wider than need be": "INDEXED BY wide SET n = n + 1 WHERE code = 'c{0}'",
+    "in a key that has the id": "INDEXED BY with_id SET n = n + 1 WHERE id = {0}",
+    "in a key's first columns": "INDEXED BY by_month SET n = n + 1 WHERE payer = {0}",
+    "in a range of a key": "INDEXED BY by_month SET n = n + 1 WHERE payer = {0} AND month > 0",
 }
 # Each till first writes a row of its own, so that what follows is no mutex.
 FIRST, SECOND = (

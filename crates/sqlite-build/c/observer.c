@@ -89,6 +89,27 @@ static int keyFields(Index *pIndex, int nField){
   return IsUniqueIndex(pIndex) && nField==pIndex->nKeyCol ? nField : MIN(nField, PREFIX_FIELDS_MAX);
 }
 
+/* Whether each column of one index's key is in that of another. */
+static int isWithin(Index *pNarrow, Index *pWide){
+  for(int i=0; i<pNarrow->nKeyCol; i++){
+    int iField = sqlite3TableColumnToIndex(pWide, pNarrow->aiColumn[i]);
+    if( iField<0 || iField>=pWide->nKeyCol ) return 0;
+  }
+  return 1;
+}
+
+/* Whether a search by so many fields says who a row is, and tests nothing else of it. */
+static int namesRow(Index *pIndex, int nField){
+  if( !IsUniqueIndex(pIndex) || pIndex->pPartIdxWhere || nField<pIndex->nKeyCol ) return 0;
+  for(int i=0; i<pIndex->nKeyCol && pIndex->nKeyCol>1; i++){
+    if( pIndex->aiColumn[i]==XN_ROWID || pIndex->aiColumn[i]==pIndex->pTable->iPKey ) return 0;
+  }
+  for(Index *p=pIndex->pTable->pIndex; p; p=p->pNext){
+    if( IsUniqueIndex(p) && p->nKeyCol<pIndex->nKeyCol && isWithin(p, pIndex) ) return 0;
+  }
+  return 1;
+}
+
 /* Whether the index holds the rows of a table WITHOUT ROWID. */
 static int holdsRows(Index *pIndex){
   return pIndex && IsPrimaryKeyIndex(pIndex) && !HasRowid(pIndex->pTable);
@@ -271,15 +292,16 @@ static int observeVisit(sqlite3 *db, VdbeCursor *pC, const VdbeOp *pNext){
     closeEntry(db, &record, &entry);
   }
   if( rc==SQLITE_OK ){
-    int bByKey = IsUniqueIndex(pIndex) && !pIndex->pPartIdxWhere;
-    db->pObserver->xVisit(db->pObserver, (Site){ pIndex->pTable->tnum, pC->eVia }, iRow, bByKey);
+    db->pObserver->xVisit(db->pObserver, (Site){ pIndex->pTable->tnum, pC->eVia }, iRow, pC->isByKey);
   }
   return rc;
 }
 
 /* A pass over an index shows its rows as visits. A pass over a table counts for all of them. */
 static void observeScan(sqlite3 *db, VdbeCursor *pC){
-  if( isObserved(db, pC) ) db->pObserver->xScan(db->pObserver, siteOf(pC));
+  if( !isObserved(db, pC) ) return;
+  pC->isByKey = 0;
+  db->pObserver->xScan(db->pObserver, siteOf(pC));
 }
 
 /* SQLite counts a table's rows in its smallest index, and visits none of them. */
@@ -319,6 +341,7 @@ static void observeRange(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField){
   u64 iKey;
   for(; pIndex && nField>0; nField--){
     if( hashKey(aField, keyFields(pIndex, nField), &iKey) ){
+      pC->isByKey = 0;
       db->pObserver->xProbe(db->pObserver, siteOf(pC), iKey, 0);
       return;
     }
@@ -335,6 +358,7 @@ static void observeSeek(sqlite3 *db, VdbeCursor *pC, Mem *aField, int nField, in
   if( !pIndex || nField==0 ){
     observeScan(db, pC);
   }else if( hashKey(aField, keyFields(pIndex, nField), &iKey) ){
+    pC->isByKey = namesRow(pIndex, nField);
     db->pObserver->xProbe(db->pObserver, siteOf(pC), iKey, bFound);
   }else if( sqlite3BtreeCursorHasHint(pC->uc.pCursor, BTREE_SEEK_EQ) ){
     /* A query for IS NULL can have any number of rows. A constraint's search for NULL has none. */

@@ -71,7 +71,8 @@ pub enum What {
     /// One for a range within such fields counts as not `found`.
     Probed { key: u64, found: bool },
     /// A table's row that a query has come to, by its rowid or through an index. A constraint's search is none.
-    /// It `is_by_key` unless that index has a `WHERE` or is not unique, and so has tested more than who the row is.
+    /// It `is_by_key` if the search gave a whole unique key, of which no part is unique, in an index with no `WHERE`.
+    /// Any other has tested more than who the row is.
     Visited { row: u64, is_by_key: bool },
     /// Any other search, or a pass over the tree.
     Scanned,
