@@ -1,6 +1,6 @@
 //! What a transaction asks to lock.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The root page of a table or an index.
 pub type Tree = u32;
@@ -12,6 +12,9 @@ pub const MEMBERS: u64 = 1 << 63;
 const HELD: u64 = 1;
 const HEEDED: u64 = 2;
 
+/// A question about more ids and keys than this is about any rows.
+const SUBJECTS_MAX: usize = 64;
+
 /// A set with this many items takes no more rows or keys, and claims their whole trees instead.
 const ITEMS_MAX: usize = 2048;
 
@@ -22,8 +25,10 @@ pub enum Item {
     Volume,
     /// The schema, and what else SQLite keeps for itself.
     Schema,
-    /// What a transaction has asked, in order to decide what it writes. See [`Question`].
-    Question,
+    /// What a transaction has asked about the rows with this id or key in any tree. See [`Question`].
+    Question(u64),
+    /// The same about any rows.
+    Questions,
     /// Every row of a tree. Whoever writes a row or a key also claims to write here.
     Tree(Tree),
     /// Whoever reads a row or a key also reads here, and a write that claims no single rows also writes here.
@@ -42,7 +47,8 @@ pub enum Item {
 }
 
 /// Two programs may ask one thing in different ways, as whether an order is marked as paid, and whether it
-/// has a payment. Their locks then never meet. So they exclude each other if each writes what the other asks.
+/// has a payment. Their locks then never meet. So they exclude each other if each writes what the other asks,
+/// and both ask about one id or key.
 ///
 /// Both are sets of trees' columns. [`Habits`](crate::Habits) gives a bit to each that any query asks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +66,10 @@ impl Item {
             self,
             Self::Schema | Self::Tree(_) | Self::AnyRow(_) | Self::Row(..) | Self::Key(..)
         )
+    }
+
+    pub(crate) fn is_question(self) -> bool {
+        matches!(self, Self::Question(_) | Self::Questions)
     }
 
     pub(crate) fn is_hold(self) -> bool {
@@ -81,9 +91,13 @@ pub struct Claim {
 impl Claim {
     /// Whether two transactions cannot hold these at once.
     pub(crate) fn clashes(self, other: Self, on: Item) -> bool {
-        if on == Item::Question {
+        if on.is_question() {
             let answers = |one: Self, two: Self| one.write & two.read != 0;
-            return self.read != other.read && answers(self, other) && answers(other, self);
+            // Without `exclusive`, a claim is only the intention of one about single keys.
+            return self.exclusive | other.exclusive != 0
+                && self.read != other.read
+                && answers(self, other)
+                && answers(other, self);
         }
         let excludes = |one: Self, two: Self| (one.write | one.exclusive) & two.read != 0;
         excludes(self, other) || excludes(other, self)
@@ -105,9 +119,17 @@ pub struct Claims {
 }
 
 impl Claims {
-    /// Adds what its transaction has asked.
-    pub fn ask(&mut self, Question { asks, writes }: Question) {
-        self.merge(Item::Question, Claim { read: asks, exclusive: 0, write: writes });
+    /// Adds what its transaction has asked, by a query that has read `told`.
+    pub fn ask(&mut self, Question { asks, writes }: Question, told: &Self) {
+        let subject = |(item, _)| match item {
+            Item::Row(_, key) | Item::Key(_, key) => Some(key),
+            _ => None,
+        };
+        let subjects = told.iter().map(subject).collect::<Option<FxHashSet<_>>>();
+        let subjects = subjects.filter(|it| it.len() <= SUBJECTS_MAX);
+        let claim = Claim { read: asks, exclusive: 1, write: writes };
+        self.merge(Item::Questions, Claim { exclusive: subjects.is_none().into(), ..claim });
+        subjects.into_iter().flatten().for_each(|key| self.merge(Item::Question(key), claim));
     }
 
     /// Adds all of these.

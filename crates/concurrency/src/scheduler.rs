@@ -451,7 +451,7 @@ impl Scheduler {
             self.order.note_sent(place, made);
             self.ids.note_sent(place, made.state.lsn);
         }
-        self.locks.release_some(transaction, |item, _| item.is_hold() || item == Item::Question);
+        self.locks.release_some(transaction, |item, _| item.is_hold() || item.is_question());
         self.locks.share(transaction);
         self.leave_gate(transaction);
         self.wake_watchers(transaction);

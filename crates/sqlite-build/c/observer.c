@@ -122,17 +122,23 @@ static u64 mix(u64 h, u64 iValue){
 
 /*
 ** Keys that are equal under any built-in collation get the same hash, since it ignores letter case
-** and spaces. It gives 0 for a key with a NULL, which equals no other.
+** and spaces. It gives 0 for a key with a NULL, which equals no other. A lone integer is its own hash,
+** so a foreign key is the same number as the rowid that it refers to.
 */
 static int hashKey(const Mem *aField, int nField, u64 *piHash){
   u64 h = 0;
   for(const Mem *p=aField; p<aField+nField; p++){
     if( p->flags & MEM_Null ) return 0;
-    if( p->flags & (MEM_Int|MEM_IntReal) ){
-      h = mix(h, p->u.i);
-    }else if( p->flags & MEM_Real ){
-      i64 iWhole = sqlite3RealToI64(p->u.r);
-      h = mix(h, (double)iWhole==p->u.r ? iWhole : p->u.i);
+    if( p->flags & (MEM_Int|MEM_IntReal|MEM_Real) ){
+      i64 iNumber = p->u.i;
+      if( !(p->flags & (MEM_Int|MEM_IntReal)) && (double)sqlite3RealToI64(p->u.r)==p->u.r ){
+        iNumber = sqlite3RealToI64(p->u.r);
+      }
+      if( nField==1 ){
+        h = iNumber;
+        break;
+      }
+      h = mix(h, iNumber);
     }else{
       for(int i=0; i<p->n; i++){
         u8 c = p->z[i];

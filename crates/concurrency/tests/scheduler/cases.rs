@@ -76,12 +76,31 @@ fn a_place_of_which_nobody_was_told_is_given_up_for_a_lock() {
     assert!(scheduler.ask(holder, Need::Front) && scheduler.poll().is_none());
 }
 
+fn told(item: Item) -> Claims {
+    let mut claims = Claims::default();
+    claims.read(item, 1, false);
+    claims
+}
+
+#[test]
+fn two_ways_to_ask_exclude_each_other_only_about_one_key_or_after_a_scan() {
+    for (about, waits) in [(Item::Key(3, 7), true), (Item::Key(3, 8), false), (Item::Tree(3), true)]
+    {
+        let mut scheduler = Scheduler::default();
+        let granted = [(0b01, Item::Row(STOCK, 7)), (0b10, about)].map(|(asks, item)| {
+            let asker = scheduler.begin(Kind::Immediate);
+            scheduler.ask(asker, locks(|it| it.ask(Question { asks, writes: 0b11 }, &told(item))))
+        });
+        assert_eq!(granted, [true, !waits], "{about:?}");
+    }
+}
+
 #[test]
 fn two_ways_to_ask_one_thing_exclude_each_other_but_neither_excludes_itself() {
     let mut scheduler = Scheduler::default();
     let mut asks = |asks, writes| {
         let (asker, mut claims) = (scheduler.begin(Kind::Immediate), Claims::default());
-        claims.ask(Question { asks, writes });
+        claims.ask(Question { asks, writes }, &told(Item::Row(STOCK, 7)));
         scheduler.ask(asker, Need::Locks(claims))
     };
     let (paid, payments) = (0b01, 0b10);

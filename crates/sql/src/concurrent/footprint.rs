@@ -255,7 +255,7 @@ impl Footprint {
             question.filter(|_| self.running.role == Role::Held && !self.running.writes)
             && self.question.is_none_or(|(asker, _)| asker == shape)
         {
-            self.fresh.ask(self.question.get_or_insert((shape, question)).1);
+            self.fresh.ask(self.question.get_or_insert((shape, question)).1, &told);
         }
         told.iter().for_each(|(item, claim)| self.fresh.read(item, claim.read, is_exclusive));
         for (item, claim) in told.iter().chain(found.iter()) {
