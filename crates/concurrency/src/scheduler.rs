@@ -395,13 +395,14 @@ impl Scheduler {
         self.order.time(self.transactions[&of].place, clock, Lsn::EMPTY)
     }
 
-    /// The same for one that can. It takes a place only while a tip may have been lost, or if it would get
-    /// too old a time without. So its [standing](Self::standing_on) must be asked both before and after.
+    /// The same for one that can. It waits in the order only while a tip may have been lost, or if it would get
+    /// too old a time otherwise. So its [standing](Self::standing_on) must be asked both before and after.
     pub fn stamp(&mut self, of: TransactionNo, program: Shape, clock: i64, snapshot: Lsn) -> i64 {
-        if self.has_place(of) || self.order.has_doubts() || self.order.has_old(clock) {
+        let has_time = self.transactions[&of].place.is_some_and(|it| self.order.has_time(it));
+        if has_time || self.order.has_doubts() || self.order.has_old(clock) {
             return self.draw_time(of, program, clock, snapshot);
         }
-        self.time_at_front(of, clock)
+        self.order.time(None, clock, Lsn::EMPTY)
     }
 
     /// Gives it a place for the `times` that it has read without one, on `snapshot`, unless a later time has been

@@ -429,6 +429,9 @@ fn one_that_pauses_after_it_was_told_an_id_holds_up_only_later_inserts_into_that
     let [paused, same, other] = [2, 2, 3].map(|table| insert(&mut scheduler, table));
     assert!(scheduler.ask(other, Need::Front) && !scheduler.ask(same, Need::Front));
     assert_eq!(scheduler.standing_on(other, tip(0)), Standing::Next);
+    // Nor does a time of which it is not told make it wait, such as that of a column's default.
+    scheduler.stamp(other, 3, 5, Lsn(0));
+    assert_eq!(scheduler.standing_on(other, tip(0)), Standing::Next);
     assert_eq!(scheduler.blockers(same), [paused]);
 }
 

@@ -220,6 +220,19 @@ fn a_program_that_inserts_first_is_kept_from_one_that_inserts_last() {
 }
 
 #[test]
+fn stamps_of_programs_that_pass_each_other_keep_their_order_though_tips_are_lost() {
+    let script = |dice: &mut SmallRng| {
+        let program = dice.random_range(2..5);
+        let rest = [Step::Time, Step::Stamp, Step::Write { row: 0 }][dice.random_range(0..3)];
+        vec![Step::Gate(program.into()), Step::Insert { table: program, rows: 1 }, rest]
+    };
+    for seed in 0..10 {
+        let tally = World::run(seed, script, true, 10_000);
+        assert!(tally.overtaken == 0 && tally.sent_again > 20, "{tally:?}");
+    }
+}
+
+#[test]
 fn programs_that_insert_into_other_tables_pass_each_other_and_none_fails_though_tips_are_lost() {
     let script = |dice: &mut SmallRng| {
         let (program, row) = (dice.random_range(2..5), dice.random_range(0..8));
