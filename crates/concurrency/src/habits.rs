@@ -18,6 +18,10 @@ type Part = (Tree, bool);
 
 /// Any more share the last one's bit.
 const ASKED_MAX: usize = 256;
+/// A statement *seldom* leads to a write of what it read if fewer than one in so many of its commits have one.
+const SELDOM: u32 = 5;
+/// At so many commits a statement's counts are halved, so they follow a change of the programs.
+const COMMITS_MAX: u32 = 256;
 
 fn part_of(item: Item) -> Option<Part> {
     match item {
@@ -32,14 +36,45 @@ fn part_of(item: Item) -> Option<Part> {
 struct Habit {
     /// It asks nothing until the statement has led to a write of what it read.
     question: Question,
+    /// Its commits since then, and those of them that had such a write.
+    commits: u32,
+    writes: u32,
     begins_writers: bool,
 }
 
+impl Habit {
+    fn note(&mut self, has_written: bool) {
+        (self.commits, self.writes) = (self.commits + 1, self.writes + u32::from(has_written));
+        if self.commits == COMMITS_MAX {
+            (self.commits, self.writes) = (self.commits / 2, self.writes / 2);
+        }
+    }
+
+    fn writes_seldom(self) -> bool {
+        self.commits > SELDOM * (self.writes + 2)
+    }
+}
+
 impl Habits {
-    /// What a statement has been asked for, if it has led to a write of what it read. It then locks that
-    /// exclusively, as two that shared it would deadlock at their writes.
+    /// What a statement has been asked for, if it has led to a write of what it read.
     pub fn question(&self, statement: Shape) -> Option<Question> {
         Some(self.get(statement).question).filter(|it| it.asks != 0)
+    }
+
+    /// Adds to `locks` those columns of its `reads` that a statement has led to writes of. They are exclusive, as
+    /// two that shared them would deadlock at their writes. A transaction that `is_retried` takes that risk if such
+    /// writes are seldom, as when one query serves both a shop's carts and its deliveries.
+    pub fn exclude(&self, statement: Shape, reads: &Claims, is_retried: bool, locks: &mut Claims) {
+        let habit = self.get(statement);
+        if habit.question.asks == 0 || (is_retried && habit.writes_seldom()) {
+            return;
+        }
+        let asked = self.asked.iter().enumerate();
+        for (_, (part, columns)) in asked.filter(|it| habit.question.asks & 1 << (it.0 % 64) != 0) {
+            for (item, claim) in reads.iter().filter(|it| part_of(it.0) == Some(*part)) {
+                locks.read(item, claim.read & columns, true);
+            }
+        }
     }
 
     /// Notes what a statement had read, and all that its transaction has committed.
@@ -49,11 +84,16 @@ impl Habits {
             let columns = claim.read & writes.of(item).write;
             asks |= part_of(item).filter(|_| columns != 0).map_or(0, |it| self.bit(it, columns));
         }
-        if asks == 0 {
+        if asks == 0 && self.question(statement).is_none() {
             self.statements.touch(statement);
             return;
         }
-        let question = &mut self.statements.entry(statement).question;
+        let habit = self.statements.entry(statement);
+        habit.note(asks != 0);
+        if asks == 0 {
+            return;
+        }
+        let question = &mut habit.question;
         question.asks |= asks;
         for (item, claim) in writes.iter() {
             let is_written =
@@ -110,6 +150,31 @@ mod tests {
         habits.note_commit(1, &reads, &claims(false, &[(2, 1)]));
         (0..1000).for_each(|_| habits.note_commit(1, &reads, &harmless));
         assert_eq!(habits.question(1), Some(Question { asks: 1, writes: 1 }));
+    }
+
+    fn exclusive(habits: &Habits, reads: &Claims, is_retried: bool) -> [u64; 2] {
+        let mut locks = Claims::default();
+        habits.exclude(1, reads, is_retried, &mut locks);
+        [2, 3].map(|tree| locks.of(Item::Row(tree, 7)).exclusive)
+    }
+
+    #[test]
+    fn only_the_columns_that_were_written_are_exclusive() {
+        let (mut habits, reads) = (Habits::default(), claims(true, &[(2, 0b111), (3, 0b111)]));
+        habits.note_commit(1, &reads, &claims(false, &[(2, 0b010)]));
+        assert_eq!(exclusive(&habits, &reads, false), [0b010, 0]);
+    }
+
+    #[test]
+    fn a_plain_begin_shares_what_it_seldom_writes_until_it_does_so_often() {
+        let (mut habits, reads) = (Habits::default(), claims(true, &[(2, 1)]));
+        for (one_in, expected) in [(1, 1), (15, 0), (3, 1)] {
+            for commit in 0..500 {
+                let column = if commit % one_in == 0 { 1 } else { 2 };
+                habits.note_commit(1, &reads, &claims(false, &[(2, column)]));
+            }
+            assert_eq!([true, false].map(|it| exclusive(&habits, &reads, it)[0]), [expected, 1]);
+        }
     }
 
     #[test]

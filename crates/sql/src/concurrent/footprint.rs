@@ -34,6 +34,8 @@ pub struct Footprint {
     running: Running,
     /// What the present run has read and written.
     fresh: Claims,
+    /// Whether one of its statements has ever led to a write of what it read.
+    may_write_fresh: bool,
     /// What earlier requests have read while it seemed to be a mere reader.
     unlocked: Claims,
     /// Whether it locks nothing until it writes.
@@ -156,7 +158,7 @@ impl Footprint {
 
     /// A run that `is_from_start` begins with the transaction's first statement.
     pub fn start_run(&mut self, is_from_start: bool) {
-        self.fresh = Claims::default();
+        (self.fresh, self.may_write_fresh) = Default::default();
         (self.has_touched, self.has_held) = (self.had_touched, self.had_held);
         self.first.take_if(|_| !self.is_first_answered);
         if is_from_start {
@@ -222,11 +224,11 @@ impl Footprint {
         self.running.touches.iter_mut().for_each(|touches| touches.note(access));
     }
 
-    /// `habit` gives what a shape asks, if it has led to a write of what it read.
+    /// `habit` takes a shape and what it has read, and adds the locks of its [`Habits`]. It gives what that shape asks.
     pub fn end_statement(
         &mut self,
         outcome: Outcome,
-        habit: impl FnOnce(Shape) -> Option<Question>,
+        habit: impl FnOnce(Shape, &Claims, &mut Claims) -> Option<Question>,
     ) {
         let mut touches = self.running.touches.take();
         touches.iter_mut().for_each(|it| it.decide(outcome == Outcome::Failed));
@@ -249,15 +251,14 @@ impl Footprint {
         }
         // To find a job leads to other things than to find none.
         let shape = FxBuildHasher.hash_one((self.running.shape, outcome));
-        let question = if told.is_empty() { None } else { habit(shape) };
-        let is_exclusive = question.is_some();
+        let question = if told.is_empty() { None } else { habit(shape, &told, &mut self.fresh) };
+        self.may_write_fresh |= question.is_some();
         if let Some(question) =
             question.filter(|_| self.running.role == Role::Held && !self.running.writes)
             && self.question.is_none_or(|(asker, _)| asker == shape)
         {
             self.fresh.ask(self.question.get_or_insert((shape, question)).1, &told);
         }
-        told.iter().for_each(|(item, claim)| self.fresh.read(item, claim.read, is_exclusive));
         for (item, claim) in told.iter().chain(found.iter()) {
             let is_written = self.writes.of(item).write & claim.read != 0;
             self.fresh.read(item, claim.read, is_written);
@@ -285,8 +286,8 @@ impl Footprint {
     /// What must be locked before the present run's results leave. A transaction locks nothing while it only
     /// reads, so that a report keeps no writer waiting, unless it is of a program that writes what it has just read.
     pub fn reads_to_lock(&mut self, is_writing: bool) -> Option<Claims> {
-        let will_write =
-            !self.is_reader && self.fresh.iter().any(|(_, claim)| claim.exclusive != 0);
+        let will_write = !self.is_reader
+            && (self.may_write_fresh || self.fresh.iter().any(|(_, claim)| claim.exclusive != 0));
         let mut reads = std::mem::take(&mut self.fresh);
         self.unlocked.iter().for_each(|(item, claim)| reads.read(item, claim.read, false));
         if !will_write && !is_writing {

@@ -72,7 +72,12 @@ impl Concurrent {
     pub fn end_statement(&self, outcome: Outcome) -> Result<(), Failure> {
         let (state, shared) = (&mut *self.state.lock(), &self.volume.concurrency);
         let State { number, footprint, rowids, stage, .. } = state;
-        footprint.end_statement(outcome, |shape| shared.with(|it| it.habits.question(shape)));
+        footprint.end_statement(outcome, |shape, told, locks| {
+            shared.with(|it| {
+                it.habits.exclude(shape, told, self.kind == Kind::Deferred, locks);
+                it.habits.question(shape)
+            })
+        });
         if footprint.stamps.must_start_again() && !stage.is_unordered() {
             return Err(Failure::blocked());
         }
