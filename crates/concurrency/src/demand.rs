@@ -74,9 +74,12 @@ impl Usage {
     fn block_size(self) -> Option<i64> {
         let affordable = (IDS_PER_ROW_MAX - 1) * self.rows / self.visits.max(1);
         let safe = if self.visits < SAMPLES_AMPLE { self.rows_max * 3 / 2 } else { self.rows_max };
-        // A table that always gets as many rows needs no slack, and then has no gaps.
-        let slack = if self.rows == self.visits * self.rows_max { 1 } else { 2 };
-        (safe <= affordable).then_some(affordable.min(slack * self.rows_max))
+        (safe <= affordable).then_some(affordable.min(self.slack() * self.rows_max))
+    }
+
+    /// A table that always gets as many rows needs no slack, and then has no gaps.
+    fn slack(self) -> i64 {
+        if self.rows == self.visits * self.rows_max { 1 } else { 2 }
     }
 }
 
@@ -113,6 +116,13 @@ impl Demand {
         self.has_known_tables()
             && !self.tables.contains_key(&table)
             && self.outgrown.as_ref().is_none_or(|it| it.table != table)
+    }
+
+    /// What a transaction needs in each table, if it is to pass a slow one. `first` is where it draws first.
+    pub fn sizes_in_gaps(&self, first: Tree) -> Option<Vec<(Tree, i64)>> {
+        let size = |table: &Tree| (*table, self.usage(*table).slack() * self.most(*table));
+        (self.has_known_tables() && self.outgrown.is_none() && self.tables.contains_key(&first))
+            .then(|| self.tables.keys().map(size).collect())
     }
 
     /// The most that a transaction has drawn, and at least 1.

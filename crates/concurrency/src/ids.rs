@@ -9,7 +9,9 @@
 //!
 //! What a block does not use is a gap, which the table pays for with credit that its rows have earned.
 
-use std::collections::BTreeMap;
+mod passing;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use fencepost_core::Lsn;
 use rustc_hash::FxHashMap;
@@ -18,6 +20,7 @@ use crate::demand::{Demand, Drawn, IDS_PER_ROW_MAX};
 use crate::order::Place;
 use crate::recent::Recent;
 use crate::{Kind, Shape, Tree};
+use passing::Rush;
 
 /// Why a transaction gets no id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +49,8 @@ pub struct Ids {
     /// That of each place whose commit has not been sent.
     programs: FxHashMap<Place, Shape>,
     demands: Recent<Demand>,
+    /// Those that others may [pass](passing).
+    slow: BTreeSet<Place>,
 }
 
 #[derive(Default)]
@@ -57,10 +62,15 @@ struct Table {
     credit: i64,
     /// How many rows each has come with that must wait. Those behind it then need not wait for it in turn.
     wanted: BTreeMap<Place, i64>,
+    rush: Rush,
 }
 
 #[derive(Clone, Copy)]
 struct Block {
+    /// The ids from here to its start are for those who [pass](passing) it.
+    gap: i64,
+    /// The table's [`Rush::total`] when it was opened.
+    rush_before: i64,
     start: i64,
     next: i64,
     /// It holds only while another block follows.
@@ -77,7 +87,17 @@ struct Block {
 
 impl Block {
     fn at(start: i64) -> Self {
-        Self { start, next: start, end: start, drawn: None, is_drawing: false, paid: 0, sent: None }
+        Self {
+            gap: start,
+            rush_before: 0,
+            start,
+            next: start,
+            end: start,
+            drawn: None,
+            is_drawing: false,
+            paid: 0,
+            sent: None,
+        }
     }
 
     fn rows(&self) -> i64 {
@@ -117,8 +137,18 @@ impl Ids {
         let usual = demand(place).map_or(1, |it| it.most(tree));
         let last = table.blocks.keys().next_back().copied();
         let (mut next, mut cost, mut blocks) = (least, 0, Vec::new());
+        let new = |place, next: i64, cost| {
+            let gap =
+                if self.slow.contains(&place) { table.rush.gap(table.credit - cost) } else { 0 };
+            Block {
+                gap: next,
+                rush_before: table.rush.total,
+                ..Block::at(next.saturating_add(gap))
+            }
+        };
         for earlier in last.into_iter().chain(ahead.filter(|it| Some(*it) > last)) {
-            let open = table.blocks.get(&earlier).copied().unwrap_or(Block::at(next));
+            let open =
+                table.blocks.get(&earlier).copied().unwrap_or_else(|| new(earlier, next, cost));
             if !self.programs.contains_key(&earlier) {
                 next = next.max(open.next);
                 continue;
@@ -132,10 +162,13 @@ impl Ids {
             let more =
                 demand(earlier).filter(|_| !open.is_drawing)?.forecast(tree, drawn, usual)?;
             let closed = open.closed(more + wanted.unwrap_or(0));
-            (next, cost) = (next.max(closed.end), cost + closed.paid - open.paid);
+            let gap = if Some(earlier) == last { 0 } else { open.start - open.gap };
+            (next, cost) = (next.max(closed.end), cost + gap + closed.paid - open.paid);
             blocks.push((earlier, closed));
         }
-        blocks.push((place, Block::at(next)));
+        let own = new(place, next, cost);
+        cost += own.start - own.gap;
+        blocks.push((place, own));
         if cost > table.credit.max(0) { None } else { Some((blocks, cost)) }
     }
 
@@ -180,16 +213,15 @@ impl Ids {
         is_all: bool,
     ) -> Result<(), Refusal> {
         let Some(table) = self.tables.get_mut(&tree) else { return Ok(()) };
-        let (is_last, Some(block)) = (table.is_last(place), table.blocks.get_mut(&place)) else {
-            return Ok(());
-        };
+        let limit = table.block_after(place).map(|it| it.start);
+        let Some(block) = table.blocks.get_mut(&place) else { return Ok(()) };
         let next = used.last.map_or(block.start, |last| last.saturating_add(1).max(block.start));
         let (was_drawing, drawn) = (block.is_drawing, block.drawn.get_or_insert_default());
         drawn.first_rows.get_or_insert(used.rows);
         drawn.rows = if is_all { used.rows } else { drawn.rows.max(used.rows) };
         block.next = if is_all { next } else { block.next.max(next) };
         block.is_drawing = false;
-        if was_drawing && !is_last && next > block.end {
+        if was_drawing && limit.is_some_and(|it| next > it) {
             self.demands.entry(self.programs[&place]).note_outgrown(tree, used.rows);
             return Err(Refusal::NoRoom);
         }
@@ -223,11 +255,12 @@ impl Ids {
     /// Whether a row that gets this id by name could come to lie above ids that are given out.
     pub fn is_in_the_way(&self, tree: Tree, id: i64) -> bool {
         let first = self.tables.get(&tree).and_then(|table| table.blocks.values().next());
-        first.is_some_and(|block| block.start <= id)
+        first.is_some_and(|block| block.gap <= id)
     }
 
     /// Its blocks stay until it leaves, as no snapshot shows them yet. A commit that was lost is sent again.
     pub fn note_sent(&mut self, place: Place, commit: Lsn) {
+        self.close_gaps(place);
         let mut all = Vec::new();
         for (tree, table) in &mut self.tables {
             let (is_last, Some(block)) = (table.is_last(place), table.blocks.get_mut(&place))
@@ -247,6 +280,7 @@ impl Ids {
 
     pub fn leave(&mut self, place: Place, is_saved: bool) {
         self.programs.remove(&place);
+        self.slow.remove(&place);
         for table in self.tables.values_mut() {
             table.wanted.remove(&place);
             let Some(block) = table.blocks.remove(&place) else { continue };
@@ -268,6 +302,7 @@ impl Ids {
 
     pub fn entries(&self) -> usize {
         self.programs.len()
+            + self.slow.len()
             + self.tables.values().map(|it| it.blocks.len() + it.wanted.len()).sum::<usize>()
     }
 }

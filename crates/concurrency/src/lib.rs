@@ -12,6 +12,7 @@
 //! | holds | A row that `BEGIN IMMEDIATE` has shown is its client's alone. Nobody else holds or changes it. |
 //! | the order | A transaction that draws an id or the time takes a *place*. Commits go by place. |
 //! | blocks of ids | In each table, a place's ids lie below those of the places behind it. |
+//! | gaps | A near client's transaction may take its place ahead of a distant one's, with lower ids. |
 //! | margins | Blind changes of one row pass each other only while all of them fit its `CHECK`. |
 //! | [`Scheduler`] | All waits are in one wait-for graph. It breaks deadlocks, and evicts silent clients. |
 //! | [`Habits`] | What a statement has led to may add to its locks. |

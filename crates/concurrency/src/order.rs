@@ -37,20 +37,23 @@ impl Tip {
     }
 }
 
-/// A lower one commits first.
+/// A lower one commits first. One that [passes](Order::pass) another shares its first number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Place(u64);
+pub struct Place(u64, u64);
+
+const LAST_OF_ITS_NUMBER: u64 = u64::MAX / 2;
 
 impl Place {
     /// Whoever commits without a place is ahead of all.
     fn behind(place: Option<Self>) -> RangeFrom<Self> {
-        Self(place.unwrap_or_default().0 + 1)..
+        let Self(first, second) = place.unwrap_or_default();
+        Self(first, second + 1)..
     }
 }
 
 #[derive(Default)]
 pub struct Order {
-    last: Place,
+    last: u64,
     /// Those whose commit is not sent, or may be lost.
     open: BTreeMap<Place, Entry>,
     /// Those of them whose commit has been sent before.
@@ -94,9 +97,19 @@ impl Time {
 
 impl Order {
     pub fn join(&mut self, transaction: TransactionNo) -> Place {
-        self.last.0 += 1;
-        self.open.insert(self.last, Entry { transaction, time: None, is_overtaken: false });
-        self.last
+        self.last += 1;
+        self.open_at(Place(self.last, LAST_OF_ITS_NUMBER), transaction)
+    }
+
+    /// Gives it the place just ahead of `slow`, which has passed nobody.
+    pub fn pass(&mut self, transaction: TransactionNo, slow: Place) -> Place {
+        self.last += 1;
+        self.open_at(Place(slow.0, self.last), transaction)
+    }
+
+    fn open_at(&mut self, place: Place, transaction: TransactionNo) -> Place {
+        self.open.insert(place, Entry { transaction, time: None, is_overtaken: false });
+        place
     }
 
     pub fn leave(&mut self, place: Place) {

@@ -6,6 +6,7 @@
 
 mod deadlocks;
 mod holds;
+mod pace;
 mod silence;
 mod waits;
 
@@ -128,8 +129,10 @@ struct Transaction {
     passes_queue: bool,
     /// Those who wait for locks or for the front, and were last found to be blocked by it.
     watchers: Vec<TransactionNo>,
-    /// Whether it has been granted a lock while a sent commit had one that clashes.
-    has_passed: bool,
+    /// The last place whose sent commit had a lock that clashes with one that it was granted.
+    follows: Option<Place>,
+    /// The least time that its client has taken from an answer to its next request.
+    round_trip: Option<Duration>,
     is_committing: bool,
     /// Whether it has ever sent its commit, though that may be lost.
     has_sent: bool,
@@ -165,7 +168,8 @@ impl Scheduler {
             need: None,
             passes_queue: false,
             watchers: Vec::new(),
-            has_passed: false,
+            follows: None,
+            round_trip: None,
             is_committing: false,
             has_sent: false,
             awaited_until: None,
@@ -200,7 +204,7 @@ impl Scheduler {
                 self.get(asker).trace.iter_mut().for_each(|trace| trace.note(wanted));
             }
             Need::Block(_) => _ = self.block_queue.insert(asker),
-            Need::Front => {}
+            Need::Front => self.close_gaps(asker),
         }
         let own = self.get(asker);
         assert!(own.need.replace(need).is_none(), "a transaction waits for one thing at a time");
@@ -316,6 +320,7 @@ impl Scheduler {
         table: Tree,
         (least, snapshot): (i64, Lsn),
     ) -> Result<i64, Refusal> {
+        self.try_to_pass(of, program, table);
         let place = self.take_place(of, program).ok_or(Refusal::NoRoom)?;
         self.ids.draw(table, place, self.order.ahead(place).map(|it| it.0), (least, snapshot))
     }
@@ -425,8 +430,9 @@ impl Scheduler {
     /// Whether it may commit on `tip`. This must be asked of each tip before it does.
     pub fn standing_on(&mut self, transaction: TransactionNo, tip: Tip) -> Standing {
         self.order.note_tip(tip);
+        self.close_gaps(transaction);
         // It may have changed what a lost commit had read, so that must be replayed first.
-        if self.get(transaction).has_passed && self.order.may_have_lost(tip) {
+        if self.get(transaction).follows.is_some() && self.order.may_have_lost(tip) {
             self.take_place(transaction, !transaction.0);
         }
         let Some(place) = self.get(transaction).place else { return Standing::Next };
@@ -509,6 +515,9 @@ impl Scheduler {
             let place = self.order.join(transaction);
             self.ids.join(place, program, own.kind);
             own.place = Some(place);
+            if own.is_slow() {
+                self.ids.note_slow(place);
+            }
         }
         own.place
     }

@@ -126,6 +126,7 @@ struct State {
     needs_volume: bool,
     /// The snapshot of its last answer.
     answered_on: Option<Head>,
+    answered_at: Instant,
     wait: Option<oneshot::Receiver<Verdict>>,
     /// When its first request with a lock began, moved on by the time of its waits.
     began: Instant,
@@ -189,6 +190,7 @@ impl Concurrent {
             only_commits: false,
             needs_volume: false,
             answered_on: None,
+            answered_at: Instant::now(),
             wait: None,
             began: Instant::now(),
             is_sent: false,
@@ -224,7 +226,9 @@ impl Concurrent {
         if state.membership == Membership::None {
             state.began = Instant::now();
         }
-        if !this.volume.concurrency.resume(state.number) && !request.intent.only_rolls_back {
+        if !this.volume.concurrency.resume(state.number, state.answered_at)
+            && !request.intent.only_rolls_back
+        {
             return Err(rival("evicted", "it kept others waiting for over 5 s"));
         }
         match state.stage {
@@ -399,7 +403,7 @@ impl Concurrent {
     /// if it stays open and holds none.
     pub fn note_answer(&self, saved: Option<Lsn>, is_between_turns: bool) {
         let state = &mut *self.state.lock();
-        (state.saved, state.earlier) = (saved, None);
+        (state.saved, state.earlier, state.answered_at) = (saved, None, Instant::now());
         // Its next turn comes after all who are admitted, so none of them may wait for it.
         if is_between_turns && state.stage != Stage::OnSnapshot {
             self.step_out(state);

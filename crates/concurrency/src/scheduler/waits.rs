@@ -117,8 +117,10 @@ impl Scheduler {
             return false;
         }
         if let Some(Need::Locks(wanted)) = self.end_wait(waiter) {
-            let has_passed = self.locks.blockers(waiter, &wanted).next().is_some();
-            self.get(waiter).has_passed |= has_passed;
+            let passed = self.locks.blockers(waiter, &wanted);
+            let last = passed.filter_map(|it| self.transactions[&it.0].place).max();
+            let own = self.get(waiter);
+            own.follows = own.follows.max(last);
             self.locks.grant(waiter, &wanted);
         }
         true

@@ -249,3 +249,41 @@ fn programs_that_insert_into_other_tables_pass_each_other_and_none_fails_though_
         assert!(tally.without_room + tally.overtaken == 0 && tally.sent_again > 20, "{tally:?}");
     }
 }
+
+/// One in `ONE_IN` is distant. Its program inserts into one or two tables, and some take a time.
+fn near_or_far<const ONE_IN: u32>(dice: &mut SmallRng) -> Vec<Step> {
+    let (program, row) = (dice.random_range(0..4), dice.random_range(0..200));
+    let distance = if dice.random_ratio(1, ONE_IN) { dice.random_range(10..60) } else { 0 };
+    let [head, lines] =
+        [(2, 1), (3, dice.random_range(1..4))].map(|(table, rows)| Step::Insert { table, rows });
+    let rest = match program {
+        0 => [Step::Read { row, is_exclusive: false }, head, lines],
+        1 => [Step::Write { row }, head, Step::Time],
+        2 => [Step::Write { row }, lines, Step::Stamp],
+        _ => [Step::Write { row }, Step::Insert { table: 4, rows: 1 }, Step::Write { row }],
+    };
+    [&[Step::Plain(program), Step::Distant(distance)], &rest[..]].concat()
+}
+
+#[test]
+fn near_clients_pass_distant_ones_and_none_fails_though_tips_are_lost() {
+    for (seed, loses_tips) in (0..20).zip([false, true].into_iter().cycle()) {
+        let tally = World::run(seed, near_or_far::<10>, loses_tips, 20_000);
+        println!("{tally:?}");
+        assert_eq!(tally.deadlocks + tally.without_room + tally.overtaken, 0, "{tally:?}");
+    }
+}
+
+#[test]
+fn any_mix_of_near_and_distant_clients_keeps_every_rule() {
+    let script = |dice: &mut SmallRng| {
+        let mut steps = near_or_far::<5>(dice);
+        if dice.random_ratio(1, 5) {
+            let at = dice.random_range(2..=steps.len());
+            steps.splice(at..at, anything(dice).into_iter().take(2));
+        }
+        steps
+    };
+    let commits: usize = (0..40).map(|seed| World::run(seed, script, true, 10_000).commits).sum();
+    println!("{commits}");
+}

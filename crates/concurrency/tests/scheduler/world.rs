@@ -45,6 +45,10 @@ pub enum Step {
     /// It writes a time that it is not told, and which its commit takes.
     Stamp,
     Stall,
+    /// Its client is so many milliseconds further away from now on.
+    Distant(u64),
+    /// It names its program, and begins with a plain `BEGIN`.
+    Plain(Shape),
     RollBack,
     /// It waits for all others that can finish before it.
     Migrate,
@@ -72,6 +76,7 @@ struct Open {
     snapshot: Lsn,
     work: Work,
     ready_at: u64,
+    distance_ms: u64,
     waits_since: Option<u64>,
     may_be_evicted: bool,
     sent: Option<Tip>,
@@ -180,7 +185,11 @@ impl World {
 
     fn begin(&mut self) -> Open {
         let mut steps = (self.script)(&mut self.dice);
-        let is_immediate = matches!(steps[0], Step::Gate(_)) || self.dice.random();
+        let is_immediate = match steps[0] {
+            Step::Gate(_) => true,
+            Step::Plain(_) => false,
+            _ => self.dice.random(),
+        };
         let kind = if is_immediate { Kind::Immediate } else { Kind::Deferred };
         steps.reverse();
         Open {
@@ -190,6 +199,7 @@ impl World {
             snapshot: self.saved(),
             work: Work::default(),
             ready_at: self.now + self.dice.random_range(0..4),
+            distance_ms: 0,
             waits_since: None,
             may_be_evicted: false,
             sent: None,
@@ -297,6 +307,8 @@ impl World {
                     open.snapshot,
                 ));
             }
+            Step::Plain(first) => open.program = first,
+            Step::Distant(ms) => open.distance_ms = ms,
             Step::Stall => (pause, open.may_be_evicted) = (STALL_MS, true),
             Step::Migrate if !self.has(&mut open, Need::volume()) => return Some(open),
             Step::Migrate => {}
@@ -307,6 +319,11 @@ impl World {
             }
         }
         open.steps.pop();
+        pause += open.distance_ms;
+        // It has not come yet, but the scheduler does nothing with this meanwhile.
+        if !matches!(step, Step::Plain(_)) {
+            self.scheduler.note_round_trip(open.number, Duration::from_millis(pause));
+        }
         open.ready_at = self.now + pause;
         self.scheduler.note_silent(open.number, Duration::from_millis(self.now + PATIENCE_MS));
         Some(open)

@@ -123,8 +123,12 @@ impl Concurrency {
     }
 
     /// Its client has sent its next request. Says whether it may go on.
-    pub(super) fn resume(&self, transaction: TransactionNo) -> bool {
-        self.with(|it| it.scheduler.resume(transaction, it.origin.elapsed()))
+    pub(super) fn resume(&self, transaction: TransactionNo, answered_at: Instant) -> bool {
+        let now = Instant::now();
+        self.with(|it| {
+            it.scheduler.note_round_trip(transaction, now - answered_at);
+            it.scheduler.resume(transaction, now - it.origin)
+        })
     }
 
     pub(super) fn end(&self, transaction: TransactionNo, kind: Kind, saved: Option<Lsn>) {
