@@ -57,6 +57,19 @@ def test_a_time_that_was_read_before_a_later_one_was_saved_is_not_saved(till, st
     assert_in_order(stream(), 1)
 
 
+@pytest.mark.parametrize(("begin", "is_busy"), [("BEGIN", False), ("SAVEPOINT s", True)])
+def test_nor_is_it_in_a_serial_transaction(cluster, volume, stream, begin, is_busy):
+    till = stream().script(SCHEMA)
+    if is_busy:
+        cluster.make_busy(volume)
+    till.run(begin)
+    now = till.one(f"SELECT {NOW}")
+    wait_for_next_time()
+    stream().run(SALE)
+    with pytest.raises(SqlError, match="SQLITE_BUSY"):
+        till.run(f"INSERT INTO sales(at) VALUES ({now})")
+
+
 def test_a_time_that_was_read_before_the_first_write_is_saved_if_none_has_passed_it(till):
     [_, [(now,)]] = till.run("BEGIN", f"SELECT {NOW}")
     wait_for_next_time()

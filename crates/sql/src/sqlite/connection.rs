@@ -395,6 +395,7 @@ impl Connection {
         self.guard.is_stepping.set(true);
         self.disk().is_dropping = statement.traits.drops;
         vfs::COMMITTED_AT.set(self.disk().shown().time);
+        vfs::HAS_READ_CLOCK.set(false);
         self.limit_values(statement.value_bytes_max);
         let code = unsafe { sys::sqlite3_step(statement.raw) };
         self.limit_values(VALUE_BYTES_MAX);
@@ -402,7 +403,12 @@ impl Connection {
         // The first step compiles it again if the schema has changed.
         statement.cascades_from = self.guard.drops.take().or(statement.cascades_from.take());
         if code == sys::SQLITE_ROW {
-            return self.check(sys::SQLITE_OK).map(|()| true);
+            self.check(sys::SQLITE_OK)?;
+            // Its client may write that time, which must not be saved after another's later one.
+            if vfs::HAS_READ_CLOCK.get() {
+                self.count_as_read()?;
+            }
+            return Ok(true);
         }
         let ended = self.check(if code == sys::SQLITE_DONE { sys::SQLITE_OK } else { code });
         let ended = ended.map_err(|stop| lengths::explain(stop, statement));

@@ -22,6 +22,8 @@ thread_local! {
     pub static OPENING: Cell<Option<Disk>> = const { Cell::new(None) };
     /// When the state was committed that this thread's statement runs on.
     pub static COMMITTED_AT: Cell<Timestamp> = const { Cell::new(Timestamp(0)) };
+    /// Set whenever a statement on this thread asks for the time.
+    pub static HAS_READ_CLOCK: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn register() {
@@ -67,6 +69,7 @@ unsafe extern "C" fn open(
 /// The last commit may have come from a node whose clock is ahead, and SQL's times must not go back.
 unsafe extern "C" fn current_time(_: *mut sys::sqlite3_vfs, time: *mut i64) -> c_int {
     let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+    HAS_READ_CLOCK.set(true);
     unsafe { *time = JULIAN_EPOCH + (clock.max(COMMITTED_AT.get().0) / 1000) as i64 };
     sys::SQLITE_OK
 }
