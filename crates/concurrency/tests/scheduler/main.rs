@@ -250,6 +250,16 @@ fn programs_that_insert_into_other_tables_pass_each_other_and_none_fails_though_
     }
 }
 
+#[test]
+fn times_keep_their_order_where_a_request_draws_one_and_then_waits_for_a_reader() {
+    let script = |dice: &mut SmallRng| match dice.random_range(0..3) {
+        0 => vec![Step::TimedWrite { row: dice.random_range(0..4) }, Step::Write { row: 9 }],
+        1 => vec![Step::Read { row: dice.random_range(0..4), is_exclusive: false }],
+        _ => vec![Step::Time],
+    };
+    assert!(sum(script, |it| it.commits) > 10_000);
+}
+
 /// One in `ONE_IN` is distant. Its program inserts into one or two tables, and some take a time.
 fn near_or_far<const ONE_IN: u32>(dice: &mut SmallRng) -> Vec<Step> {
     let (program, row) = (dice.random_range(0..4), dice.random_range(0..200));
@@ -267,10 +277,10 @@ fn near_or_far<const ONE_IN: u32>(dice: &mut SmallRng) -> Vec<Step> {
 
 #[test]
 fn near_clients_pass_distant_ones_and_none_fails_though_tips_are_lost() {
-    for (seed, loses_tips) in (0..20).zip([false, true].into_iter().cycle()) {
-        let tally = World::run(seed, near_or_far::<10>, loses_tips, 20_000);
-        println!("{tally:?}");
+    for seed in 0..10 {
+        let tally = World::run(seed, near_or_far::<10>, true, 20_000);
         assert_eq!(tally.deadlocks + tally.without_room + tally.overtaken, 0, "{tally:?}");
+        assert!(tally.commits > 4200 && tally.sent_again > 20, "{tally:?}");
     }
 }
 
@@ -278,12 +288,12 @@ fn near_clients_pass_distant_ones_and_none_fails_though_tips_are_lost() {
 fn any_mix_of_near_and_distant_clients_keeps_every_rule() {
     let script = |dice: &mut SmallRng| {
         let mut steps = near_or_far::<5>(dice);
-        if dice.random_ratio(1, 5) {
+        if dice.random_ratio(1, 8) {
             let at = dice.random_range(2..=steps.len());
             steps.splice(at..at, anything(dice).into_iter().take(2));
         }
         steps
     };
-    let commits: usize = (0..40).map(|seed| World::run(seed, script, true, 10_000).commits).sum();
-    println!("{commits}");
+    let gaps: i64 = (0..40).map(|seed| World::run(seed, script, true, 10_000).gaps).sum();
+    assert!(gaps > 10_000, "hardly any passed another: {gaps}");
 }

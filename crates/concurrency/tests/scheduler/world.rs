@@ -32,6 +32,10 @@ pub enum Step {
     Write {
         row: u64,
     },
+    /// The same in a request that has first drawn a time.
+    TimedWrite {
+        row: u64,
+    },
     Insert {
         table: u32,
         rows: usize,
@@ -76,6 +80,8 @@ struct Open {
     snapshot: Lsn,
     work: Work,
     ready_at: u64,
+    /// A time that its running request has drawn.
+    drawn: Option<i64>,
     distance_ms: u64,
     waits_since: Option<u64>,
     may_be_evicted: bool,
@@ -199,6 +205,7 @@ impl World {
             snapshot: self.saved(),
             work: Work::default(),
             ready_at: self.now + self.dice.random_range(0..4),
+            drawn: None,
             distance_ms: 0,
             waits_since: None,
             may_be_evicted: false,
@@ -275,7 +282,13 @@ impl World {
                 return Some(open);
             }
             Step::Read { .. } => {}
-            Step::Write { row } => {
+            Step::Write { row } | Step::TimedWrite { row } => {
+                // Others go on while its request runs.
+                if matches!(step, Step::TimedWrite { .. }) && open.drawn.is_none() {
+                    open.drawn = Some(self.draw_time(&open));
+                    return Some(open);
+                }
+                let time = open.drawn.take();
                 let mut claims = Claims::default();
                 claims.write(Item::Row(STOCK, row), 1);
                 claims.heed(Item::Row(STOCK, row));
@@ -283,6 +296,7 @@ impl World {
                     return Some(open);
                 }
                 open.work.writes.insert(row);
+                open.work.times.extend(time);
             }
             Step::Insert { table, rows } => match self.insert(&mut open, table, rows) {
                 Ok(()) => {}
@@ -297,15 +311,8 @@ impl World {
                 }
             },
             Step::Time => {
-                // The clock sometimes steps back.
-                let clock = 10 * self.now as i64 - self.dice.random_range(0..30);
-                let clock = clock.max(self.time_elsewhere);
-                open.work.times.push(self.scheduler.draw_time(
-                    open.number,
-                    open.program,
-                    clock,
-                    open.snapshot,
-                ));
+                let time = self.draw_time(&open);
+                open.work.times.push(time);
             }
             Step::Plain(first) => open.program = first,
             Step::Distant(ms) => open.distance_ms = ms,
@@ -327,6 +334,13 @@ impl World {
         open.ready_at = self.now + pause;
         self.scheduler.note_silent(open.number, Duration::from_millis(self.now + PATIENCE_MS));
         Some(open)
+    }
+
+    fn draw_time(&mut self, open: &Open) -> i64 {
+        // The clock sometimes steps back.
+        let clock = 10 * self.now as i64 - self.dice.random_range(0..30);
+        let clock = clock.max(self.time_elsewhere);
+        self.scheduler.draw_time(open.number, open.program, clock, open.snapshot)
     }
 
     fn read(&mut self, open: &mut Open, row: u64, is_exclusive: bool) -> bool {
