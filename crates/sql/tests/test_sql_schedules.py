@@ -140,13 +140,16 @@ TABLES = ["left", "right", "timed"]
 
 def insert(till, dice, confirmed):
     kind, rows = dice.randrange(len(KINDS)), []
+    # Near tills may take lower ids than distant ones that are open.
+    distance = dice.choice([0, 0, 0, 0.015])
     till.run("BEGIN IMMEDIATE" if KINDS[kind] == ["timed"] else "BEGIN")
     # Now and then a kind comes to a table in which the node does not expect it.
     for table in KINDS[kind] + [dice.choice(TABLES)] * (dice.random() < 0.02):
+        time.sleep(distance)
         at = "unixepoch('subsec')" if table == "timed" else "0"
         [[row]] = till.run(f'INSERT INTO "{table}"(at_{kind}) VALUES ({at}) RETURNING id, {at}')
         rows.append((table, *row))
-        time.sleep(dice.choice([0, 0, 0, 0.03]))
+        time.sleep(dice.choice([distance] * 9 + [0.03]))
     if dice.random() < 0.05:
         hang_up(till, "COMMIT", after=dice.uniform(0.002, 0.02))
     else:

@@ -457,3 +457,25 @@ fn one_that_gives_up_its_place_to_pass_a_sent_reader_must_draw_again() {
     assert_eq!(scheduler.poll(), Some((writer, Verdict::Granted)));
     assert!(!scheduler.has_place(writer));
 }
+
+#[test]
+fn a_near_client_passes_a_distant_one_but_no_reader_whose_sent_commit_it_must_follow() {
+    for (row, standing) in [(1, Standing::Behind), (2, Standing::Next)] {
+        let mut scheduler = Scheduler::default();
+        for lsn in 1..=16 {
+            let it = insert(&mut scheduler, 2);
+            scheduler.note_sent(it, tip(0));
+            scheduler.end(it, Some(Lsn(lsn)));
+        }
+        let [distant, reader, near] = [(); 3].map(|()| scheduler.begin(Kind::Deferred));
+        scheduler.note_round_trip(distant, Duration::from_millis(50));
+        scheduler.note_round_trip(near, Duration::from_millis(1));
+        scheduler.draw_time(distant, 9, 5, Lsn(0));
+        assert!(scheduler.ask(reader, exclusive(1)));
+        scheduler.note_sent(reader, tip(1));
+        assert!(scheduler.ask(near, locks(|it| it.write(Item::Row(STOCK, row), 1))));
+        _ = scheduler.draw_ids(near, 2, 2, (1, Lsn(0)));
+        scheduler.note_lost(reader);
+        assert_eq!(scheduler.standing_on(near, tip(0)), standing);
+    }
+}

@@ -260,17 +260,18 @@ fn times_keep_their_order_where_a_request_draws_one_and_then_waits_for_a_reader(
     assert!(sum(script, |it| it.commits) > 10_000);
 }
 
-/// One in `ONE_IN` is distant. Its program inserts into one or two tables, and some take a time.
-fn near_or_far<const ONE_IN: u32>(dice: &mut SmallRng) -> Vec<Step> {
-    let (program, row) = (dice.random_range(0..4), dice.random_range(0..200));
-    let distance = if dice.random_ratio(1, ONE_IN) { dice.random_range(10..60) } else { 0 };
+/// One in ten is distant. Its program first comes to one of `ROWS`, and then inserts into one or two tables.
+fn near_or_far<const ROWS: u64>(dice: &mut SmallRng) -> Vec<Step> {
+    let (program, row) = (dice.random_range(0..4), dice.random_range(0..ROWS));
+    let (read, write) = (Step::Read { row, is_exclusive: false }, Step::Write { row });
+    let distance = if dice.random_ratio(1, 10) { dice.random_range(10..60) } else { 0 };
     let [head, lines] =
         [(2, 1), (3, dice.random_range(1..4))].map(|(table, rows)| Step::Insert { table, rows });
     let rest = match program {
-        0 => [Step::Read { row, is_exclusive: false }, head, lines],
-        1 => [Step::Write { row }, head, Step::Time],
-        2 => [Step::Write { row }, lines, Step::Stamp],
-        _ => [Step::Write { row }, Step::Insert { table: 4, rows: 1 }, Step::Write { row }],
+        0 => [read, head, lines],
+        1 => [write, head, Step::Time],
+        2 => [write, lines, Step::Stamp],
+        _ => [read, Step::Insert { table: 4, rows: 1 }, Step::Write { row: ROWS }],
     };
     [&[Step::Plain(program), Step::Distant(distance)], &rest[..]].concat()
 }
@@ -278,7 +279,7 @@ fn near_or_far<const ONE_IN: u32>(dice: &mut SmallRng) -> Vec<Step> {
 #[test]
 fn near_clients_pass_distant_ones_and_none_fails_though_tips_are_lost() {
     for seed in 0..10 {
-        let tally = World::run(seed, near_or_far::<10>, true, 20_000);
+        let tally = World::run(seed, near_or_far::<200>, true, 20_000);
         assert_eq!(tally.deadlocks + tally.without_room + tally.overtaken, 0, "{tally:?}");
         assert!(tally.commits > 4200 && tally.sent_again > 20, "{tally:?}");
     }
@@ -287,13 +288,13 @@ fn near_clients_pass_distant_ones_and_none_fails_though_tips_are_lost() {
 #[test]
 fn any_mix_of_near_and_distant_clients_keeps_every_rule() {
     let script = |dice: &mut SmallRng| {
-        let mut steps = near_or_far::<5>(dice);
+        let mut steps = near_or_far::<8>(dice);
         if dice.random_ratio(1, 8) {
             let at = dice.random_range(2..=steps.len());
             steps.splice(at..at, anything(dice).into_iter().take(2));
         }
         steps
     };
-    let gaps: i64 = (0..40).map(|seed| World::run(seed, script, true, 10_000).gaps).sum();
-    assert!(gaps > 10_000, "hardly any passed another: {gaps}");
+    let passed: usize = (0..40).map(|seed| World::run(seed, script, true, 10_000).passed).sum();
+    assert!(passed > 5000, "hardly any passed another: {passed}");
 }

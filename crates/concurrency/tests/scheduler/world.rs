@@ -110,6 +110,8 @@ pub struct Tally {
     pub without_room: usize,
     pub sold_out: usize,
     pub gaps: i64,
+    /// Insertions that got lower ids than an open transaction had.
+    pub passed: usize,
     pub evicted: usize,
     pub overtaken: usize,
     pub sent_again: usize,
@@ -374,6 +376,8 @@ impl World {
         let (earlier, least) = (own.clone().count(), own.fold(shown, i64::max) + 1);
         let start =
             self.scheduler.draw_ids(open.number, open.program, table, (least, open.snapshot))?;
+        let is_higher = |id: &(u32, i64)| id.0 == table && id.1 > start;
+        self.tally.passed += usize::from(self.open().any(|it| it.work.ids.iter().any(is_higher)));
         let ids = (start.max(least)..).take(rows);
         let used = Used { rows: (earlier + rows) as i64, last: ids.clone().last() };
         let has_room = self.scheduler.note_ids(open.number, table, used, false);
