@@ -377,7 +377,8 @@ impl World {
         let start =
             self.scheduler.draw_ids(open.number, open.program, table, (least, open.snapshot))?;
         let is_higher = |id: &(u32, i64)| id.0 == table && id.1 > start;
-        self.tally.passed += usize::from(self.open().any(|it| it.work.ids.iter().any(is_higher)));
+        let has_passed = self.open().any(|it| it.work.ids.iter().any(is_higher));
+        self.tally.passed += usize::from(has_passed);
         let ids = (start.max(least)..).take(rows);
         let used = Used { rows: (earlier + rows) as i64, last: ids.clone().last() };
         let has_room = self.scheduler.note_ids(open.number, table, used, false);
