@@ -8,7 +8,7 @@ mod state;
 use std::sync::Arc;
 
 use fencepost_core::Error;
-use fencepost_dbfile::words::{starts_with_any, tokens};
+use fencepost_dbfile::words::tokens;
 use fencepost_outcome::stream::{Event, Verb};
 use tokio::time::Instant;
 
@@ -403,6 +403,13 @@ impl Pipeline<'_> {
         }
         let (mut rows, (_, total_before)) = (Vec::new(), self.session.connection.changes());
         let was_open = !self.session.connection.is_autocommit();
+        // Before it runs, as an error tells something too. So does a write that has none.
+        let Session { transaction, connection, .. } = self.session;
+        transaction.needs_lock = transaction.needs_lock
+            || (was_open
+                && (statement.writes()
+                    || (connection.is_writing() && statement.column_count() > 0))
+                && statement.shape().is_some());
         while self.session.connection.step(statement)? {
             if wants_rows {
                 // Collecting would leave room for four values or more, which nothing counts.
@@ -423,15 +430,7 @@ impl Pipeline<'_> {
             let Failure { code, message, .. } = Failure::unknown(number.commit_id());
             return Err(Stop::statement(&code, message));
         }
-        let Session { transaction, connection, .. } = self.session;
-        transaction.is_read_only |= statement.begins_read_only;
-        transaction.is_immediate |= !was_open && connection.is_writing();
-        let gives_rows = wants_rows && statement.column_count() > 0;
-        let may_be_mutex = || starts_with_any(&statement.sql(), &["UPDATE", "DELETE", "WITH"]);
-        transaction.has_given_held_rows = transaction.has_given_held_rows
-            || (transaction.is_immediate
-                && statement.shape().is_some()
-                && (gives_rows || (was_open && may_be_mutex())));
+        self.session.transaction.is_read_only |= statement.begins_read_only;
         let (changes, total) = self.session.connection.changes();
         // The total also counts what foreign keys have changed.
         if let Some(table) = &statement.cascades_from

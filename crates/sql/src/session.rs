@@ -96,9 +96,8 @@ pub struct Session {
 pub struct Transaction {
     /// Whether it began with `BEGIN READONLY`.
     pub is_read_only: bool,
-    /// Whether it began with `BEGIN IMMEDIATE`, and whether it has given, updated or deleted rows since.
-    pub is_immediate: bool,
-    pub has_given_held_rows: bool,
+    /// Whether it has written, or has read under the write lock. Its client may act on that.
+    pub needs_lock: bool,
     /// `None` if it cannot run again.
     pub transcript: Option<Transcript>,
     /// Set if it runs beside others. That has its locks.

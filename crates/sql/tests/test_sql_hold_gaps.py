@@ -83,10 +83,25 @@ def test_one_that_an_insertion_has_met_is_not_deleted(cluster, volume, stream):
     assert rival_waits(cluster, volume, stream, [["BEGIN IMMEDIATE"], meets], deletes)
 
 
-def test_no_mutex_is_taken_after_a_commit_in_its_request(stream):
+@pytest.mark.parametrize("begin", ["BEGIN IMMEDIATE", "BEGIN", "SAVEPOINT s"])
+def test_no_mutex_is_taken_after_a_commit_in_its_request(stream, begin):
     till, mutex = stream().script(SHOP), "UPDATE fees SET n = n + 1 WHERE id = 7"
+    for write in [
+        mutex,
+        "DELETE FROM fees WHERE id = 7",
+        "INSERT INTO fees(id) VALUES (-1)",
+        "INSERT INTO fees(id) VALUES (7)",
+        "INSERT OR IGNORE INTO fees(id) VALUES (7)",
+        "REPLACE INTO fees(id) VALUES (7)",
+        "INSERT INTO fees(id) VALUES (7) ON CONFLICT DO UPDATE SET n = 1 WHERE n = 0",
+        "CREATE TABLE mutex(n)",
+    ]:
+        with pytest.raises(SqlError, match="start a new request"):
+            stream().run(*FIRST[1], begin, write)
     with pytest.raises(SqlError, match="start a new request"):
-        stream().run(*FIRST[1], "BEGIN IMMEDIATE", mutex)
+        stream().script(";".join([*FIRST[1], begin, mutex]))
     assert till.one("SELECT sum(n) FROM tills") == 0
-    till.run(*FIRST[1], "BEGIN IMMEDIATE", mutex, "COMMIT")
-    assert till.one("SELECT sum(n) FROM fees") == 1
+    till.run(*FIRST[1], begin, mutex, "COMMIT")
+    till.run(*FIRST[1], begin)
+    till.run(mutex, "COMMIT")
+    assert till.one("SELECT sum(n) FROM fees") == 2

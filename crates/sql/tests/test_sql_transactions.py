@@ -24,13 +24,13 @@ def test_each_result_of_a_batch_has_its_lsn(till):
 
 
 def test_a_request_may_commit_and_leave_a_transaction_open(till, stream):
-    till.run(SELL, "BEGIN", SELL)
+    till.run(SELL, "BEGIN", TEA)
     assert stream(1).one(TEA) == 9
-    till.run("COMMIT", SELL, "BEGIN", SELL)
+    till.run(SELL, "COMMIT", SELL, "BEGIN", TEA)
     stream(1).run(SELL)
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
-        till.run("COMMIT")
-    assert till.one(TEA) == 6
+        till.run(SELL, "COMMIT")
+    assert stream().one(TEA) == 6
 
 
 def test_a_stream_goes_on_through_any_node(till, cluster):
@@ -158,6 +158,10 @@ def test_random_sql_gives_the_answers_of_a_local_database(stream, seed):
     till = stream()
     while statements:
         count = draws.randint(2, 12)
+        begins = [at for at, sql in enumerate(statements[: count - 1]) if sql == "BEGIN"]
+        # A request that may commit cannot leave a write open.
+        if begins and not {"COMMIT", "ROLLBACK"} & {*statements[begins[-1] : count]}:
+            count = begins[-1] + 1 if begins[-1] else count
         request, statements = statements[:count], statements[count:]
         till.node = stream(draws.randrange(3)).node
         assert till.run(*request) == [local.execute(sql).fetchall() for sql in request]

@@ -331,9 +331,10 @@ fn keep_locks(
     ending: &Ending,
     concurrent: Option<&Arc<Concurrent>>,
 ) -> Result<(), Failure> {
-    if matches!(ending, Ending::Commit(..)) && session.transaction.has_given_held_rows {
-        let message = "this request commits, which gives up the write lock, and then reads under \
-                       BEGIN IMMEDIATE; nothing was saved, so start a new request at that BEGIN";
+    if matches!(ending, Ending::Commit(..)) && session.transaction.needs_lock {
+        let message = "this request commits, which gives up the write lock, and then leaves a \
+                       transaction open that has written, or has read under BEGIN IMMEDIATE; \
+                       nothing was saved, so start a new request at that BEGIN";
         return Err(Error::Invalid(message.into()).into());
     }
     if let Some(concurrent) = concurrent.filter(|it| !it.is_batch() && it.is_member())
