@@ -8,4 +8,4 @@
 - **Cost:** Such a program must start a new request at its `BEGIN`.
 - **What the first fix missed:** An `UPDATE` or a `DELETE` in that place was no mutex either, and is now refused too (`test_no_mutex_is_taken_after_a_commit_in_its_request`).
 - **What the second missed,** as another model found: an `INSERT`, an upsert, and any write under a plain `BEGIN` or a `SAVEPOINT`. Two tills were both told that they had added the row, in 12 rounds of 12. The node no longer goes by a statement's first word. Any write counts, even one that fails, and so does any query under the write lock. The same test has those cases.
-- **Not chosen:** To spare a plain `BEGIN`, as two tests sent such requests. Its first `UPDATE` is a mutex too, and such a transaction failed anyway if any commit came before its next request. The shell and Fencepost's driver send none. Those tests now leave only a `BEGIN` or a query open.
+- **Not chosen:** To spare a plain `BEGIN`, as two tests sent such requests. Its first `UPDATE` is a mutex too, and such a transaction failed anyway if any commit came before its next request. The shell sent one after an `ALTER TABLE`, and now starts a request at that `BEGIN` (`test_a_transaction_of_several_requests_may_follow_a_change_of_the_schema`). Those tests now leave only a `BEGIN` or a query open.

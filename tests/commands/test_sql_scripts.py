@@ -512,3 +512,10 @@ def test_a_refusal_names_what_would_work(commands, guarded, volume):
     token = guarded.run("token", "--volume", volume).strip()
     code, printed = commands.run("status", volume, "--token", token)
     assert code == 1 and "--all" in printed
+
+
+def test_a_transaction_of_several_requests_may_follow_a_change_of_the_schema(commands):
+    rows = f"INSERT INTO t VALUES ('{'x' * 10_000}', 1);\n" * 150
+    script = f"CREATE TABLE t(a); ALTER TABLE t ADD b; BEGIN;\n{rows}COMMIT;"
+    commands.values(script)
+    assert commands.values("SELECT sum(b) FROM t") == [150]

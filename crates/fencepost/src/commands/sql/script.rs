@@ -195,7 +195,9 @@ fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
     }
     // No sale may come in the middle of a rebuild.
     let last = first_of_schema.filter(|_| has_altered).unwrap_or(usize::MAX);
-    cuts.retain(|cut| *cut <= last && *cut < statements.len());
+    // But a request that commits cannot leave a write open.
+    let before_open = cuts.last().copied().filter(|_| nesting.is_open());
+    cuts.retain(|cut| (*cut <= last || Some(*cut) == before_open) && *cut < statements.len());
     cuts.extend((!statements.is_empty()).then_some(statements.len()));
     (cuts, nesting.is_open())
 }
