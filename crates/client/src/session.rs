@@ -388,6 +388,7 @@ impl Router {
                 if let Err(Fault::Answered(ErrorKind::Overloaded(_))) = reply {
                     waiting.starts.refused(volume, Instant::now());
                 }
+                let is_chained = matches!(&reply, Ok(Reply::Attempt(_, it)) if it.chained);
                 let ending = match &mut reply {
                     _ if *is_start => Ending::Started(since.elapsed()),
                     Ok(Reply::Commit(_)) => Ending::Saved,
@@ -397,7 +398,7 @@ impl Router {
                     }
                     _ => Ending::Failed,
                 };
-                waiting.starts.ended(volume, ending);
+                waiting.starts.ended_with(volume, ending, is_chained);
             }
             caller
         };

@@ -37,6 +37,9 @@ const AHEAD_MIN: usize = 8;
 /// The calls that a volume may have in flight at first. Its window grows with each commit that is saved
 /// while only that window holds starts back, and returns to this size with conflicts and long waits.
 const WINDOW: usize = 24;
+/// It grows up to this with each seat in a chained turn, however long that took to come. A turn costs the
+/// same round trips for any number of seats, so the window must fill one while the last is being saved.
+const CHAINED_WINDOW: usize = 96;
 /// A window does not grow for this long after the node's refusal. Refusals that came again sooner would
 /// look like a lasting overload to [`Retries`](crate::retries::Retries).
 const GROWTH_PAUSE: Duration = Duration::from_secs(4);
@@ -226,6 +229,11 @@ impl<T> Starts<T> {
 
     /// Notes that a call is no longer in flight.
     pub fn ended(&mut self, name: &VolumeName, ending: Ending) {
+        self.ended_with(name, ending, false);
+    }
+
+    /// The same, and whether it has brought a seat in a chained turn.
+    pub fn ended_with(&mut self, name: &VolumeName, ending: Ending, is_chained: bool) {
         let shard = name.shard();
         self.all_calls -= 1;
         self.calls[shard.index()] -= 1;
@@ -239,14 +247,14 @@ impl<T> Starts<T> {
             volume.unanswered -= 1;
         }
         let shrunk = WINDOW.max(volume.window - 2);
+        let may_grow = !volume.waiting.is_empty() && volume.refused_at.is_none();
         volume.window = match ending {
+            _ if is_chained && volume.window <= CHAINED_WINDOW => {
+                CHAINED_WINDOW.min(volume.window + usize::from(may_grow))
+            }
             Ending::Started(took) if took > WAIT_IN_OVERLOAD => shrunk,
             Ending::Lost => shrunk,
-            Ending::Saved
-                if !volume.waiting.is_empty() && has_room && volume.refused_at.is_none() =>
-            {
-                volume.window + 1
-            }
+            Ending::Saved if may_grow && has_room => volume.window + 1,
             Ending::Started(_) | Ending::Saved | Ending::Failed => volume.window,
         };
         if !matches!(ending, Ending::Lost) {

@@ -474,14 +474,14 @@ fn offer(to: Holder, offer: Result<View>, kept: &mut BTreeMap<NonZeroU64, Kept>,
     }
 }
 
-/// The client that gets a turn to itself: the first waiter's, if that and its rivals in the same client
-/// are several, and at least half of all. Waiters that share no page are quicker side by side.
+/// The client that gets a turn to itself: the first waiter's, if it has at least half of all
+/// waiters, and some of those clash. Side by side they would need a round trip for each clash in a row.
 fn main_chainer<'a>(waiters: impl Iterator<Item = &'a Waiter>) -> Option<Chainer> {
     let requests = Vec::from_iter(waiters.take(RUNNERS_MAX).map(|waiter| &waiter.request));
-    let (first, others) = requests.split_first()?;
-    let rivals = others.iter().filter(|it| it.chainer == first.chainer && it.clashes(first));
-    let own = 1 + rivals.count();
-    first.chainer.filter(|_| own > 1 && 2 * own >= requests.len())
+    let chainer = requests.first()?.chainer?;
+    let own = Vec::from_iter(requests.iter().filter(|it| it.chainer == Some(chainer)));
+    let clashes = |place: usize| own[..place].iter().any(|earlier| earlier.clashes(own[place]));
+    (2 * own.len() >= requests.len() && (0..own.len()).any(clashes)).then_some(chainer)
 }
 
 fn includes(pages: &PageSet, some: &PageSet) -> bool {

@@ -157,6 +157,23 @@ fn a_volumes_window_grows_while_it_commits_and_conflicts_let_no_rivals_in() {
 }
 
 #[test]
+fn a_window_grows_to_fill_chained_turns_however_slow_and_shrinks_without_them() {
+    let (mut starts, now) = (Starts::default(), Instant::now());
+    let mut in_flight = offer(&mut starts, 'a', 1000, now);
+    let windows = [true, true, true, false].map(|is_chained| {
+        for _ in 0..in_flight {
+            starts.ended_with(&name('a'), Ending::Started(SECOND), is_chained);
+        }
+        starts.reached(u64::MAX, now);
+        in_flight = poll(&mut starts, now).len();
+        starts.reached(u64::MAX, now);
+        in_flight += poll(&mut starts, now).len();
+        in_flight
+    });
+    assert_eq!(windows, [2 * WINDOW, CHAINED_WINDOW, CHAINED_WINDOW, WINDOW]);
+}
+
+#[test]
 fn a_flood_on_some_volumes_does_not_hold_up_another() {
     let (mut starts, now) = (Starts::default(), Instant::now());
     let sent = ['a', 'b', 'c', 'd'].map(|volume| offer(&mut starts, volume, 1000, now));

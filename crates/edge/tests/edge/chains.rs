@@ -68,15 +68,25 @@ fn a_chain_ends_with_its_turn() {
     assert_eq!(rig.sell_on(1, &[0], true), "ask for a turn");
 }
 
-#[test]
-fn a_turn_is_ordinary_if_most_of_its_waiters_share_no_page() {
+/// One client's sales of these pages have lost, and get their turn. Gives who runs.
+fn seated_on(pages: [u32; 4]) -> String {
     let mut rig = Rig::new();
     rig.chainers = [Some(Chainer::default()); 4];
-    for attempt in 0..4 {
+    for (attempt, page) in (0..).zip(pages) {
         rig.begin(attempt, Start::Durable);
-        rig.sell(attempt, attempt as u32, ms(1));
+        rig.sell(attempt, page, ms(1));
     }
     (0..4).for_each(|_| drop(rig.answer(Some(Ok(Answer::Stale)))));
-    let running = rig.answer(granted());
+    rig.answer(granted())
+}
+
+#[test]
+fn a_turn_is_ordinary_if_its_waiters_share_no_page() {
+    let running = seated_on([0, 1, 2, 3]);
     assert!(running.starts_with("0 runs on the tip"), "{running}");
+}
+
+#[test]
+fn a_turn_is_chained_if_any_two_of_its_waiters_share_a_page() {
+    assert_eq!(seated_on([0, 1, 2, 1]), "0 opens; 1 joins; 2 joins; 3 joins");
 }

@@ -27,6 +27,8 @@ pub struct InFlight {
     volume: VolumeName,
     since: Instant,
     pub ending: fn(Duration) -> Ending,
+    /// Whether it has brought a seat in a chained turn.
+    pub is_chained: bool,
 }
 
 /// The same for an attempt that follows a conflict.
@@ -65,7 +67,8 @@ impl Session {
     }
 
     fn in_flight(self: &Rc<Self>, volume: VolumeName) -> InFlight {
-        InFlight { session: self.clone(), volume, since: Instant::now(), ending: Ending::Started }
+        let (session, since) = (self.clone(), Instant::now());
+        InFlight { session, volume, since, ending: Ending::Started, is_chained: false }
     }
 
     /// The client looks at its queue whenever the node has told it anything.
@@ -97,7 +100,7 @@ impl Drop for Rerun {
 impl Drop for InFlight {
     fn drop(&mut self) {
         let ending = (self.ending)(self.since.elapsed());
-        self.session.starts.borrow_mut().ended(&self.volume, ending);
+        self.session.starts.borrow_mut().ended_with(&self.volume, ending, self.is_chained);
         self.session.heard();
     }
 }

@@ -113,7 +113,7 @@ impl Till {
             let shed = || Error::Overloaded("the client shed the start".into());
             let (start, in_flight) = start.ok_or_else(shed)?;
             let begun = async {
-                let _in_flight = in_flight;
+                let mut in_flight = in_flight;
                 let node = self.node(place)?;
                 let begin = async |engine: &Engine| {
                     drop(start);
@@ -123,6 +123,7 @@ impl Till {
                         }
                         Some(_) => engine.begin(order.volume, turn, pages).await?,
                     };
+                    in_flight.is_chained = transaction.chain_role().is_some();
                     let seen = transaction.read(pages).await?;
                     Ok(Attempt { place, node: node.clone(), transaction, seen, rerun: None })
                 };
@@ -193,7 +194,10 @@ impl Till {
             in_flight.ending = |_| Ending::Saved;
         }
         match &mut outcome {
-            Some(Ok(Some(again))) => again.rerun = Some(in_flight.lose()),
+            Some(Ok(Some(again))) => {
+                in_flight.is_chained = again.transaction.chain_role().is_some();
+                again.rerun = Some(in_flight.lose());
+            }
             _ => drop(in_flight),
         }
         clients.record_sending(began, &proposal, read, answer);

@@ -77,3 +77,20 @@ fn no_sale_rests_on_a_commit_that_was_lost_or_overtaken() {
         });
     }
 }
+
+/// The sales a second at which tills on all nodes work off a backlog, when a busy machine makes their
+/// round trips 30 ms long.
+fn rate_of_a_shared_backlog(heat: Heat) -> f64 {
+    with_shop(0, async move |clients, shop| {
+        clients.paths.delay.set(ms(15));
+        let tills = Vec::from_iter((0..NODES).map(|node| Till::new(clients.clone(), vec![node])));
+        let (began, shop) = (now(), Volume { heat, ..shop });
+        sell(&tills, &shop, 1200, Duration::ZERO).await as f64 / (now() - began).as_secs_f64()
+    })
+}
+
+#[test]
+fn a_hot_shops_backlog_on_many_nodes_goes_at_thrice_its_usual_rate_despite_long_round_trips() {
+    let per_s = [Heat::Hot, Heat::Contended].map(rate_of_a_shared_backlog);
+    assert!(per_s.iter().all(|per_s| *per_s > 900.0), "{per_s:.0?} sales a second");
+}
