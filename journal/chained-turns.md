@@ -33,7 +33,7 @@ In the simulator, with round trips of 10 ms, a backlog on one page went from 98 
 After a restart of all nodes no sale failed, and the longest waited 11.4 s.
 
 An independent test, by a model, found that the first form also chained waiters that share no page. 48 tasks on 12 pages, which each waited 5 ms inside their transactions, made 327 sales a second against 668.
-Such a turn is now ordinary, which we have not measured. With one page and transactions of 5 to 100 ms, the rate was the same, but a sale ran 3 to 4.5 times against 1 to 2.
+A turn whose waiters share no page is ordinary. [Since 0.8](restart-of-0.8.md#why-a-hot-volume-fell-behind), one clash among them is enough for a chain. With one page and transactions of 5 to 100 ms, the rate was the same, but a sale ran 3 to 4.5 times against 1 to 2.
 
 ## Slow closures
 
