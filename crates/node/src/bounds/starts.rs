@@ -5,18 +5,19 @@
 //! of them, and run out of time with its work half done. So only a few start in a round, which ends
 //! when every task that was ready has run. A node with time to spare ends it at once.
 
-use std::sync::Arc;
+use std::{hash::BuildHasher, sync::Arc};
 
 use fencepost_bucket::Host;
 use fencepost_core::{Error, Result};
 use futures::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, oneshot};
 use tokio::{runtime::Handle, task, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Budgets;
-use super::admission::{Admission, Priority, REQUEST_PLACES, Verdict};
+use super::admission::{Admission, Owner, Priority, REQUEST_PLACES, Verdict};
 use super::connections::CONNECTION_BYTES;
 
 /// The places in one round, for each of the node's threads.
@@ -51,21 +52,25 @@ impl Starts {
     }
 
     /// Must come before any work on a request, unless that goes on with a transaction.
-    pub async fn admit(&self, priority: Priority) -> Result<()> {
-        OptionFuture::from(self.join(priority)).await.unwrap_or(Ok(()))
+    pub async fn admit(&self, priority: Priority, volume: Option<&str>) -> Result<()> {
+        OptionFuture::from(self.join(priority, volume)).await.unwrap_or(Ok(()))
     }
 
     /// The same, but `None` if the request may start at once.
-    pub fn join(&self, priority: Priority) -> Option<impl Future<Output = Result<()>> + use<>> {
-        let verdict = self.queue.join(priority)?;
+    pub fn join(
+        &self,
+        priority: Priority,
+        volume: Option<&str>,
+    ) -> Option<impl Future<Output = Result<()>> + use<>> {
+        let verdict = self.queue.join(priority, volume)?;
         Some(async {
             (verdict.await == Ok(Verdict::Start)).then_some(()).ok_or_else(Self::refusal)
         })
     }
 
     /// Whether a new request would be refused.
-    pub fn is_full(&self) -> bool {
-        self.queue.admission.lock().is_full()
+    pub fn is_full(&self, volume: Option<&str>) -> bool {
+        self.queue.admission.lock().is_full(owner(volume))
     }
 
     pub fn refusal() -> Error {
@@ -75,13 +80,13 @@ impl Starts {
 
 impl Queue {
     /// `None` if the request may start at once.
-    fn join(&self, priority: Priority) -> Option<oneshot::Receiver<Verdict>> {
+    fn join(&self, priority: Priority, volume: Option<&str>) -> Option<oneshot::Receiver<Verdict>> {
         let mut admission = self.admission.lock();
         if admission.try_start(priority) {
             return None;
         }
         let (waiter, verdict) = oneshot::channel();
-        match admission.push(self.made_at.elapsed(), priority, waiter) {
+        match admission.push(self.made_at.elapsed(), priority, owner(volume), waiter) {
             Ok(()) => self.has_waiters.notify_one(),
             Err(waiter) => _ = waiter.send(Verdict::Refuse),
         }
@@ -106,6 +111,10 @@ impl Queue {
             verdicts.into_iter().for_each(|(waiter, verdict)| _ = waiter.send(verdict));
         }
     }
+}
+
+fn owner(volume: Option<&str>) -> Owner {
+    volume.map(|name| FxBuildHasher.hash_one(name))
 }
 
 async fn go_behind_ready_tasks() {

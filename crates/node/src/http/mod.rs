@@ -76,7 +76,7 @@ async fn admit(
         return Ok(next.run(request).await);
     }
     let answer = async {
-        starts.admit(Priority::New).await?;
+        starts.admit(Priority::New, sql::volume_in(request.uri())).await?;
         Ok(next.run(request).await)
     };
     Ok(api::since(Instant::now(), answer).await?)

@@ -219,7 +219,7 @@ impl Session {
         let waiter = waiter.map(|waiter| (waiter, (self.previews.clone(), call.number)));
         waiter.iter().for_each(|_| self.running.upkeep.wake_by_ref());
         // A session runs on the loop only while that has time to spare.
-        let queued = (!is_on_loop()).then(|| self.caller.starts().join(Priority::InSession));
+        let queued = (!is_on_loop()).then(|| self.caller.starts().join(Priority::InSession, None));
         let admitted = queued.flatten().map(|queued| {
             let unadmitted = self.unadmitted.clone();
             queued.inspect(move |_| drop(unadmitted))

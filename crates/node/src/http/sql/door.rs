@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::baton::seems_held;
 use super::refusal::{Refused, error_body, seems_to_close};
-use super::routes::is_pipeline;
+use super::routes::{is_pipeline, volume_in};
 use super::searched::{BATON_KEY, first_field};
 use crate::bounds::{Client, SMALL_BYTES_MAX, Starts};
 use crate::http::Refusal;
@@ -60,7 +60,7 @@ impl Door {
 
     /// Whether the request is to be refused. If so, its body has been read.
     pub fn turns_away(&self, request: &mut Request) -> bool {
-        if !(is_pipeline(request) && self.starts.is_full()) {
+        if !(is_pipeline(request) && self.starts.is_full(volume_in(request.uri()))) {
             return false;
         }
         let length = request.body().size_hint().exact();

@@ -49,7 +49,7 @@ pub use door::Door;
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
 use routes::Route;
-pub use routes::{Usual, router, suits_loop};
+pub use routes::{Usual, router, suits_loop, volume_in};
 use searched::{BATON_KEY, SQL_KEY, Searched, first_field};
 use unanswered::{Missing, Unanswered};
 
@@ -376,7 +376,7 @@ impl Sql {
         let admit = async {
             let is_held = baton.is_some_and(baton::seems_held);
             if !is_held {
-                self.starts.admit(priority).await?;
+                self.starts.admit(priority, Some(call.volume.as_str())).await?;
             }
             let (body, is_large) = (call.body.clone(), call.body.len() > SMALL_BYTES_MAX);
             let bytes = off_thread_if(is_large, move || requests::decoded_bytes(&body)).await?;

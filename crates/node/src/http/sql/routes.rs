@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::{Method, Version, request::Parts};
+use axum::http::{Method, Uri, Version, request::Parts};
 use axum::routing::{delete, get, post};
 use axum::{Extension, Router, response::Response};
 use futures::future::BoxFuture;
@@ -57,6 +57,11 @@ impl Usual {
     pub fn serve(self, sql: Arc<Sql>, caller: Caller, body: Body) -> BoxFuture<'static, Response> {
         Box::pin(sql.serve(self.0, caller, self.1, body))
     }
+}
+
+/// The volume that a path names, unchecked.
+pub fn volume_in(uri: &Uri) -> Option<&str> {
+    uri.path().strip_prefix(VOLUMES)?.split('/').next()
 }
 
 pub fn is_pipeline(request: &Request) -> bool {
