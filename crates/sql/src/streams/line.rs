@@ -9,7 +9,8 @@
 //! its waits for locks come later.
 //!
 //! A burst may wait for seconds. Once that has not been enough, the volume is overloaded, and a long line
-//! would only delay every sale. So for as long as some are refused, the line is kept short.
+//! would only delay every sale. So for as long as some are refused, the line is kept short, and so
+//! is the window.
 //! See `journal/whole-transactions.md`.
 
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use crate::meters::METERS;
 
 /// A shop with no more tills than this never has a line, however slow its sales are.
 const WINDOW_MIN: usize = 64;
+/// A slow shop would need many seconds to work off so many after an overload.
+const OVERLOADED_WINDOW_MIN: usize = 16;
 /// It leaves room for other kinds of writers among the 256 that may wait for a volume's turn.
 const WINDOW_MAX: usize = 192;
 const WAITING_MAX: usize = 1024;
@@ -141,17 +144,21 @@ impl State {
         self.ticks.iter().map(|tick| tick.left).sum()
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.ticks.iter().any(|tick| tick.has_refused)
+    }
+
     fn has_room(&self) -> bool {
         let young: usize = self.ticks.iter().map(|tick| tick.silent).sum();
-        self.busy + young < self.rate().clamp(WINDOW_MIN, WINDOW_MAX)
+        let window_min = if self.is_overloaded() { OVERLOADED_WINDOW_MIN } else { WINDOW_MIN };
+        self.busy + young < self.rate().clamp(window_min, WINDOW_MAX)
     }
 
     fn join(&mut self, line: &Arc<Line>) -> Result<Joined, Error> {
         if self.waiting.is_empty() && self.has_room() {
             return Ok(Joined::Inside(self.admit(line)));
         }
-        let is_overloaded = self.ticks.iter().any(|tick| tick.has_refused);
-        let waiting_max = if is_overloaded { self.rate() / TICKS } else { WAITING_MAX };
+        let waiting_max = if self.is_overloaded() { self.rate() / TICKS } else { WAITING_MAX };
         if self.waiting.len() >= waiting_max.min(WAITING_MAX) {
             return Err(self.refuse());
         }
@@ -266,7 +273,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_shop_at_three_times_its_capacity_saves_that_capacity_and_is_soon_as_quick_as_usual()
     {
-        for hold in [3 * MS, 12 * MS, 45 * MS] {
+        for hold in [3 * MS, 12 * MS, 45 * MS, 60 * MS] {
             let shop = Shop::new(hold);
             let (surge, usual) = (shop.offer(hold / 3, 20).await, shop.offer(3 * hold, 10).await);
             let (surge, usual) = (join_all(surge).await, join_all(usual).await);
