@@ -22,6 +22,8 @@ pub struct Config {
     pub machine: Option<u32>,
     /// Memory for cached pages and segment blocks.
     pub cache_bytes: usize,
+    /// All that the node may take, or 0 if that is not known.
+    pub memory_bytes: usize,
     /// Memory for recent commits.
     pub window_bytes: usize,
     /// Whether the node may run lanes.
@@ -48,6 +50,7 @@ impl Config {
             zone: Zone::default(),
             machine: None,
             cache_bytes: 1 << 30,
+            memory_bytes: 0,
             window_bytes: 256 << 20,
             sequences: true,
             lanes_min: 1,

@@ -32,6 +32,9 @@ use crate::{pages::Pages, planning, readers::Readers, reads::Reads, replicas::Re
 const BLOCK_CACHE_SHARE: usize = 6;
 /// Fetches in flight may come to one part in this many of the cache.
 const FETCH_SHARE: usize = 8;
+/// With the default cache, that is one part in this many of the memory. Misses get as much beside a
+/// smaller cache, up to half of that, as a lost zone's shops all wait for theirs at once.
+const MISS_SHARE: usize = 32;
 /// How long a node that is stopping tries to pass its lanes on.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it goes on writing its cache to disk meanwhile.
@@ -59,12 +62,14 @@ impl Engine {
             Arc::new(Readers::new(config.address.clone(), routes.clone(), detector.clone()));
         let block_bytes = config.cache_bytes / BLOCK_CACHE_SHARE;
         let image_bytes = config.cache_bytes - block_bytes;
+        let miss_bytes = (config.memory_bytes / MISS_SHARE).min(config.cache_bytes / 2);
         let parents = Arc::new(crate::pages::ParentPages::default());
         let history = History::new(store.at_most(Urgency::Data), block_bytes, Some(readers))
             .with_parents(parents.clone())
             .with_tuning(config.tuning.history)
-            .with_queue(FetchQueue::new(
+            .with_queue(FetchQueue::with_misses(
                 config.tuning.fetch_bytes_max.min(config.cache_bytes / FETCH_SHARE),
+                config.tuning.fetch_bytes_max.min(miss_bytes),
             ));
         let host = store.host().clone();
         let (stopping, mailboxes, twins, lateness, ticks) = Default::default();

@@ -32,6 +32,7 @@ const NEEDS: [Need; 4] = [Need::Miss, Need::ReadAhead, Need::CatchUp, Need::Merg
 /// Gives turns by [`Need`], and within one in order of arrival.
 pub struct FetchQueue {
     capacity_bytes: usize,
+    miss_bytes: usize,
     lines: Mutex<[Line; NEEDS.len()]>,
 }
 
@@ -53,7 +54,13 @@ pub struct Turn {
 impl FetchQueue {
     /// Misses may have `capacity_bytes` in flight. The others start only in what is left of that.
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { capacity_bytes, lines: Mutex::default() })
+        Self::with_misses(capacity_bytes, 0)
+    }
+
+    /// The same, but misses may have `miss_bytes` in flight if that is more.
+    pub fn with_misses(capacity_bytes: usize, miss_bytes: usize) -> Arc<Self> {
+        let miss_bytes = miss_bytes.max(capacity_bytes);
+        Arc::new(Self { capacity_bytes, miss_bytes, lines: Mutex::default() })
     }
 
     /// See [`FetchQueue::new`].
@@ -104,7 +111,7 @@ impl FetchQueue {
         let all_bytes = MISS_WEIGHT * lines[Need::Miss as usize].flying_bytes + other_bytes;
         let is_next = lines[..need as usize].iter().all(|line| line.order.is_empty());
         match need {
-            Need::Miss => own_bytes == 0 || own_bytes + bytes <= self.capacity_bytes,
+            Need::Miss => own_bytes == 0 || own_bytes + bytes <= self.miss_bytes,
             Need::Merge => is_next,
             // One at a time goes on whatever else is in flight, so only misses can stop it.
             _ if own_bytes == 0 => lines[Need::Miss as usize].order.is_empty(),
@@ -161,6 +168,15 @@ mod tests {
         assert!([&mut sale, &mut feed, &mut merge].into_iter().all(|it| got(it).is_none()));
         drop(first_sale);
         assert!([&mut sale, &mut feed, &mut merge].into_iter().all(|it| got(it).is_some()));
+    }
+
+    #[test]
+    fn only_misses_get_the_further_room() {
+        let queue = FetchQueue::with_misses(10, 30);
+        let _feed = starts(&queue, Need::CatchUp, 10);
+        let _next_feed = waits(&queue, Need::CatchUp, 1, 10);
+        let _sales = [10; 3].map(|bytes| starts(&queue, Need::Miss, bytes));
+        drop(waits(&queue, Need::Miss, 2, 10));
     }
 
     #[test]

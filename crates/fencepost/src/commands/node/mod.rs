@@ -172,6 +172,7 @@ fn config(args: &Args, memory: &memory::Plan, address: &str, identity: &Identity
         tuning,
         machine: machine(args),
         cache_bytes: memory.usable_cache_bytes() as usize,
+        memory_bytes: memory.memory_bytes as usize,
         window_bytes: memory.window_bytes as usize,
         sequences: !args.no_lanes,
         zone: args.zone.clone().unwrap_or_default(),
