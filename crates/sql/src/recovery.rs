@@ -5,17 +5,19 @@
 //! never will be one. If there is one, its results were lost, and a *replay* makes them again: the
 //! request runs on the state before that commit, and counts only if it writes the very same bytes.
 
-use std::{num::NonZeroU64, sync::Arc, time::Duration};
+mod replay;
 
-use async_trait::async_trait;
-use fencepost_core::{Base, Commit, Error, Have, Head, Page, PageNo, PageSet, Proposal, Result};
-use fencepost_service::{At, CommitsSince, Outcome, Permit, Transaction};
+use std::sync::Arc;
+
+use fencepost_core::{Commit, Error, Result};
+use fencepost_service::Permit;
 use futures::FutureExt;
 
 use crate::runner::Seat;
 use crate::source::{Remote, Source, Turn};
 use crate::words::{leave_open, only_select};
 use crate::{Failure, Request};
+use replay::Replay;
 
 /// The turns in which a request may commit.
 #[derive(Clone, Default)]
@@ -73,7 +75,7 @@ impl Terms {
         seat: impl FnOnce() -> Seat,
     ) -> Result<Source, Failure> {
         let transaction = match self {
-            Self::Replay(commit) => Box::new(Replay::of(commit, remote).await?),
+            Self::Replay(commit) => Box::new(Box::pin(Replay::of(commit, remote)).await?),
             Self::Reading => return Err(Failure::declined()),
             Self::Any | Self::Within(_) => seat().await?,
         };
@@ -103,60 +105,5 @@ impl Terms {
             Self::Within(permit) => permit,
         };
         if permit.covers(turn.tenure(), turn.state.lsn) { Ok(()) } else { Err(Failure::declined()) }
-    }
-}
-
-/// Stands in for the turn in which a commit was made. It saves nothing.
-struct Replay {
-    remote: Remote,
-    before: Head,
-    commit: Arc<Commit>,
-}
-
-impl Replay {
-    async fn of(commit: &Arc<Commit>, remote: &Remote) -> Result<Self> {
-        let before = remote.service.head(&remote.volume, At::Lsn(commit.lsn().previous())).await?;
-        Ok(Self { remote: remote.clone(), before, commit: commit.clone() })
-    }
-
-    fn differs(&self) -> Error {
-        Error::Invalid(format!("the replay of {} differs", self.commit.id))
-    }
-}
-
-#[async_trait]
-impl Transaction for Replay {
-    fn base(&self) -> Base {
-        self.before.into()
-    }
-
-    fn page_count(&self) -> u32 {
-        self.before.page_count
-    }
-
-    async fn commits_since(&self, _: Have) -> Result<CommitsSince> {
-        Ok(CommitsSince { from: self.before, commits: Vec::new(), durable: self.before.lsn })
-    }
-
-    async fn wait_for_turn(
-        self: Box<Self>,
-        _: Duration,
-        _: NonZeroU64,
-    ) -> Result<Box<dyn Transaction>> {
-        Ok(self)
-    }
-
-    async fn read(&self, pages: &[PageNo]) -> Result<Vec<Page>> {
-        self.remote.read_at(self.before, pages).await
-    }
-
-    async fn commit(self: Box<Self>, proposal: Proposal, _: Option<Duration>) -> Result<Outcome> {
-        let again = proposal.checked()?.into_commit(&self.before, self.commit.head.time);
-        let is_same = again.head.is_same(&self.commit.head);
-        is_same.then(|| Outcome::Done(again.lsn())).ok_or_else(|| self.differs())
-    }
-
-    async fn confirm(self: Box<Self>, _: PageSet, _: Option<Duration>) -> Result<Outcome> {
-        Err(self.differs())
     }
 }

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
-from hrana import SELL, SHOP, TEA, SqlError
+from hrana import COUNT_TO, SELL, SHOP, TEA, SqlError
+from test_sql_cold import cached_bytes, wait_until
 
 LARGE_SHOP = f"{SHOP}; CREATE TABLE ballast AS SELECT zeroblob(4 << 20)"
 
@@ -106,6 +107,23 @@ def test_a_sale_is_settled_when_its_connection_dies_unnoticed(start_cluster, str
             firewall.forget_all()
         till = stream(0, cluster)
         assert (till.one(f"{SELL} RETURNING count"), till.one(TEA)) == (3, 3)
+
+
+def test_a_cold_node_makes_lost_results_again_from_its_cache(start_cluster, stream):
+    """Pages that came one by one from the past would not stay. One of them has changed since."""
+    cluster = start_cluster(nodes=1)
+    items = f"{COUNT_TO.format(800)} SELECT i, 1 price, zeroblob(3000) z FROM n"
+    with closing(Firewall()) as firewall, ThreadPoolExecutor(1) as pool:
+        cluster.add_node("--no-lanes", "--advertise", firewall.address)
+        firewall.lead_to(cluster.nodes[1].port)
+        home = stream(1, cluster).script(f"{SHOP}; CREATE TABLE items AS {items}")
+        firewall.last_words = b"RETURNING"
+        sale = f"{SELL} RETURNING (SELECT sum(price) FROM items)"
+        total = pool.submit(stream(0, cluster).one, sale)
+        wait_until(lambda: home.one(TEA) == 9)
+        home.run("UPDATE items SET price = 5 WHERE rowid = 400")
+        assert total.result() == 800
+    assert cached_bytes(cluster) > 800 * 3000
 
 
 def test_a_query_is_not_in_doubt_when_its_home_and_its_sequencer_freeze(start_cluster, stream):
