@@ -1,7 +1,8 @@
-//! Finds out whether this node has lost both the store and most other nodes, as in a zone that is cut off.
+//! Finds out whether this node has lost both the store and most hubs, as in a zone that is cut off.
 //!
 //! Its clients should then be sent elsewhere at once. Either loss alone is borne: commits can travel
 //! through the bucket, SQL can run on a peer, and a store that fails for all is worth waiting for.
+//! Other nodes than hubs do not count, as nobody may be able to dial them.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
@@ -9,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::{env::Env, links::Routes, transport::Call};
+use crate::{env::Env, links::Routes, transport::Call, transport::decode};
 
 /// The store is watched for this long, which is time enough to find it lost.
 const WATCH_TIME: Duration = Duration::from_millis(2500);
@@ -57,7 +58,8 @@ impl Isolation {
         while !peers.is_empty() && (self.is_cut_off() || detector.has_lost_store()) {
             let had_lost_store = detector.has_lost_store();
             let pongs = join_all(peers.iter().map(|peer| detector.ask(peer, &Call::Ping))).await;
-            let is_alone = 2 * pongs.iter().flatten().count() < peers.len();
+            let is_alone = 2 * pongs.iter().flatten().count() < peers.len()
+                && pongs.iter().flatten().all(|has_store| decode(has_store) != Some(true));
             self.note(
                 is_alone && had_lost_store && (self.is_cut_off() || detector.has_lost_store()),
             );
@@ -69,7 +71,7 @@ impl Isolation {
         match (self.is_cut_off(), is_cut_off) {
             (false, true) => {
                 tracing::warn!(
-                    "this node reaches neither the store nor most nodes, and refuses SQL"
+                    "this node reaches neither the store nor most hubs, and refuses SQL"
                 );
             }
             (true, false) => _ = self.returns.fetch_add(1, Relaxed),
@@ -81,7 +83,8 @@ impl Isolation {
 
 fn some_peers(env: &Env, routes: &Routes) -> Vec<String> {
     let members = routes.members.lock();
-    let mut others = Vec::from_iter(members.list.iter().map(|it| &it.address));
+    let mut others =
+        Vec::from_iter(members.list.iter().filter(|it| it.sequences).map(|it| &it.address));
     others.retain(|address| **address != env.config.address);
     others.sort_by_cached_key(|_| env.host.random());
     others.into_iter().take(PEERS_MAX).cloned().collect()

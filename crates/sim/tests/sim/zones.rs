@@ -235,6 +235,34 @@ fn only_a_node_that_has_lost_both_the_store_and_most_nodes_counts_itself_cut_off
     );
 }
 
+/// Most nodes reach only the first two, as from behind NAT.
+#[test]
+fn a_node_that_never_reached_most_others_is_not_cut_off_by_the_loss_of_its_store() {
+    for (are_hubs, is_lost_for_all) in [(false, false), (false, true), (true, false)] {
+        let setup = move || {
+            Setup::nodes(7).configured(move |node, config| config.sequences = node < 2 || are_hubs)
+        };
+        script(setup, async move |clients| {
+            let cluster = &clients.cluster;
+            open_large_shop(&clients).await;
+            let node = cluster.node(2);
+            let homes = node.engine.homes().unwrap();
+            node.wait(homes.find(&shop())).await.unwrap();
+            sleep(ms(10_000)).await;
+            cluster.cut(&[2], &[3, 4, 5, 6]);
+            let is_lost = move |node| is_lost_for_all || node == 2;
+            let outage = cluster.store.intercept(move |it| is_lost(it.node).then_some(Fate::Lost));
+            for _ in 0..12 {
+                node.wait(async { homes.note_failed(&shop(), &address(3)) }).await.unwrap();
+                sleep(ms(500)).await;
+                assert!(!homes.is_cut_off());
+            }
+            outage.cancel();
+            cluster.mend(&[2], &[3, 4, 5, 6]);
+        });
+    }
+}
+
 #[test]
 fn a_node_whose_zone_returns_passes_its_first_request_to_the_home() {
     script(

@@ -198,7 +198,7 @@ impl Sql {
             return self.run_here(&call, admitted, began).await.map_err(Refused::Ended);
         };
         if holder.is_none() && homes.is_cut_off() {
-            let why = "this node is cut off from the bucket and from most nodes; try another node";
+            let why = "this node is cut off from the bucket and from most hubs; try another node";
             return Err(Refused::Ended(Error::Unavailable(why.into()).into()));
         }
         let (deadline, last_wait) = (began + ANSWER_TIME_MAX, began + DEADLINE);
