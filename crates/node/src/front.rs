@@ -126,7 +126,11 @@ impl Front {
             return peer::answer(&self.parts, self.node.clone(), self.sql.clone(), request).await;
         }
         let caller = Caller::new(self.node.clone(), gate.admit(keys, &head).await?, client.clone());
-        client.seat.admit()?;
+        if let Err(no_room) = client.seat.admit()
+            && !Box::pin(http::goes_on(&head, body)).await
+        {
+            return Err(no_room);
+        }
         if frames::is_asked_for(&head) {
             return frames::accept(caller, head, self.parts.store.host().clone());
         }

@@ -1,5 +1,6 @@
 //! The limits on a client's SQL. A request past one fails as a whole, and saves nothing.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 pub(crate) use fencepost_sqlite_build::node_bytes_max;
@@ -13,8 +14,10 @@ pub const ANSWER_TIME_MAX: Duration = Duration::from_millis(8500);
 pub const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 /// A new transaction waits this long to begin on a crowded volume. The rest of its time is for its locks.
 pub const LINE_TIME_MAX: Duration = Duration::from_secs(4);
-/// The streams with a transaction or stored SQL on one node.
-pub const STREAMS_MAX: usize = 1024;
+/// The streams with a transaction or stored SQL on one node. Each may wait with a connection from its
+/// client and one between two nodes, so few open files allow fewer.
+pub static STREAMS_MAX: LazyLock<usize> =
+    LazyLock::new(|| (fencepost_bucket::open_files_max() / 4).min(1024));
 /// A deferred transaction that has not written within this is taken for a reader, and keeps nobody waiting.
 pub const READING_TIME_MAX: Duration = Duration::from_millis(100);
 /// The statements and arguments of a transaction that can be run again.

@@ -45,6 +45,33 @@ def test_idle_connections_leave_open_files_for_a_new_till(start_cluster):
         assert Stream(node.url, "shop").script(SHOP).one(TEA) == 10
 
 
+def test_an_open_transaction_goes_on_while_busy_connections_fill_their_room(start_cluster):
+    [node] = start_cluster(nodes=1).nodes
+    node.stop()
+    node.start(["prlimit", "--nofile=256"])
+    reader = Stream(node.url, "shop").script(SHOP)
+    reader.run("BEGIN", TEA)
+    head = "POST /v1/volumes/hog/commits HTTP/1.1\r\nHost: localhost"
+    with ExitStack() as busy:
+        with pytest.raises(SqlError, match="too many connections"):
+            for _ in range(120):
+                link = busy.enter_context(socket.create_connection(("127.0.0.1", node.port)))
+                link.sendall(f"{head}\r\nContent-Length: 9\r\n\r\n".encode())
+                Stream(node.url, "shop").run(TEA)
+        assert reader.one(TEA) == 10
+        reader.run("COMMIT")
+
+
+def test_a_node_with_few_open_files_admits_few_transactions(start_cluster):
+    [node] = start_cluster(nodes=1).nodes
+    node.stop()
+    node.start(["prlimit", "--nofile=256"])
+    Stream(node.url, "shop").script(SHOP)
+    with pytest.raises(SqlError, match="too many open transactions"):
+        for _ in range(256 // 4):
+            Stream(node.url, "shop").run("BEGIN")
+
+
 def test_a_run_stops_when_its_client_has_left(start_cluster):
     [node] = start_cluster(nodes=1).nodes
     Stream(node.url, "shop").script(SHOP)

@@ -26,7 +26,7 @@ use crate::bounds::{Priority, Starts};
 pub use error::{Answer, Refusal};
 pub use event_source::EventSource;
 pub use linger::Lingering;
-pub use sql::{Door, Sql, Usual, diagnosis, refuse_at, suits_loop};
+pub use sql::{Door, Sql, Usual, diagnosis, goes_on, refuse_at, suits_loop};
 
 /// The LSN of the snapshot that an answer shows.
 const LSN_HEADER: &str = "fencepost-lsn";

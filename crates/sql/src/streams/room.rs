@@ -122,7 +122,7 @@ impl Visit {
     /// Takes a place unless it has one, and has `idle_bytes` from now on. Only growth can be refused.
     fn hold(&self, idle_bytes: usize, bytes_max: usize) -> Result<(), Failure> {
         let (mut usage, mut ledger) = (self.usage.lock(), self.room.0.lock());
-        if !ledger.fits(&self.tenant, |it| it.places, 1 - usage.places, STREAMS_MAX) {
+        if !ledger.fits(&self.tenant, |it| it.places, 1 - usage.places, *STREAMS_MAX) {
             let message = "this node has too many open transactions; try again later";
             return Err(Error::Overloaded(message.into()).into());
         }
@@ -217,9 +217,9 @@ mod tests {
             room.visit(Tenant { volume: format!("shop-{shop}").parse().unwrap(), may_write: true })
         };
         let held = |shop| Some(visit(shop)).filter(|it| it.hold(1, usize::MAX).is_ok());
-        let of_one = Vec::from_iter((0..STREAMS_MAX).filter_map(|_| held(0)));
-        let of_others = Vec::from_iter((1..STREAMS_MAX).filter_map(held));
-        assert_eq!([of_one.len(), of_others.len()], [STREAMS_MAX / 2; 2]);
+        let of_one = Vec::from_iter((0..*STREAMS_MAX).filter_map(|_| held(0)));
+        let of_others = Vec::from_iter((1..*STREAMS_MAX).filter_map(held));
+        assert_eq!([of_one.len(), of_others.len()], [*STREAMS_MAX / 2; 2]);
         assert!(of_one.iter().all(|it| it.hold(1, 0).is_ok()), "it does not grow");
         assert!(of_one[0].hold(2, 0).is_err_and(|failure| failure.is_node_full()));
         drop((of_one, of_others));

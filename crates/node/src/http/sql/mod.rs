@@ -6,6 +6,7 @@ pub mod diagnosis;
 mod door;
 mod draining;
 mod forward;
+mod ongoing;
 mod overview;
 mod packing;
 mod past;
@@ -46,6 +47,7 @@ use crate::bounds::{
 };
 use crate::{Parts, PeerNetwork};
 pub use door::Door;
+pub use ongoing::goes_on;
 pub use refusal::refuse_at;
 use refusal::{Outline, Refused, refuse_unread};
 use routes::Route;

@@ -64,6 +64,11 @@ pub fn volume_in(uri: &Uri) -> Option<&str> {
     uri.path().strip_prefix(VOLUMES)?.split('/').next()
 }
 
+pub fn runs_sql(head: &Parts) -> bool {
+    let is_endpoint = ENDS.iter().any(|(end, _)| head.uri.path().ends_with(end));
+    head.method == Method::POST && volume_in(&head.uri).is_some() && is_endpoint
+}
+
 pub fn is_pipeline(request: &Request) -> bool {
     let path = request.uri().path();
     request.method() == Method::POST && path.starts_with(VOLUMES) && path.ends_with("/pipeline")
