@@ -71,6 +71,12 @@ pub fn begin_immediate(requests: &[StreamRequest]) -> Option<bool> {
     (verb(sql) == Verb::Begin).then_some(is_immediate)
 }
 
+/// Whether they begin a transaction that is not bound to only read.
+pub fn begin_for_writing(requests: &[StreamRequest]) -> bool {
+    begin_immediate(requests).is_some()
+        && first_run(requests).and_then(after_read_only_begin).is_none()
+}
+
 /// Drivers send this before a BEGIN. Its stream keeps the setting, so it need not be replayed.
 pub fn sets_foreign_keys(sql: &str) -> bool {
     starts_with(sql, &["PRAGMA", "foreign_keys"])

@@ -21,7 +21,7 @@ use crate::limits::{ANSWER_TIME_MAX, LINE_TIME_MAX, STREAMS_MAX, node_bytes_max}
 use crate::reports::AsReport;
 use crate::session::Session;
 use crate::sqlite::{memory::Charge, out_of_memory};
-use crate::words::{close, leave_open, run_statements};
+use crate::words::{begin_for_writing, close, leave_open, run_statements};
 use crate::{Failure, Request, Terms};
 
 /// A stream's first request must leave one part in this many of the memory for idle streams, into which
@@ -52,8 +52,8 @@ struct Tenancy {
     /// It is forgotten when its last [`Visit`] ends.
     visits: usize,
     usage: Usage,
-    /// By whether a first request writes, and whether it leaves a transaction open. So a crowd of one
-    /// kind keeps no other kind out.
+    /// By whether a transaction may write, and whether its first request leaves it open. So a crowd of
+    /// one kind keeps no other kind out.
     lines: [[Option<Arc<Line>>; 2]; 2],
 }
 
@@ -112,7 +112,9 @@ impl Ledger {
 }
 
 impl Visit {
-    fn line(&self, writes: bool, leaves_open: bool) -> Arc<Line> {
+    /// A plain `BEGIN` counts as a writer's, as it may come to wait for the same rows.
+    fn line(&self, requests: &[StreamRequest], will_write: bool, leaves_open: bool) -> Arc<Line> {
+        let writes = will_write || (leaves_open && begin_for_writing(requests));
         let mut ledger = self.room.0.lock();
         let line =
             &mut ledger.of(&self.tenant).lines[usize::from(writes)][usize::from(leaves_open)];
@@ -176,7 +178,7 @@ impl Streams {
             || matches!(request.terms, Terms::Replay(_));
         if run_statements(requests) && !is_exempt {
             let until = deadline - (ANSWER_TIME_MAX - LINE_TIME_MAX);
-            let line = visit.line(request.will_write, leaves_open);
+            let line = visit.line(requests, request.will_write, leaves_open);
             stream.slot = Some(line.enter(until).await?.into());
         }
         let stores = || requests.iter().any(|it| matches!(it, StreamRequest::StoreSql(_)));
@@ -209,6 +211,27 @@ impl Streams {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::hrana::{ExecuteStreamReq, Stmt};
+
+    #[test]
+    fn all_open_transactions_that_may_write_stand_in_one_line() {
+        let tenant = Tenant { volume: "shop".parse().unwrap(), may_write: true };
+        let visit = Arc::<Room>::default().visit(tenant);
+        let line = |sql: &str, writes| {
+            let requests =
+                [StreamRequest::Execute(ExecuteStreamReq { stmt: Stmt::new(sql, true) })];
+            visit.line(&requests, writes, leave_open(&requests))
+        };
+        let others = [
+            ("BEGIN", false),
+            ("BEGIN TRANSACTION READONLY", false),
+            ("SELECT 1", false),
+            ("DELETE FROM t", true),
+        ];
+        let shares = others
+            .map(|(sql, writes)| Arc::ptr_eq(&line(sql, writes), &line("BEGIN IMMEDIATE", true)));
+        assert_eq!(shares, [true, false, false, false]);
+    }
 
     #[test]
     fn a_full_node_refuses_only_streams_that_have_no_place_and_forgets_those_that_end() {
