@@ -18,13 +18,38 @@ The last step made the longest waits, of 6.8 s. It can also use up a till's 10 s
 
 ## Changes
 
-- **A node that is cut off says so.** When a peer or a sequencer falls silent, it tries the bucket. If that is lost too, and most of up to 15 peers do not answer, it refuses new SQL at once.
+- **A node that is cut off says so.** When a peer or a sequencer falls silent, it tries the bucket. If that is lost too, and most of up to 15 [hubs](bugs/edge-behind-nat-is-cut-off.md) do not answer, it refuses new SQL at once.
   The price is that a client which knows only that node gets an error after 3 s, and no longer rides out a cut of up to 8 s. A bucket that fails for all is still waited for.
 - **A node that comes back forgets which homes have failed it.** It had run the next request of each such shop itself, on a cache that was behind.
 - **The search for an id has a live read's priority.**
 - **A writer's first miss brings all of a shop of up to 4 MiB.** It took three misses in series to decide that.
 - **Only a hot shop has a standby.** A backlog made ordinary shops count as busy, so that a second node fetched each, and some then moved again, in the middle of the cut. Hot now means 25 commits a second as a mean over 5 s.
 - **A standby leaves a new sequencer's first seat to the home.** Its declined request made it the first to ask, so a takeover could move a shop whose home was healthy.
+
+## What a healthy till waits for
+
+With those changes, af82fe8a failed no batch at full size, and a healthy till waited for up to 4.3 s. We traced `--stores 280 --nodes 6 --interactive no --seconds 3 --warmup 10 --behind 3 --cut-for 12`, on six cores of a busy machine and without link-time optimisation.
+
+| step | ends after the cut, s |
+|---|---|
+| The lost home is suspected. | 0.45 |
+| The lane has a new sequencer. Nothing can be fetched before, as only that knows the segments. | 1.45 to 1.55 |
+| The new home's load of the shop gets its turn. | up to 6.1 |
+| The load itself | 0.2 to 0.7 later |
+| For a sale that was saved just before the cut: the search for it, and its replay | 0.25, and up to 1.3 later |
+
+**Loads waited for each other, with CPU to spare.** A load takes three or four round trips to the bucket, and only an eighth of the cache could be in flight. The day's caches are small on purpose, so that was two shops.
+
+| build | the longest wait at a healthy till, s | the longest wait for a shop's pages, s |
+|---|---|---|
+| Before | 4.1; 5.4 | 2.7 in the second |
+| The same with a cache of 400 MiB, to see what more in flight gains alone | 3.6 | 1.1 |
+| Misses may have a thirty-second of the memory in flight, up to half of the cache, and [replays read the present](bugs/replay-reads-the-past-page-by-page.md) | 3.3; 2.5 | 1.1; 0.7 |
+
+In the second row, the four last sales that we looked at were all waiting in runs that read the past. A node with the default cache has as much in flight as before.
+
+Half of the 3 s goes before the takeover. To fetch in that time, nodes would need a list of segments and a choice of homes without a sequencer. We did not build that.
+A request that has entered a lost node before that knows it still gets no answer. Its till gives up after 3.3 s, and until then its shop has one till fewer.
 
 ## Uneven homes
 
