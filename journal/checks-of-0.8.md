@@ -87,3 +87,5 @@ Another model, which had written none of it, read each change to an existing tes
 | The budget's queue of 11 requests, now 9 | As exact, with an eighth reserved. |
 | Of a change of unit, a trigger's copy, a dead program's `-wal`, a damaged consumer, a hook's scheme, versioning, the observer and the pages' ages | As strict or stricter. Four had been expected to fail. |
 | Three planted faults of the old gate | The old code is gone. Four faults in the new gate and order take their place. |
+
+On a release build of af82fe8a, 71 of the 73 outside scripts of losses, wrong answers and leaks passed. The other two are those that wait for `revert` to send `COMMIT`. Copies that wait for its commit's note instead passed too.
