@@ -227,12 +227,12 @@ mod tests {
     fn pace_at(delay_ms: u64) -> Arc<Pace> {
         let pace = Pace::new(SystemHost::shared(), watch::Sender::default());
         let delays = pace.delays.clone();
-        tokio::spawn(async move {
+        pace.host.spawn(Box::pin(async move {
             loop {
                 sleep(Duration::from_millis(20)).await;
                 delays.send_replace(Duration::from_millis(delay_ms));
             }
-        });
+        }));
         pace
     }
 
