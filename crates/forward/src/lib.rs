@@ -184,10 +184,14 @@ impl<R: Passable> Trip<'_, R> {
     }
 
     /// Ends the stream of a request that was refused before it came to its `holder`. With `false`,
-    /// its transaction may still be able to commit.
+    /// the holder may still have it, even if its commit has been stopped.
     pub async fn end_stream(&self, holder: &str) -> bool {
         let reply = self.send(holder, Instruction::End, self.last_wait).await;
-        matches!(reply, Forwarded::Answered(_)) || self.request.cancel().await
+        let has_heard = matches!(reply, Forwarded::Answered(_));
+        if !has_heard {
+            self.request.cancel().await;
+        }
+        has_heard
     }
 
     /// Has a home run the request, and notes what that shows of the home.

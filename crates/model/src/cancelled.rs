@@ -62,8 +62,7 @@ pub struct Cancelled {
 impl Cancelled {
     fn node_steps(&self, rules: Rules<Rule>, steps: &mut Steps<Self>) {
         let (step, current) = (self.inquiry.step(), self.tenures.current());
-        let is_ended = matches!(step, Step::End(_));
-        let refused = Event::Refused { aim: Aim::Other, is_unknown: false, is_ended };
+        let refused = Event::Refused { aim: Aim::Other, is_unknown: false };
         if self.holder == Holder::AwaitsCommit
             && (!StreamState::Open.step(refused).is_spent()
                 || rules.lack(Rule::RefusalSpendsTheBaton))
@@ -72,7 +71,7 @@ impl Cancelled {
                 next.holder = Holder::WantsTurn
             });
         }
-        if is_ended {
+        if matches!(step, Step::End(_)) {
             return;
         }
         steps.add(NODE, "finds the next sequencer", |next| next.link = current.min(self.link + 1));

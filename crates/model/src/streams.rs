@@ -32,6 +32,8 @@ pub enum Rule {
     LoneBeginProvesNothing,
     /// A refusal that leaves the holder its transaction spends the baton.
     RefusalSpendsTheBaton,
+    /// So does one that has banned the transaction's commit.
+    BanSpendsTheBatonToo,
     /// Only a refused `ROLLBACK` lets a `BEGIN` follow a spent baton.
     OnlyARollbackGivesUp,
 }
@@ -53,6 +55,16 @@ enum Meaning {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Draft {
     has_part_of_the_sale: bool,
+    /// Its holder learns of this only when it has something to save.
+    is_banned: bool,
+}
+
+/// What a refusal does to the holder's transaction.
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Ends,
+    Bans,
+    Nothing,
 }
 
 /// One stream.
@@ -89,10 +101,14 @@ impl Streams {
                 steps.add(NODE, what, |next| next.run(rules, Request { failing, ..request }));
             }
         }
-        for (what, is_ended) in [("refuses it", true), ("refuses it, far from the holder", false)] {
+        for (what, effect) in [
+            ("refuses it", Effect::Ends),
+            ("refuses it, and bans its commit", Effect::Bans),
+            ("refuses it, far from the holder", Effect::Nothing),
+        ] {
             steps.add(NODE, what, |next| {
                 next.arrive(request);
-                next.refuse(rules, request, is_ended);
+                next.refuse(rules, request, effect);
             });
         }
     }
@@ -113,16 +129,25 @@ impl Streams {
         intent
     }
 
-    fn refuse(&mut self, rules: Rules<Rule>, request: Request, is_ended: bool) {
+    fn refuse(&mut self, rules: Rules<Rule>, request: Request, effect: Effect) {
         let aim = match request.verbs {
             [Verb::Begin, WRITE] if rules.keep(Rule::RefusedBeginFailsTheStream) => Aim::Begin,
             [Verb::Rollback] => Aim::RollBack,
             _ if rules.lack(Rule::OnlyARollbackGivesUp) => Aim::RollBack,
             _ => Aim::Other,
         };
-        self.draft = self.draft.filter(|_| !is_ended);
-        let is_ended = is_ended || rules.lack(Rule::RefusalSpendsTheBaton);
-        self.state = self.state.step(Event::Refused { aim, is_unknown: false, is_ended });
+        let (draft, spends) = match effect {
+            Effect::Ends => (None, true),
+            Effect::Bans => (
+                self.draft.map(|draft| Draft { is_banned: true, ..draft }),
+                rules.keep(Rule::BanSpendsTheBatonToo),
+            ),
+            Effect::Nothing => (self.draft, rules.keep(Rule::RefusalSpendsTheBaton)),
+        };
+        self.draft = draft;
+        if spends || !self.state.is_held_open() {
+            self.state = self.state.step(Event::Refused { aim, is_unknown: false });
+        }
         self.was_refused = true;
         self.has_given_up |= matches!(self.state, StreamState::Spent { is_given_up: true, .. });
         self.has_lost_a_part |= self.is_selling && request.verbs != [Verb::Begin];
@@ -133,14 +158,16 @@ impl Streams {
         let intent = self.arrive(request);
         let is_gone = self.state.is_held_open() && self.draft.is_none();
         if !self.state.may_resume(intent) || (is_gone && !intent.only_rolls_back) {
-            return self.refuse(rules, request, true);
+            return self.refuse(rules, request, Effect::Ends);
         }
         let (before, mut is_ok, mut is_own) = (self.clone(), true, false);
         for (at, verb) in request.verbs.iter().copied().enumerate() {
             let is_admitted = self.state.admits(verb, verb == WRITE);
-            if !is_admitted && self.state != StreamState::Aborted {
+            let meets_ban = verb == Verb::Commit
+                && self.draft.is_some_and(|it| it.is_banned && it.has_part_of_the_sale);
+            if meets_ban || (!is_admitted && self.state != StreamState::Aborted) {
                 *self = before;
-                return self.refuse(rules, request, true);
+                return self.refuse(rules, request, Effect::Ends);
             }
             is_own |= self.draft.is_none();
             let failure = request.failing.filter(|it| it.0 == at).map(|it| it.1);
@@ -206,7 +233,7 @@ impl Streams {
             }
             (_, None, None) => self.save(meaning != Meaning::Alone, meaning),
             (_, None, Some(_)) if meaning == Meaning::Alone => {}
-            (_, None, Some(_)) => self.draft = Some(Draft { has_part_of_the_sale: true }),
+            (_, None, Some(it)) => self.draft = Some(Draft { has_part_of_the_sale: true, ..it }),
         }
         true
     }
@@ -214,6 +241,8 @@ impl Streams {
     fn save(&mut self, has_part_of_the_sale: bool, meaning: Meaning) {
         if has_part_of_the_sale && (self.has_lost_a_part || meaning != Meaning::Closing) {
             self.broken = Some("a sale is saved whole or not at all");
+        } else if self.has_lost_a_part && meaning == Meaning::Closing {
+            self.broken = Some("the COMMIT of a sale that has lost a part fails");
         }
         self.has_sold_after_giving_up |= has_part_of_the_sale && self.has_given_up;
     }

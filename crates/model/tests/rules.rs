@@ -237,6 +237,7 @@ model! {
     needs_refused_begin_fails_the_stream: RefusedBeginFailsTheStream,
     needs_lone_begin_proves_nothing: LoneBeginProvesNothing,
     needs_refusal_spends_the_baton: RefusalSpendsTheBaton,
+    needs_ban_spends_the_baton_too: BanSpendsTheBatonToo,
     needs_only_a_rollback_gives_up: OnlyARollbackGivesUp,
 }
 

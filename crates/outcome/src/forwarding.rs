@@ -100,7 +100,6 @@ pub struct Forwarding {
     passes: u8,
     /// Whether a home has a run that has committed, or still may.
     is_in_doubt: bool,
-    is_ended: bool,
 }
 
 impl Forwarding {
@@ -113,7 +112,6 @@ impl Forwarding {
             held: Held::default(),
             passes: 0,
             is_in_doubt: false,
-            is_ended: true,
         }
     }
 
@@ -126,11 +124,6 @@ impl Forwarding {
     /// What to do next.
     pub fn step(&self) -> Step {
         self.step
-    }
-
-    /// With `false`, a refusal leaves the stream's transaction able to commit.
-    pub fn is_ended(&self) -> bool {
-        self.is_ended
     }
 
     /// Takes the result of that step.
@@ -176,7 +169,7 @@ impl Forwarding {
         }
     }
 
-    fn after_holder(&mut self, event: Event) -> Step {
+    fn after_holder(&self, event: Event) -> Step {
         let Held { is_open, only_rolls_back, is_spent } = self.held;
         // Others may still reach the holder, where a `COMMIT` would save all but this request.
         let leaves_a_gap = !self.may_commit && !only_rolls_back;
@@ -188,9 +181,8 @@ impl Forwarding {
                 if must_cancel { Step::Cancel } else { Step::End(End::RunHere) }
             }
             (Step::Cancel, Event::Cancelled(is_ended)) => {
-                self.is_ended = is_ended;
                 // Here a rollback would succeed, and so say that the transaction is over.
-                Step::End(if self.is_ended || leaves_a_gap { End::RunHere } else { End::Refuse })
+                Step::End(if is_ended || leaves_a_gap { End::RunHere } else { End::Refuse })
             }
             (step, event) => panic!("{event:?} is no result of {step:?}"),
         }

@@ -110,8 +110,6 @@ pub enum Event {
         aim: Aim,
         /// Whether it, or an earlier sending, may have committed.
         is_unknown: bool,
-        /// Whether the holder's transaction can no longer commit.
-        is_ended: bool,
     },
 }
 
@@ -134,9 +132,7 @@ impl StreamState {
             (_, Event::ScriptFailed) => Self::Aborted,
             (_, Event::CommitFailed) | (Self::GivenUp, Event::Answered) => Self::Refused,
             (Self::Reopened { .. }, Event::Answered) => Self::Reopened { is_fresh: false },
-            (_, Event::Refused { aim, is_unknown, is_ended }) => {
-                self.after_refusal(aim, is_unknown, is_ended)
-            }
+            (_, Event::Refused { aim, is_unknown }) => self.after_refusal(aim, is_unknown),
             (_, Event::Arrived(_) | Event::Started(_) | Event::Answered) => self,
         }
     }
@@ -153,14 +149,13 @@ impl StreamState {
         }
     }
 
-    fn after_refusal(self, aim: Aim, is_unknown: bool, is_ended: bool) -> Self {
+    fn after_refusal(self, aim: Aim, is_unknown: bool) -> Self {
         match self {
             Self::Spent { is_in_doubt, is_given_up } => Self::Spent {
                 is_in_doubt: is_in_doubt || is_unknown,
                 is_given_up: aim == Aim::RollBack || (is_given_up && aim != Aim::Begin),
             },
-            // Its holder will refuse whatever comes next.
-            _ if self.is_held_open() && is_ended && !is_unknown && aim != Aim::RollBack => self,
+            // Its holder may know nothing of this, and meets a ban only if it has something to save.
             _ if self.is_held_open() => {
                 Self::Spent { is_in_doubt: is_unknown, is_given_up: aim == Aim::RollBack }
             }

@@ -15,7 +15,6 @@ macro_rules! story {
             machine.handle($event);
         )*
         assert_eq!(machine.step(), Step::End($end));
-        machine
     }};
 }
 
@@ -95,13 +94,12 @@ mod forwarding {
 
     #[test]
     fn a_lost_statement_spends_the_baton_and_no_rollback_succeeds_until_it_is_cancelled() {
-        let statement = story! { Forwarding::to_holder(false, OPEN);
+        story! { Forwarding::to_holder(false, OPEN);
             Step::Resume(None) => Event::NotRun,
             Step::Cancel => Event::Cancelled(false),
             ; End::RunHere
         };
-        let (aim, is_ended) = (stream::Aim::Other, statement.is_ended());
-        let refused = stream::Event::Refused { aim, is_unknown: false, is_ended };
+        let refused = stream::Event::Refused { aim: stream::Aim::Other, is_unknown: false };
         assert!(StreamState::Open.step(refused).is_spent());
         let rollback = Held { only_rolls_back: true, is_spent: true, ..OPEN };
         for (is_cancelled, end) in [(false, End::Refuse), (true, End::RunHere)] {

@@ -7,12 +7,13 @@ import subprocess
 import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import product
 from urllib.error import HTTPError
 from urllib.request import Request
 
 import libsql
 import pytest
-from hrana import HTTP, ITEMS, RICE, SELL, SHOP, TEA, SqlError
+from hrana import HTTP, ITEMS, RICE, SELL, SHOP, TEA, SqlError, Stream
 from sidecar import Sidecar
 
 
@@ -150,3 +151,30 @@ def test_so_does_one_through_a_node_that_cannot_reach_the_holder(start_cluster, 
     with pytest.raises(SqlError, match=r"STREAM_EXPIRED|SQLITE_BUSY"):
         till.run(SELL, "COMMIT")
     assert other.one(TEA) == 10
+
+
+def test_a_holder_that_has_heard_of_no_refusal_goes_on_with_nothing(start_cluster, stream, volume):
+    """It meets a ban only if it has something to save."""
+    sell, commit = ({"type": "execute", "stmt": {"sql": sql}} for sql in (SELL, "COMMIT"))
+    refused = [
+        (0, volume, "v3/pipeline", {"requests": [sell]}),
+        (0, volume, "v2/pipeline", {"requests": [sell, commit]}),
+        (0, volume, "v3/pipeline", {"requests": [{"type": "?"}]}),
+        (0, volume, "v3/cursor", {"batch": {"steps": [sell]}}),
+        (1, "another", "v3/pipeline", {"requests": [sell]}),
+    ]
+    cluster = start_cluster(nodes=1)
+    with Sidecar(cluster) as sidecar:
+        cluster.add_node("--advertise", sidecar.address)
+        stream(1, cluster).script(SHOP)
+        cases = [(stream(1, cluster), *it) for it in product(refused, ["COMMIT", TEA])]
+        for till, *_ in cases:
+            till.run("BEGIN", TEA)
+            assert till.home == sidecar.address
+    for till, (node, asked, route, body), next_statement in cases:
+        with pytest.raises(SqlError) as refusal:
+            sent = json.dumps({"baton": till.baton, **body}).encode()
+            Stream(cluster.urls[node], asked).post(route, sent)
+        till.baton = refusal.value.body["baton"]
+        with pytest.raises(SqlError, match="STREAM_EXPIRED"):
+            till.run(next_statement)

@@ -10,8 +10,6 @@ use fencepost_core::{Error, Result};
 use fencepost_outcome::stream::{Aim, Event, Intent, StreamState};
 use fencepost_sql::{Baton, Failure};
 
-use super::refusal::Refused;
-
 const SIGNS: [char; 3] = ['~', '?', '!'];
 
 /// Adds to a signed text what it lacks of the stream's state.
@@ -88,12 +86,10 @@ pub fn on_arrival(keys: &Keys, sent: String, intent: Intent) -> String {
 /// An empty one stands for that of a new stream.
 pub fn after_refusal(
     sent: &str,
-    refused: Refused,
+    mut failure: Failure,
     aim: Aim,
     keys: Option<&Keys>,
 ) -> (Option<String>, Failure) {
-    let is_ended = matches!(refused, Refused::Ended(_));
-    let (Refused::Ended(mut failure) | Refused::Unended(mut failure)) = refused;
     let is_new = signed_part(sent).is_empty();
     let signed = match unchecked(sent) {
         None if is_new => Baton::default(),
@@ -110,7 +106,7 @@ pub fn after_refusal(
     {
         failure = Failure::unknown(id);
     }
-    let next = mark(signed_part(sent), state.step(Event::Refused { aim, is_unknown, is_ended }));
+    let next = mark(signed_part(sent), state.step(Event::Refused { aim, is_unknown }));
     (Some(next).filter(|next| !next.is_empty()), failure)
 }
 

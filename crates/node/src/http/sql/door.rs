@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
 use super::baton::seems_held;
-use super::refusal::{Refused, error_body, seems_to_close};
+use super::refusal::{error_body, seems_to_close};
 use super::routes::{is_pipeline, volume_in};
 use super::searched::{BATON_KEY, first_field};
 use crate::bounds::{Client, SMALL_BYTES_MAX, Starts};
@@ -27,8 +27,7 @@ use crate::http::Refusal;
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Holds back a refusal on the usual way, if its request would have begun a transaction.
-pub async fn pause_before(refused: &Refused, body: &[u8], client: &Client, began: Instant) {
-    let (Refused::Ended(failure) | Refused::Unended(failure)) = refused;
+pub async fn pause_before(failure: &Failure, body: &[u8], client: &Client, began: Instant) {
     let is_held = || first_field(body, BATON_KEY).flatten().is_some_and(|it| seems_held(&it));
     if failure.code == "OVERLOADED" && !is_held() {
         hold_back(client, began).await;

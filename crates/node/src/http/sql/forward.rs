@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::packing::{pack, unpack};
-use super::{Admitted, Answered, BATON_KEY, Call, Decoded, Refused, Searched, Sql, baton};
+use super::{Admitted, Answered, BATON_KEY, Call, Decoded, Searched, Sql, baton};
 use crate::api::DEADLINE;
 use crate::bounds::LOOP_BYTES_MAX;
 use crate::peer::{SQL_ROUTE, Unanswered, patience};
@@ -147,7 +147,7 @@ impl Sql {
         call: Call,
         admitted: Admitted,
         began: Instant,
-    ) -> Result<Answered, Refused> {
+    ) -> Result<Answered, Failure> {
         let (Admitted::HeldElsewhere(_, baton, holder), Some(homes)) =
             (&admitted, self.service.homes())
         else {
@@ -157,7 +157,7 @@ impl Sql {
         let mut request = Outgoing { sql: self, call, baton: *baton, began };
         let trip = Trip { homes, volume, request: &mut request, deadline: until, last_wait: until };
         let failed = match trip.resume_open(holder).await {
-            Ok(answer) => return answer.map_err(Refused::Ended),
+            Ok(answer) => return answer,
             Err(failed) => failed,
         };
         Box::pin(self.after_failed_resume(request, admitted, failed)).await
@@ -169,14 +169,16 @@ impl Sql {
         request: Outgoing<'_>,
         admitted: Admitted,
         failed: Event,
-    ) -> Result<Answered, Refused> {
+    ) -> Result<Answered, Failure> {
         match self.decode(&request.call, admitted).await {
             Ok(decoded) => {
                 let decoded = Admitted::Decoded(decoded.into());
                 self.take_trip(request.call, decoded, request.began, Some(failed)).await
             }
-            Err(failure) if request.cancel().await => Err(Refused::Ended(failure)),
-            Err(failure) => Err(Refused::Unended(failure)),
+            Err(failure) => {
+                request.cancel().await;
+                Err(failure)
+            }
         }
     }
 
@@ -187,7 +189,7 @@ impl Sql {
         admitted: Admitted,
         began: Instant,
         first: Option<Event>,
-    ) -> Result<Answered, Refused> {
+    ) -> Result<Answered, Failure> {
         let (mut forwarding, holder, baton) = match &admitted {
             Admitted::Decoded(it) => (forwarding_of(it), it.holder.clone(), it.request.baton),
             _ => (Forwarding::to_home(true, false), None, Baton::default()),
@@ -195,18 +197,18 @@ impl Sql {
         first.into_iter().for_each(|event| forwarding.handle(event));
         let Some(homes) = self.service.homes().filter(|_| holder.as_ref() != Some(&self.address))
         else {
-            return self.run_here(&call, admitted, began).await.map_err(Refused::Ended);
+            return self.run_here(&call, admitted, began).await;
         };
         if holder.is_none() && homes.is_cut_off() {
             let why = "this node is cut off from the bucket and from most hubs; try another node";
-            return Err(Refused::Ended(Error::Unavailable(why.into()).into()));
+            return Err(Error::Unavailable(why.into()).into());
         }
         let (deadline, last_wait) = (began + ANSWER_TIME_MAX, began + DEADLINE);
         let (volume, request) =
             (&call.volume.clone(), &mut Outgoing { sql: self, call, baton, began });
         let mut trip = Trip { homes, volume, request, deadline, last_wait };
         let (arrival, call) = (trip.run(&mut forwarding, holder).await, &request.call);
-        let answer = match arrival {
+        match arrival {
             Arrival::Answered(answer) => answer,
             Arrival::RunHere => self.run_here(call, admitted, began).await,
             Arrival::Saved(commit, Some(answer)) => answer.map_err(|failure| match failure.error {
@@ -218,8 +220,7 @@ impl Sql {
             }
             Arrival::Late => Err(Failure::late()),
             Arrival::Unknown => Err(Failure::unknown(baton.commit_id().unwrap_or(call.id.clone()))),
-        };
-        answer.map_err(if forwarding.is_ended() { Refused::Ended } else { Refused::Unended })
+        }
     }
 
     async fn run_here(
@@ -246,8 +247,8 @@ impl Sql {
         self.run(call.endpoint, decoded, began).await
     }
 
-    /// Ends the stream of a call that was refused before it came there. With `false`, its transaction
-    /// may still be able to commit.
+    /// Ends the stream of a call that was refused before it came there. With `false`, its holder
+    /// may still have it.
     pub(super) async fn end_stream(&self, call: Call, body: Searched) -> bool {
         let baton = body.baton().await.map(|text| baton::open(&self.keys, &text));
         let Some(Ok((baton, Some(holder)))) = baton else { return true };

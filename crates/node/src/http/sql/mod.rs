@@ -49,7 +49,7 @@ use crate::{Parts, PeerNetwork};
 pub use door::Door;
 pub use ongoing::goes_on;
 pub use refusal::refuse_at;
-use refusal::{Outline, Refused, refuse_unread};
+use refusal::{Outline, refuse_unread};
 use routes::Route;
 pub use routes::{Usual, router, suits_loop, volume_in};
 use searched::{BATON_KEY, SQL_KEY, Searched, first_field};
@@ -250,12 +250,10 @@ impl Sql {
         let (admitted, _hold, arrived_at) = match read.await {
             Ok(read) => read,
             Err(failure) => {
-                let is_ended = Box::pin(self.end_stream(call.clone(), searched.clone())).await;
-                let refused = if is_ended { Refused::Ended } else { Refused::Unended };
-                let refused = refused(failure);
+                Box::pin(self.end_stream(call.clone(), searched.clone())).await;
                 let outline = Outline::guess(endpoint, searched, &call.body).await;
-                Box::pin(door::pause_before(&refused, &call.body, caller.client(), began)).await;
-                return unanswered.answer(outline.refuse(refused, Some(&self.keys)));
+                Box::pin(door::pause_before(&failure, &call.body, caller.client(), began)).await;
+                return unanswered.answer(outline.refuse(failure, Some(&self.keys)));
             }
         };
         let outline = match &admitted {
@@ -267,7 +265,7 @@ impl Sql {
         let body = call.body.clone();
         let again = (call.as_report == AsReport::IfNeeded).then(|| Box::new(call.clone()));
         let answered = match (self.route(call, admitted, arrived_at).await, again) {
-            (Err(Refused::Ended(failure)), Some(call)) if failure.needs_report() => {
+            (Err(failure), Some(call)) if failure.needs_report() => {
                 Box::pin(self.run_past_limits(&caller, *call, arrived_at)).await
             }
             (answered, _) => answered,
@@ -275,16 +273,16 @@ impl Sql {
         let responded = answered.and_then(|it| self.respond(&caller, &volume, it, began));
         unanswered.answer(match responded {
             Ok(response) => response,
-            Err(refused) => {
+            Err(failure) => {
                 let outline = match outline {
                     Some(outline) => outline,
                     None => Outline::of_body(endpoint, searched, &body).await,
                 };
                 let aim = refusal::aim(endpoint, &body).await;
-                Box::pin(door::pause_before(&refused, &body, caller.client(), began)).await;
-                let lsn = Box::pin(self.lsn_for_next_id(&volume, &refused)).await;
+                Box::pin(door::pause_before(&failure, &body, caller.client(), began)).await;
+                let lsn = Box::pin(self.lsn_for_next_id(&volume, &failure)).await;
                 let header = lsn.map(|lsn| [(LSN_HEADER, lsn.0)]);
-                (header, Outline { aim, ..outline }.refuse(refused, Some(&self.keys)))
+                (header, Outline { aim, ..outline }.refuse(failure, Some(&self.keys)))
                     .into_response()
             }
         })
@@ -296,15 +294,15 @@ impl Sql {
         caller: &Caller,
         call: Call,
         began: Instant,
-    ) -> Result<Answered, Refused> {
+    ) -> Result<Answered, Failure> {
         match self.run_report(caller, call.clone(), began).await {
             Err(Failure { error: Error::Conflict { .. }, .. }) => {
                 let call = Call { as_report: AsReport::Never, ..call };
                 let admitted = self.admit(&call, None, Priority::PassedOn).await;
-                let admitted = Admitted::Undecoded(admitted.map_err(Refused::Ended)?);
+                let admitted = Admitted::Undecoded(admitted?);
                 self.route(call, admitted, Instant::now()).await
             }
-            answered => answered.map_err(Refused::Ended),
+            answered => answered,
         }
     }
 
@@ -325,8 +323,7 @@ impl Sql {
 
     /// A till makes its ids from the last LSN that it was told. If that is of no use, as after a
     /// recovery, only a refusal can tell it another.
-    async fn lsn_for_next_id(&self, volume: &VolumeName, refused: &Refused) -> Option<Lsn> {
-        let (Refused::Ended(failure) | Refused::Unended(failure)) = refused;
+    async fn lsn_for_next_id(&self, volume: &VolumeName, failure: &Failure) -> Option<Lsn> {
         let head = failure.is_unsearchable().then(|| self.service.head(volume, At::Head))?;
         match timeout(HEAD_TIME_MAX, head).await.ok()? {
             Err(Error::NoSuchVolume { head, .. }) => Some(head),
@@ -340,13 +337,13 @@ impl Sql {
         volume: &VolumeName,
         answered: Answered,
         began: Instant,
-    ) -> Result<Response, Refused> {
+    ) -> Result<Response, Failure> {
         let (length, has_only_read) =
             (answered.body.len(), answered.lsn.is_some() && !answered.has_saved);
         let body = match (length > SMALL_BYTES_MAX).then(|| caller.client().transfer(length)) {
             Some(Ok(hold)) => in_pieces(answered.body, hold),
             // As with pages, only a large read is refused, so that downloads do not stop sales.
-            Some(Err(error)) if has_only_read => return Err(Refused::Ended(error.into())),
+            Some(Err(error)) if has_only_read => return Err(error.into()),
             Some(Err(_)) | None => answered.body.into(),
         };
         let headers = [

@@ -31,14 +31,6 @@ const ROLLBACK_BYTES_MAX: usize = 1 << 10;
 /// one result, which its client takes for an error too.
 const MESSAGES_MAX: usize = 256;
 
-/// Why a call has no answer.
-pub enum Refused {
-    Ended(Failure),
-    /// Another node may still have its transaction. That cannot tell that a request went missing,
-    /// so a `COMMIT` with the same baton would save the rest.
-    Unended(Failure),
-}
-
 /// What a refusal must know of its request.
 pub struct Outline {
     pub endpoint: Endpoint,
@@ -90,15 +82,13 @@ impl Outline {
     }
 
     /// A node that is still starting has no `keys`.
-    pub fn refuse(self, refused: Refused, keys: Option<&Keys>) -> Response {
+    pub fn refuse(self, failure: Failure, keys: Option<&Keys>) -> Response {
         // A client that is to go on needs a baton, as none would say that its stream is closed.
         let first =
             || keys.filter(|_| self.goes_on).map(|it| baton::seal(it, Baton::default(), None));
         let (baton, failure) = match self.baton.or_else(first) {
-            Some(sent) => baton::after_refusal(&sent, refused, self.aim, keys),
-            None => match refused {
-                Refused::Ended(failure) | Refused::Unended(failure) => (None, failure),
-            },
+            Some(sent) => baton::after_refusal(&sent, failure, self.aim, keys),
+            None => (None, failure),
         };
         let mut head = error_body(&failure);
         let (mut parts, _) = Refusal(failure.error).into_response().into_parts();
@@ -191,7 +181,7 @@ pub async fn refuse_unread(endpoint: Endpoint, body: Body, error: Error) -> Resp
     let searched = Searched::new(body);
     let read = timeout(SEARCH_TIME_MAX, to_bytes(Body::new(searched.clone()), UNREAD_BYTES_MAX));
     let body = read.await.ok().and_then(Result::ok).unwrap_or_default();
-    Outline::guess(endpoint, searched, &body).await.refuse(Refused::Unended(error.into()), None)
+    Outline::guess(endpoint, searched, &body).await.refuse(error.into(), None)
 }
 
 /// An error as on every route, with the `code` that libSQL's clients show.
