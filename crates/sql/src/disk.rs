@@ -60,6 +60,8 @@ pub struct Disk {
     /// Whether SQLite's own cache may hold pages of another state.
     is_stale: bool,
     draft: Draft,
+    /// How many of SQLite's commits the draft holds.
+    commits: u32,
     /// Whether the state came with many unsaved commits. Such a volume is worth more memory.
     pub is_busy: bool,
     /// What is left of [`PLAIN_COMMITS`].
@@ -106,6 +108,7 @@ impl Disk {
             format: None,
             is_stale: false,
             draft: Draft::default(),
+            commits: 0,
             is_busy: false,
             plain_commits: 0,
             known: FxHashMap::default(),
@@ -204,14 +207,17 @@ impl Disk {
 
     /// How many of SQLite's commits the draft holds.
     pub fn commits(&self) -> u32 {
-        let count = |first: &Page| header::number(first, header::CHANGE_COUNTER);
-        let before = self.first.as_ref().map_or(0, count);
-        self.draft.get(0).map_or(0, |first| count(first).wrapping_sub(before))
+        self.commits
+    }
+
+    fn take_draft(&mut self) -> Draft {
+        self.commits = 0;
+        std::mem::take(&mut self.draft)
     }
 
     /// Says whether there was one. SQLite must then look afresh, and may hold no lock.
     pub fn drop_draft(&mut self) -> bool {
-        let had_one = !std::mem::take(&mut self.draft).is_empty();
+        let had_one = !self.take_draft().is_empty();
         self.is_stale |= had_one;
         had_one
     }
@@ -224,7 +230,7 @@ impl Disk {
             self.schema = None;
             self.check_records(&first)?;
         }
-        let draft = std::mem::take(&mut self.draft);
+        let draft = self.take_draft();
         let is_unknown =
             |page: &PageNo| *page < self.shown.page_count && !self.known.contains_key(page);
         let mut fetched = FxHashMap::default();
@@ -390,6 +396,13 @@ impl File for Disk {
         }
         check_page_count(page.saturating_add(1))
             .map_err(|it| Failure::too_large(it.to_string()))?;
+        if page == 0 {
+            // A rollback leaves the counter as it was. In an empty file, SQLite counts on from the last
+            // file that the connection saw.
+            let counter = |first: &[u8]| header::number(first, header::CHANGE_COUNTER);
+            let last = self.draft.get(0).or(self.first.as_ref());
+            self.commits += u32::from(last.is_none_or(|last| counter(last) != counter(data)));
+        }
         self.draft.write(page, Page::copy_from_slice(data));
         if self.draft.pages().len() > CHANGED_PAGES_MAX {
             let mib = (CHANGED_PAGES_MAX * PAGE_BYTES) >> 20;

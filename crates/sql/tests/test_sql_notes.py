@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from hrana import HTTP, SELL, TEA, SqlError, naming
+from hrana import HTTP, SELL, SHOP, TEA, SqlError, naming
 
 NOTE = "SELECT fencepost_note('by maria')"
 
@@ -64,3 +64,14 @@ def test_a_transaction_with_a_note_shares_its_commit_with_no_other(till, stateme
     till.run(TEA, "BEGIN", NOTE, SELL, "COMMIT", TEA)
     till.run(SELL, SELL)
     assert notes(till) == ["by maria", ""]
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+@pytest.mark.parametrize("was_deleted", [False, True])
+def test_the_transaction_that_makes_a_volume_may_have_a_note(cluster, stream, begin, was_deleted):
+    till = stream()
+    if was_deleted:
+        till.script(SHOP).run(SELL)
+        cluster.run("delete", till.volume)
+    till.run(begin, *SHOP.split(";"), NOTE, "COMMIT")
+    assert till.one(TEA) == 10
