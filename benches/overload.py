@@ -38,8 +38,8 @@ CROWDS, CROWD_S = (24, 60, 180, 540), 4
 USUAL_S, SURGE_S, AFTER_S = 10, 10, 15
 # For each process. They connect before the first customer comes.
 TILLS = 2000
-# A second counts as usual if its p99 is within this factor of that before the surge.
-RECOVERED_FACTOR = 1.5
+# It has recovered once so many seconds in a row have a p99 within this factor of the usual.
+RECOVERED_S, RECOVERED_FACTOR = 3, 1.5
 
 
 @dataclass
@@ -184,11 +184,12 @@ def measure(url: str, kind: str, processes: int) -> None:
         other_sales = beside.result()
     usual = p99_ms(sales, surge - USUAL_S, surge - 1)
     after = [p99_ms(sales, calm + it, calm + it + 1) for it in range(AFTER_S)]
-    bad = [it + 1 for it, p99 in enumerate(after) if p99 > RECOVERED_FACTOR * usual]
+    worst = [max(after[it : it + RECOVERED_S]) for it in range(AFTER_S - RECOVERED_S + 1)]
+    back = next((it for it, p99 in enumerate(worst) if p99 <= RECOVERED_FACTOR * usual), math.inf)
     print(
         f"{kind}: capacity {capacity}/s of {rates};"
         f" saved {saved_per_s(sales, surge, calm) / capacity:.0%} of it in the surge;"
-        f" usual p99 {usual:.0f} ms, and again after {max(bad, default=0)} s;"
+        f" usual p99 {usual:.0f} ms, and again after {back} s;"
         f" other shops' p99 {p99_ms(other_sales, surge - USUAL_S, surge - 1):.0f} ms,"
         f" and {p99_ms(other_sales, surge, calm):.0f} in the surge"
     )
