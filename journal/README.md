@@ -48,6 +48,10 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [No request takes a node down](bounds.md)
 - [One client or node must not spoil things for the others](neighbours.md)
 - [Budgets that fit the machine, and clients that never let go](budgets.md)
+- [Admitting whole transactions](whole-transactions.md)
+- [Runs that wait for the bucket](cold-runs.md)
+- [A lost zone, as tills see it in SQL](lost-zone-in-sql.md)
+- [A restart of all nodes: where the time goes](restart-of-0.8.md)
 
 ## Stored history
 
@@ -142,6 +146,9 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Changing every shop, and an index that is built aside](jobs-aside.md)
 - [Undoing a change in every shop](revert.md). **Replaced in part** by the next entry: the undo is no longer sent as SQL.
 - [`revert` proves its undo](revert-proves-its-undo.md)
+- [A gate that goes by the chance of a deadlock](gate-by-risk.md)
+- [Applications that nobody tuned](untuned-applications.md)
+- [Losses and wrong answers that stay, after another look](losses-that-stay.md)
 
 ## Feeds
 
@@ -159,6 +166,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A sink to Kafka and web hooks](kafka.md)
 - [The sinks and the migrator as libraries](tools-as-libraries.md)
 - [A replica that no reader holds up](replica-wal.md)
+- [Each commit is decoded once](kept-rows.md)
 
 ## Testing and measuring
 
@@ -200,3 +208,5 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [6,000 consumers that start at once](many-consumers.md)
 - [The baseline](baseline.md)
 - [Bottlenecks at the peak](bottlenecks.md)
+- [0.8 on 400 nodes](fleet-of-0.8.md)
+- [Where the time of the worst day goes](worst-day-of-0.8.md)

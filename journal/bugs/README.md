@@ -147,6 +147,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 
 Drivers begin and end transactions by rules of their own, so test with the real driver, and fail in the middle.
 
+- [`COMMIT` succeeded after `STREAM_EXPIRED`, and nothing was saved](commit-succeeds-after-a-refusal.md)
 - [The DB-API driver saved half a block](driver-saves-half-a-block.md)
 - [The DB-API driver ignored `isolation_level`](driver-ignores-isolation-level.md)
 - [The DB-API driver's `transact` took an async function, and saved nothing](driver-takes-an-async-function.md)
@@ -216,6 +217,7 @@ What a transaction locks must follow from its text alone, and no lock may end wi
 - [Large reads and writes passed row locks](large-claims-pass-row-locks.md)
 - [Some reads took no lock, or kept no writer out](reads-that-no-lock-covered.md)
 - [A row that was read through an index was not locked](row-read-through-an-index-is-not-held.md)
+- [A row that a later `UPDATE` tested only in an index was not held](row-tested-in-an-index-is-not-held.md)
 - [A batch, or an update through a view, passed the mutex row](writers-pass-a-mutex.md)
 - [A row that its reader deleted or rewrote was not held](deleted-row-is-not-held.md)
 
@@ -228,6 +230,7 @@ Only the pages show what an undo has changed, and a key names a row only while n
 - [`revert` could not undo a push by `REPLACE`, or one before a rebuild](revert-fails-on-replace-and-rebuilds.md)
 - [`revert` left a search index wrong](revert-leaves-a-search-index-wrong.md)
 - [`revert` missed commits behind retention, a restore or a fork](revert-misreads-history.md)
+- [`revert` brought pounds back after an `UPDATE` to pence (partly open)](revert-misses-a-change-of-unit.md)
 - [`revert` reported the whole, and had undone a part](revert-reports-more-than-it-did.md)
 - [`revert` took one row for another](revert-takes-one-row-for-another.md)
 - [`revert` failed within its limits, and on values that had changed places](revert-trips-over-limits-and-unique-keys.md)
@@ -297,6 +300,7 @@ An LSN names a state only within one history, so a position needs a checksum and
 - [A copy dropped history at once if a consumer had held it](copy-drops-held-history.md)
 - [A node on a copy of the bucket joined the original](copy-joins-the-original.md)
 - [The manual's cure for a left-over counter deleted a lane of the copy](cure-for-a-counter-deletes-a-lane.md)
+- [A `Cursor` opened a state of another history](cursor-opens-another-history.md)
 - [After a lane was dropped, every `erase` failed](dropped-lane-stops-erasing.md)
 - [Nodes went on acknowledging sales after their bucket was emptied](emptied-bucket-keeps-acknowledging.md)
 - [`erase` overlooked a slot that landed while it waited](erase-overlooks-a-late-slot.md)
@@ -376,6 +380,7 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [Beside a damaged shard, a worker with a waiting volume exited](damage-ends-a-worker-that-looks-for-skips.md)
 - [Beside a damaged shard, a feed that was cut off inside a commit delivered nothing more](damage-stops-a-feed-inside-a-commit.md)
 - [The command could not remove a damaged consumer](damaged-consumer-cannot-be-removed.md)
+- [One damaged consumer hid the lag of all, and no alert fired](damaged-consumer-hides-all-lag.md)
 - [A damaged consumer or retention could not be replaced](damaged-consumer-stays.md)
 - [A feed on a damaged shard sent heartbeats for ever](damaged-feed-looks-alive.md)
 - [A damaged block of history stopped all sales with ids](damaged-history-stops-sales-with-ids.md)
@@ -415,6 +420,7 @@ Trouble in one shard, volume or object must be reported under its name, while al
 - [A log bucket that froze during a takeover stopped sales for 7 s](log-bucket-freezes-in-a-takeover.md)
 - [A mended log bucket never counted again](mended-log-bucket-never-counts-again.md)
 - [A node that could not write to the log buckets was given lanes again and again](node-that-cannot-write-log-buckets.md)
+- [One consumer's backlog hid another that was stuck (partly open)](wide-backlog-hides-a-stuck-consumer.md)
 - [A wiped log bucket waited for one standby](wiped-log-bucket-waits-for-one-standby.md)
 - [The fork of a killed dry run held `erase` up](killed-dry-run-holds-up-erase.md)
 - [`verify` failed on a mended shard that had a fork](verify-overlooks-the-quarantine.md)
@@ -445,6 +451,7 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 - [A restore on a busy shop committed a mixed state](restore-in-a-turn-corrupts.md)
 - [A restore was saved long after its token had been revoked](restore-outlasts-its-token.md)
 - [A retired secret went on committing over an open link between nodes](retired-secret-on-an-open-link.md)
+- [The shell missed a copy that a trigger had made](shell-misses-a-triggers-copy.md)
 - [In a bucket, a sink can write a file again that was moved away (open)](sink-writes-a-moved-file-again.md)
 - [A sweep called a segment damaged that a merge had replaced](sweep-calls-a-merged-segment-damaged.md)
 - [Threads in one Python transaction got each other's pages](threads-get-other-pages.md)
@@ -468,6 +475,10 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
+- [Large busy volumes grew a node without end](ages-of-pages-grow-without-end.md)
+- [A crowd on one row stalled every shop of its node](crowd-on-one-row.md)
+- [A home went through a whole table for rows that it did not keep](home-decodes-a-new-column-in-vain.md)
+- [Idle connections used up a node's open files](idle-connections-take-all-files.md)
 - [A Python feed gathered a whole large fork in memory](python-feed-gathers-a-fork.md)
 - [An open attempt kept commits that nothing counted](attempts-keep-uncounted-commits.md)
 - [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
@@ -503,14 +514,20 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [One cached page of a large shop took 4 MiB](page-hashes-pass-the-memory.md)
 - [A read of a page past the end took up to 32 GiB](page-past-the-end-takes-memory.md)
 - [One feed by prefix took a node past its memory](prefix-feed-passes-the-memory.md)
+- [Refusals filled the client's thread](refusals-fill-the-clients-thread.md)
 - [Lost attempts filled a node's memory](refused-proposals-stay-in-memory.md)
+- [A new home made lost results again one page at a time](replay-reads-the-past-page-by-page.md)
+- [A restart with many cached volumes passed the memory](restart-recovers-all-volumes-at-once.md)
 - [A feed of rows sends gRPC messages over 4 MiB (open)](row-passes-grpcs-usual-limit.md)
+- [A run of SQL went on after its client had left](run-outlives-its-client.md)
 - [Saves of one cursor took a node past its memory](saves-of-cursors-pass-the-memory.md)
 - [Many scans at once take the extension past its `page_cache` (open)](scans-pass-the-page-cache.md)
 - [One schema took a node past its memory](schema-multiplies-in-the-catalog.md)
 - [Pages beside a connection were outside the budget for SQL](schema-pages-take-memory.md)
 - [A small node closed half of its slow, late subscribers](slow-subscribers-are-closed.md)
+- [A consumer's snapshots all start at once](snapshots-start-all-at-once.md)
 - [A large answer to SQL was cut short](sql-answer-is-cut-short.md)
+- [SQL's commits on their way to the bucket passed the memory](sql-commits-pass-the-memory.md)
 - [SQL was compiled on the node's own threads without limits](sql-is-judged-without-limits.md)
 - [SQL collapsed under overload (fixed)](sql-overload.md)
 - [A full node closed a feed whose client read steadily](steady-reader-is-closed.md)
@@ -518,6 +535,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [A node aborted when it could not start a thread](thread-limit-aborts-node.md)
 - [A stall left a node over its memory (fixed)](threads-after-a-stall.md)
 - [The threads of a burst of SQL never ended](threads-of-sql-never-end.md)
+- [Two kinds of BEGIN let twice as many wait for one row](two-lines-for-one-row.md)
 - [Feeds by prefix were counted too late, or never](volumes-of-prefix-feeds-pass-the-memory.md)
 - [Sessions in frames kept their largest answer's buffer](frames-keep-their-buffers.md)
 - [`fencepost consumers` could not show a consumer of a million volumes](large-consumers-cannot-be-listed.md)
@@ -527,8 +545,14 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 
 A shared queue, link or turn goes to whoever asks most, unless each kind of work has its own share.
 
+- [Busy volumes keep their places in a very large feed](busy-volumes-keep-their-places.md)
+- [Cold shops stalled a warm shop's sales](cold-shops-stall-warm-ones.md)
+- [A full lane held concurrent transactions back at their COMMIT](commit-waits-at-a-full-lanes-gate.md)
+- [An insert with a default time waited for a pause in any table](default-time-waits-for-any-id.md)
 - [A busy node dropped its new pages, and never recovered](eviction-behind-the-pool.md)
 - [A backlog failed sales that the nodes had time for](backlog-fails-its-sales.md)
+- [One shop's overload had its node refuse all shops](one-shop-fills-the-nodes-queue.md)
+- [Sales that had begun were refused for want of a connection](open-transactions-find-no-connection.md)
 - [An overloaded client saved nothing](overloaded-client-saves-nothing.md)
 - [Open transactions committed one by one after a change of sequencer](bans-are-read-in-the-turn.md)
 - [`BEGIN IMMEDIATE` can end in `SQLITE_BUSY` over HTTP (no fix)](begin-immediate-can-be-busy.md)
@@ -554,16 +578,21 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A lone node saved only 36 cursors a second in a shard](lone-node-saves-two-at-a-time.md)
 - [A lone node that started skimmed each quiet lane twice](lone-node-skims-each-lane-twice.md)
 - [A plain commit never got through a long queue for turns](plain-commit-starves-in-a-queue.md)
+- [Tills that paused on their own rows stalled tills on other rows](question-locks-all-rows.md)
 - [Saves, starts of feeds and listings stopped all sales](questions-stop-sales.md)
+- [A busy shop stayed down after a short outage](queue-keeps-the-gate-shut.md)
 - [A reader waited for writers after a lost race](reader-waits-after-a-lost-race.md)
 - [Readers filled the queue for turns](readers-fill-the-queue.md)
 - [Readers and leaked streams shut out writers and other volumes](readers-shut-out-writers.md)
+- [Transactions that had begun were refused halfway](refused-halfway.md)
 - [A long restore outlasted its turn](restore-outlasts-its-turn.md)
 - [A restore never got in on a busy shop](restore-starves.md)
 - [Runaway readers keep their volume's places](runaway-readers.md)
+- [Sales could wait for threads of low priority](sales-wait-for-lowered-threads.md)
 - [Thousands of saves made a node refuse sales](saves-crowd-out-the-log.md)
 - [A script after a read could not wait for its turn](script-cannot-wait-for-its-turn.md)
 - [Collapses when CPU is short (fixed for HTTP; the others were not reproduced)](short-of-cpu.md)
+- [Short reads waited for minutes behind a report](short-reads-wait-behind-a-report.md)
 - [Short SQL failed on every shop of a small node](short-sql-fails-on-a-crowded-node.md)
 - [A slow load served none of the misses that waited for it](slow-loads-served-no-miss.md)
 - [A small or full home refused what another node would have served](small-or-full-home-refuses.md)
@@ -588,7 +617,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [`revert` read a large table while it held the write lock](revert-reads-a-large-table-under-the-lock.md)
 - [A replay waited for its own lost transaction](driver-waits-for-its-own-lost-transaction.md)
 - [A pause in a new kind of transaction stopped the whole shop](pause-at-the-gate-stops-the-shop.md)
-- [A till that waits for a paused one can stop the whole shop (open)](waiter-keeps-the-gate.md)
+- [A till that waited for a paused one could stop the whole shop](waiter-keeps-the-gate.md)
 - [A far node's transaction expired on its leases](far-node-pays-for-each-lease.md)
 - [A quick sale failed in a clean stop](queued-sale-fails-in-a-clean-stop.md)
 - [A hand-over to a slow reader never ended](hand-over-to-a-slow-reader-never-ends.md)
@@ -605,6 +634,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A sale in a cold shop was refused as too long](cold-sale-called-too-long.md)
 - [A command that started while its nodes restarted gave up at once](command-gives-up-while-nodes-restart.md)
 - [A crowd of edges crawled through the inbox](crowd-crawls-through-the-inbox.md)
+- [An edge that reached the hubs refused all SQL as cut off](edge-behind-nat-is-cut-off.md)
 - [A node that failed as a turn started gave an I/O error](failure-as-a-turn-starts.md)
 - [A feed was silent while it waited for pages](feed-is-silent-while-it-loads.md)
 - [A running feed waited for each frozen spare in turn](feed-waits-for-each-frozen-spare.md)
@@ -618,6 +648,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A large row never crossed a slow link to a hook](large-row-never-crosses-a-slow-link.md)
 - [A home that was also the sequencer, and lost only the bucket, stopped its shop for 8.6 s](home-without-bucket-waits-for-a-ban.md)
 - [A frozen home stopped its shop for 3 s](frozen-holder-is-awaited-twice.md)
+- [A lane went on refusing sales because its nodes were late](late-nodes-keep-a-lane-rationing.md)
 - [A lost zone's clients failed, and then slowed the hot volumes](lost-zone-on-400-nodes.md)
 - [A lost zone takes a lane's watchers with it](lost-zone-takes-the-watchers.md)
 - [A home or a reader without its bucket stopped work on healthy nodes](node-without-bucket-holds-up-others.md)
@@ -642,6 +673,7 @@ A timeout should measure the lack of progress, and another path must be tried wh
 - [A sink's worker with a slow bucket never finished a large commit](slow-sink-worker-starts-over.md)
 - [A slow start flooded a thin link, and the lane never settled](slow-start-floods-a-thin-link.md)
 - [A node that could not be dialled became a standby](standby-that-cannot-be-dialled.md)
+- [A weak hub kept its lane while the other lanes' round trips were late](weak-hub-among-late-round-trips.md)
 - [Live workers lost their volumes when their heartbeats went through several nodes](workers-starve.md)
 - [Behind a load balancer, a frozen node cost the driver 12 s](driver-waits-for-a-frozen-pod.md)
 - [A backup that follows exited after a lost answer at its start](following-backup-exits-at-its-start.md)
@@ -664,6 +696,9 @@ Clocks jump, stop and differ, so no answer and no deletion should rest on one ma
 - [A slow clock and erasing dropped another shop's history](slow-clock-shortens-a-longer-period.md)
 - [A sequencer whose clocks stood still gives an old head](stopped-clock-gives-an-old-head.md)
 - [On a lone node, a writer that takes turns is half as fast (a cost)](lone-node-halves-turns.md)
+- [A time was told without a place, and committed after a later one](time-is-told-without-a-place.md)
+- [A time that a serial transaction had read was saved after a later one](time-of-a-serial-reader-goes-back.md)
+- [Retention dropped fresh history when two clocks jumped together (partly open)](two-clocks-jump-together.md)
 - [A wrong clock held up erasing](wrong-clock-holds-up-erasing.md)
 - [A total at a time still to come was of no one moment](total-at-a-time-to-come.md)
 - [A dead till stopped the clock for other transactions](dead-till-stops-the-clock.md)
@@ -702,6 +737,7 @@ A cursor may move only past whole commits that were handled, and must then not m
 - [A snapshot's rows passed for repeats](snapshot-passes-for-a-repeat.md)
 - [A stopped consumer was missing from the metrics](stopped-consumer-is-missing-from-the-metrics.md)
 - [The sink to Kafka and hooks had bugs that the sink to files had lost](stream-sink-has-its-own-loop.md)
+- [Two sinks under one consumer's name take rows from each other (open)](two-sinks-share-a-consumer.md)
 - [A Python worker's import became the tail of a snapshot after a failover](worker-import-turns-into-snapshot.md)
 - [A worker got commits again that it had marked](worker-repeats-handled-commits.md)
 - [A Python worker waited for a commit that another had finished](worker-waits-for-a-finished-commit.md)
@@ -750,6 +786,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A daemon could not open any volume](daemon-child-opens-no-volume.md)
 - [`fencepost dev` passed another node's settings on](dev-inherits-no-lanes.md)
 - [`migrate` ran other tools' down migrations, and V10 before V2](down-migrations-are-run.md)
+- [`migrate --prefix ""` changed every volume](empty-prefix-migrates-every-volume.md)
 - [An empty or false variable counted as given](empty-variable-counts-as-given.md)
 - [The Rust client gave `unavailable` for a token that had ended](ended-token-called-unavailable.md)
 - [`token --retire --subject` ended everybody's overlap](ending-tokens-ignores-a-subject.md)
@@ -760,6 +797,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A hot shop with tills of both kinds fell behind](hot-shop-with-mixed-tills-falls-behind.md)
 - [After an outage, an idle node left a lane to a busy one](idle-node-leaves-a-lane-to-a-busy-one.md)
 - [An import whose end never arrived was left with an unknown outcome](import-in-doubt-is-not-sent-again.md)
+- [An import missed the `-wal` that a dead program had left beside another path](import-misses-a-dead-programs-wal.md)
 - [An index on the record of migrations lacked a row](index-on-the-record.md)
 - [A sink did not name the row at which a broker hung up](kafka-hang-up-names-no-row.md)
 - [The manual's way to migrate from Python hid every error](libsql-executescript-drops-errors.md)
@@ -779,9 +817,11 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A node deleted a user's folder named `blocks`](node-deletes-blocks.md)
 - [A node waited for ever on a store's bad certificate](node-waits-on-a-store-certificate.md)
 - [A revoked token went on committing through a node that had lost the bucket](node-without-the-bucket-hears-of-no-revocation.md)
+- [A transaction with a note could not bring a deleted volume back](note-refused-on-a-deleted-volume.md)
 - [One thread could not write to one name in two clusters](one-name-in-two-clusters.md)
 - [An outage was reported as "no such table"](outage-called-no-such-table.md)
 - [A query of the past left out shops that had closed since](past-query-leaves-out-closed-shops.md)
+- [`PRAGMA foreign_keys` before `BEGIN` made most sales conflict](pragma-before-begin-conflicts.md)
 - [A prefix with a star matched nothing, silently](prefix-with-a-star-matches-nothing.md)
 - [A program's variable broke the extension's load](program-variable-breaks-the-load.md)
 - [A proxy's limit on bodies stopped merges and retention](proxy-limit-stops-merges.md)
@@ -802,6 +842,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A table with the name of a pragma's function stopped feeds, or aborted nodes](table-hides-a-pragma.md)
 - [A table named `price_changes` stopped every rerun](table-name-stops-reruns.md)
 - [A till's transaction of over 32 MiB was forbidden](till-cannot-commit-a-large-transaction.md)
+- [The total of a misspelt column was 0](total-of-a-misspelt-column-is-0.md)
 - [Two refusals pointed the wrong way](two-refusals-point-the-wrong-way.md)
 - [An upgrade missed a running node, and waited for one that was gone](upgrade-counts-nodes-by-address.md)
 - [A clone of a disk hid a running node from `erase` and `upgrade`](clone-hides-a-running-node.md)
@@ -859,7 +900,7 @@ A guard must refuse when it cannot tell, and keep checking after the start.
 - [A till's token ended another client's transaction](tills-token-ends-a-transaction.md)
 - [`erase` succeeded, and the customer stayed in the shop](erase-guesses-at-a-vacuum.md)
 - [`erase` kept a customer's number as a divider, and her words as delete marks](erase-keeps-a-divider-or-a-delete-mark.md)
-- [`erase` misses suspended versioning on MinIO (open)](erase-misses-suspended-versioning.md)
+- [`erase` missed suspended versioning on MinIO](erase-misses-suspended-versioning.md)
 - [`erase` refused a large shop after the manual's `VACUUM`](erase-refuses-a-tills-vacuum.md)
 - [The `VACUUM` of `erase` pointed a search at other customers](erase-renumbers-rows-under-an-index.md)
 - [A dry run's total left a shop out](dry-runs-total-leaves-out-a-shop.md)

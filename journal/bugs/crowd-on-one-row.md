@@ -1,8 +1,9 @@
 # A crowd on one row stalled every shop of its node
 
-- **Found by:** an independent test of a node's limits, by a model.
-- **How it showed:** 1,500 tills each read and then changed one row. Another shop on that node saved 4 to 23% of its usual sales, answers took up to 20 s, and the node left its lane.
-- **Cause:** Nothing bounded the transactions that wait for a lock, and the scheduler's work for each grew with their number. A shop that saves 18 sales a second had begun over a minute's worth.
-- **Fix:** [A line](../whole-transactions.md) in front of each volume lets only about a second's worth begin, and at least 64. The others wait outside the scheduler, or are refused before anything has run.
-- **Tests:** those of `sql/src/streams/line.rs`. In the case above, the other shop now saved 102% of its usual sales, and the slowest answer took 5.3 s.
-- **Cost:** Once 64 transactions of one kind wait in a shop, a new one of that kind waits too, even if it wants other rows.
+- **Found by:** an independent test of the limits of 0.7, by a model.
+- **How it showed:** With 1,500 tills on one row, or 350 and one that had died, another shop saved 4-60% of its usual sales, and the node left its lane.
+- **Cause:** Each waiter had an edge to every earlier one, and each new wait searched them all for a deadlock. Each waiter also listed everybody's blockers every 25 ms, once any client was silent. All of that held the shop's mutex.
+- **Fix:** Waiters are kept by item, and one has an edge only to the one before it. It watches one blocker, and is looked at only when that changes. The search is skipped if nobody waits for the asker. One timer for each volume looks at the silent transactions alone.
+  Also, nothing had bounded the waiters, so a shop that saves 18 sales a second had begun over a minute's worth. [A line](../whole-transactions.md) in front of each volume now lets only about a second's worth begin. The others wait outside the scheduler, or are refused before anything has run.
+- **Tests:** `each_of_a_crowd_on_one_row_waits_only_for_its_holder_and_for_the_one_before`, with 20,000 waiters, and those of `sql/src/streams/line.rs`. With 1,500 tills on one row, the other shop now saved 102% of its usual sales, and the slowest answer took 5.3 s.
+- **Cost:** Once a shop's line is full, a new transaction waits too, even if it wants other rows. One that began earlier than some who wait still searches the chain once.

@@ -1,8 +1,0 @@
-# A crowd on one row stalled every shop of its node
-
-- **Found by:** an independent test of the limits of 0.7, by a model.
-- **How it showed:** With 1,500 tills on one row, or 350 and one that had died, another shop saved 4-60% of its usual sales, and the node left its lane.
-- **Cause:** Each waiter had an edge to every earlier one, and each new wait searched them all for a deadlock. Each waiter also listed everybody's blockers every 25 ms, once any client was silent. All of that held the shop's mutex.
-- **Fix:** Waiters are kept by item, and one has an edge only to the one before it. It watches one blocker, and is looked at only when that changes. The search is skipped if nobody waits for the asker. One timer for each volume looks at the silent transactions alone. The node also bounds each shop's line.
-- **Test:** `each_of_a_crowd_on_one_row_waits_only_for_its_holder_and_for_the_one_before`, with 20,000 waiters.
-- **Cost:** None. A transaction that began earlier than some who wait still searches the chain once.
