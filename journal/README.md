@@ -52,6 +52,7 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [Runs that wait for the bucket](cold-runs.md)
 - [A lost zone, as tills see it in SQL](lost-zone-in-sql.md)
 - [A restart of all nodes: where the time goes](restart-of-0.8.md)
+- [Three times capacity, in SQL](three-times-capacity.md)
 
 ## Stored history
 
