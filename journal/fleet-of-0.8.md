@@ -113,7 +113,7 @@ An edge counts as *starved* here if its host withheld 30% or more of its CPU.
 1. **0.8 failed no sale at the peak in four runs, but met the p99 in only two of them,** one in pages and one in SQL. The typical sale is within 1.2 to 1.3 times the limit, and most machines are half idle.
 2. **The slowest sales waited for machines whose hosts withheld their CPU.** In 0.8's runs of pages, half of them began on three such machines.
    In SQL they were spread over the tills' machines, and waited for a free till. A hot shop needs a sale to take under 133 ms, and a commit alone took 116 on the starved edges. We read that as shops whose homes were there. The reports do not name a slow sale's home.
-3. **Beyond the peak, hot volumes' turns give way first.** At twice the peak 99% of the failed sales were on hot volumes, while hubs and edges were about half idle. The failures fell from 274 a second to none within the run. SQL was not run beyond the peak.
+3. **Beyond the peak, hot volumes' turns give way first.** At twice the peak 99% of the failed sales were on hot volumes, while hubs and edges were about half idle. The count is too low for a lasting load, as the sales of the last 10 s could still be saved after the load had ended. SQL was not run beyond the peak.
 4. **In SQL, 0.7 failed sales in both runs and 0.8 in neither. No gain in the p99 is shown.** It follows the hosts, which changed more between runs than the builds do, and 0.8 had both the best run and the worst. A batch costs the nodes the same CPU in both builds.
 
 ## What stands in the way
