@@ -19,6 +19,9 @@ use crate::{Claim, Claims, Item, Kind, Shape, TransactionNo};
 const TRACES_KEPT: usize = 64;
 /// A trace with more claims than this counts as locking the whole volume from then on.
 const CLAIMS_MAX: usize = 256;
+/// Under a plain `BEGIN`, so many of one request's claims stand for them all. Otherwise one query that passes
+/// over a few hundred rows would keep its program apart from all others.
+const SAMPLED_CLAIMS: usize = 64;
 /// At so many samples, or so many deadlocks among them, a tally is halved. So it follows a change of the programs.
 const SAMPLES_MAX: f32 = 65_536.0;
 const DEADLOCKS_MAX: f32 = 8.0;
@@ -53,8 +56,9 @@ pub struct Trace {
 }
 
 impl Trace {
-    pub fn note(&mut self, wanted: &Claims) {
-        let room = CLAIMS_MAX.saturating_sub(self.claims.len());
+    pub fn note(&mut self, wanted: &Claims, kind: Kind) {
+        let most = if kind == Kind::Deferred { SAMPLED_CLAIMS } else { CLAIMS_MAX };
+        let room = CLAIMS_MAX.saturating_sub(self.claims.len()).min(most);
         let step = self.step;
         self.claims.extend(wanted.iter().take(room).map(|(item, claim)| (item, claim, step)));
         if self.claims.len() == CLAIMS_MAX {

@@ -201,7 +201,8 @@ impl Scheduler {
                     return true;
                 }
                 wanted.iter().for_each(|(item, claim)| self.queue.add(asker, item, claim));
-                self.get(asker).trace.iter_mut().for_each(|trace| trace.note(wanted));
+                let own = self.get(asker);
+                own.trace.iter_mut().for_each(|trace| trace.note(wanted, own.kind));
             }
             Need::Block(_) => _ = self.block_queue.insert(asker),
             Need::Front => self.close_gaps(asker),

@@ -479,3 +479,20 @@ fn a_near_client_passes_a_distant_one_but_no_reader_whose_sent_commit_it_must_fo
         assert_eq!(scheduler.standing_on(near, tip(0)), standing);
     }
 }
+
+#[test]
+fn a_query_of_many_rows_keeps_others_at_the_gate_only_under_begin_immediate() {
+    for (kind, is_let_in) in [(Kind::Deferred, true), (Kind::Immediate, false)] {
+        let mut scheduler = Scheduler::default();
+        for event in (0..40).map(|it| it * 1000) {
+            let (it, _) = at_gate(&mut scheduler, kind, 0);
+            assert!(scheduler.ask(it, exclusive(event)));
+            scheduler.note_silent(it, Duration::MAX);
+            let seats =
+                |it: &mut Claims| (1..500).for_each(|n| it.read(Item::Row(3, event + n), 1, true));
+            assert!(scheduler.ask(it, locks(seats)));
+            scheduler.end(it, None);
+        }
+        assert_eq!([(); 2].map(|()| at_gate(&mut scheduler, kind, 0).1), [true, is_let_in]);
+    }
+}
