@@ -6,3 +6,4 @@
 - **Fix:** Whoever gives up its place gets its lock only by a verdict, so its run always starts again.
 - **Test:** `one_that_gives_up_its_place_to_pass_a_sent_reader_must_draw_again`.
 - **Cost:** One more run of that request.
+- **What that fix missed:** A second test, by another model, had a later statement turn an earlier one's loose time into a pinned one, and then wait for a row. The next run kept all times of statements that had been answered, though this one was drawn after its answer, in a place that was now gone. It was saved 1.4 s too old. A run now drops each time that was drawn since the last answer (`test_a_time_that_is_pinned_by_a_later_statement_is_drawn_again_after_a_wait`).

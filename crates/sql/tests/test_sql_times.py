@@ -1,6 +1,7 @@
 """The times that SQL gives on a busy shop."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from unittest.mock import patch
 
@@ -75,6 +76,20 @@ def test_a_time_that_was_read_before_the_first_write_is_saved_if_none_has_passed
     wait_for_next_time()
     till.run(f"INSERT INTO sales(at) VALUES ({now})")
     assert till.run("COMMIT", "SELECT at FROM sales")[1] == [(now,)]
+
+
+def test_a_time_that_is_pinned_by_a_later_statement_is_drawn_again_after_a_wait(till, stream):
+    holder = stream()
+    holder.run("BEGIN IMMEDIATE", "SELECT until FROM holds WHERE item = 2")
+    till.run("BEGIN", STAMP.format(NOW, 1))
+    with ThreadPoolExecutor(1) as pool:
+        late = pool.submit(till.run, f"{STAMP.format(NOW, 2)} RETURNING until")
+        wait([late], 0.3)
+        sold_at = stream().one(SALE)
+        holder.run("ROLLBACK")
+    late.result()
+    till.run("COMMIT")
+    assert till.one("SELECT min(until) FROM holds") >= sold_at
 
 
 def test_time_does_not_go_back_after_a_change_of_the_schema(till):

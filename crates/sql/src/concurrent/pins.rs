@@ -18,8 +18,9 @@ pub struct Pins {
     running: Step,
     times: Recording<i64>,
     random: Recording<u8>,
-    /// The times of so many statements have left the node.
-    steps_told: usize,
+    /// The statement of each time that it has drawn since its last answer. That may be one which was answered
+    /// before, and has now run again.
+    untold: Vec<Step>,
     /// Set if it has read a time before its first write, which has no place in the order: the snapshot of the first.
     unordered_on: Option<Lsn>,
 }
@@ -48,10 +49,14 @@ impl<T: Copy> Recording<T> {
 }
 
 impl Pins {
-    /// The next run starts at the transaction's first statement. Times that nobody was told would be old by then.
+    /// The next run starts at the transaction's first statement. Times that nobody was told would be old by then,
+    /// and may have lost their place.
     pub fn rewind(&mut self) {
         self.running = Step::default();
-        self.times.values.retain(|(step, _), _| *step <= self.steps_told);
+        for step in self.untold.drain(..) {
+            self.times.values.get_mut(&step).and_then(Vec::pop);
+        }
+        self.times.values.retain(|_, times| !times.is_empty());
         self.times.bytes = self.times.values.values().map(|it| size_of_val(&it[..])).sum();
     }
 
@@ -62,7 +67,7 @@ impl Pins {
 
     /// Its client is about to be answered, or its commit is sent.
     pub fn note_told(&mut self, has_written: bool) {
-        self.steps_told = self.running.0;
+        self.untold.clear();
         self.unordered_on.take_if(|_| has_written);
     }
 
@@ -74,11 +79,11 @@ impl Pins {
 
     /// Its next run draws all times afresh, and so fails if its client was told one.
     pub fn forget_times(&mut self) {
-        (self.steps_told, self.unordered_on) = (0, None);
+        (self.times, self.untold, self.unordered_on) = Default::default();
     }
 
     pub fn bytes(&self) -> usize {
-        let steps = self.times.values.len() + self.random.values.len();
+        let steps = self.times.values.len() + self.random.values.len() + self.untold.len();
         self.times.bytes + self.random.bytes + steps * size_of::<(Step, Vec<u8>)>()
     }
 
@@ -88,15 +93,21 @@ impl Pins {
     }
 
     pub fn time(&mut self, draw: impl FnOnce() -> i64) -> i64 {
-        self.times.next(self.running, draw)
+        let kept = |times: &Recording<i64>| times.values.get(&self.running).map_or(0, Vec::len);
+        let (before, time) = (kept(&self.times), self.times.next(self.running, draw));
+        self.untold.extend((kept(&self.times) > before).then_some(self.running));
+        time
     }
 
     /// The same for a statement that comes before the first write.
     pub fn unordered_time(&mut self, clock: i64, snapshot: Lsn) -> i64 {
-        self.times.next(self.running, || {
-            self.unordered_on.get_or_insert(snapshot);
+        let mut is_new = false;
+        let time = self.time(|| {
+            is_new = true;
             clock
-        })
+        });
+        self.unordered_on = self.unordered_on.or(is_new.then_some(snapshot));
+        time
     }
 
     /// The bytes come freshly drawn.
