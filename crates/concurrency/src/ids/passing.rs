@@ -81,6 +81,10 @@ impl Ids {
         let mut blocks = Vec::new();
         for (tree, size) in sizes {
             let table = &self.tables[tree];
+            // One that waits for a block may need all ahead of it to commit, which passers could put off for ever.
+            if table.wanted.range(slow..).next().is_some() {
+                return None;
+            }
             let Some((owner, above)) = table.blocks.range(slow..).next() else { continue };
             let below = table.blocks.range(..slow).next_back().map(|(_, it)| match it.sent {
                 Some(_) => it.next,

@@ -298,3 +298,15 @@ fn any_mix_of_near_and_distant_clients_keeps_every_rule() {
     let passed: usize = (0..40).map(|seed| World::run(seed, script, true, 10_000).passed).sum();
     assert!(passed > 5000, "hardly any passed another: {passed}");
 }
+
+#[test]
+fn near_clients_starve_no_distant_one_that_waits_for_its_ids() {
+    let script = |dice: &mut SmallRng| {
+        let distance = if dice.random_ratio(1, 20) { 30 } else { 0 };
+        let lines = if distance == 0 && dice.random_ratio(1, 10) { 20 } else { 2 };
+        let start = vec![Step::Plain(0), Step::Distant(distance), Step::Write { row: 0 }];
+        [start, vec![Step::Insert { table: 2, rows: 1 }; lines]].concat()
+    };
+    let tally = World::run(0, script, false, 20_000);
+    assert!(tally.longest_wait_ms < 3 * PATIENCE_MS, "{tally:?}");
+}
