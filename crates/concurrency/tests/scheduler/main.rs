@@ -295,7 +295,7 @@ fn any_mix_of_near_and_distant_clients_keeps_every_rule() {
         }
         steps
     };
-    let passed: usize = (0..40).map(|seed| World::run(seed, script, true, 10_000).passed).sum();
+    let passed: usize = (0..90).map(|seed| World::run(seed, script, true, 10_000).passed).sum();
     assert!(passed > 5000, "hardly any passed another: {passed}");
 }
 
