@@ -10,6 +10,9 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - By reading, a sequencer of 0.5 passes a revocation's knock without saving its last commits first.
 - By reading, `migrate` skips a folder's subfolders in silence, and a clone of a node's disk that starts at its address deletes its mark.
 - In one of seven races, at a load of 138, a concurrent transaction got in beside one under `unsaved/`.
+- After a lost tip, `standing_on` can give a transaction a place with no time, and `order_times` takes any place as proof that its times are in order. A trace of such a run showed no harm:
+  a write of rows runs on its snapshot first, before it has that place, and one that followed a change of the schema had lost the place again. Both got `SQLITE_BUSY`, as they should.
+- One run of the outside check with a rolling upgrade showed two bugs of 0.7, once each: a sale that was taken for read-only, and a reader that was told two LSNs. Its record was not kept, so nothing proves that nodes of 0.7 ran them. Both scripts pass on this release.
 
 ## Possible stalls
 

@@ -162,3 +162,26 @@ def test_a_commit_that_a_reader_sends_again_expires_only_on_a_readers_stream(con
     first.run("COMMIT")
     with pytest.raises(SqlError, match=code):
         again.run("COMMIT")
+
+
+def test_transactions_that_wait_without_a_connection_leave_its_memory_to_others(small):
+    small.set_transactions("concurrent")
+    url = small.urls[0]
+    holder = Stream(url, "shop").script(f"{SHOP}; CREATE TABLE big(x)")
+    holder.run(f"{COUNT_TO.format(2000)} INSERT INTO big SELECT zeroblob(3000) FROM n")
+    small.make_busy("shop")
+
+    def waiting():
+        with HTTP.open(f"{url}/v1/volumes/shop/status") as answer:
+            return sum(bool(it["waits_for"]) for it in json.load(answer)["transactions"])
+
+    holder.run("BEGIN IMMEDIATE", SELL)
+    with ThreadPoolExecutor(6) as pool:
+        sales = []
+        for _ in range(6):
+            till = Stream(url, "shop")
+            assert till.run("BEGIN", "SELECT count(x) FROM big")[1] == [(2000,)]
+            sales.append(pool.submit(till.run, SELL, "COMMIT"))
+            while waiting() < sum(not sale.done() for sale in sales):
+                pass
+        holder.run("ROLLBACK")

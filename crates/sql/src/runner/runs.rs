@@ -98,7 +98,10 @@ impl Runs<'_> {
             };
             match self.runner.attempt(attempt, plan.writes).await {
                 Ok(reply) => return Ok(reply),
-                Err(failure) => self.recover(failure, &mut plan).await?,
+                Err(failure) => {
+                    self.stream.note_connection_gone();
+                    self.recover(failure, &mut plan).await?;
+                }
             }
         }
     }

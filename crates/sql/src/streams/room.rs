@@ -136,6 +136,14 @@ impl Visit {
         ledger.replace(&self.tenant, std::mem::replace(&mut *usage, new), new);
         Ok(())
     }
+
+    fn shrink(&self, idle_bytes: usize) {
+        let mut usage = self.usage.lock();
+        if idle_bytes < usage.idle_bytes {
+            let new = Usage { idle_bytes, ..*usage };
+            self.room.0.lock().replace(&self.tenant, std::mem::replace(&mut *usage, new), new);
+        }
+    }
 }
 
 impl Drop for Visit {
@@ -147,6 +155,15 @@ impl Drop for Visit {
             if tenancy.get().visits == 0 {
                 tenancy.remove();
             }
+        }
+    }
+}
+
+impl Stream {
+    /// A transaction that must run again has given its connection up, and may wait long without one.
+    pub fn note_connection_gone(&self) {
+        if let Some(visit) = &self.visit {
+            visit.shrink(self.text_bytes);
         }
     }
 }
