@@ -6,7 +6,7 @@
 - **Cause:** A refusal left the baton open if its node took the transaction for ended, and counted on the holder to refuse what came next. But "ended" also stood for a ban, which a holder meets only when it has something to save.
   It stood for more cases in which the holder had heard nothing: a token that only reads, a `COMMIT` that never left the node, and a request to another volume.
   The models missed it, as one had no bans, and the other had no transaction that only reads.
-- **Fix:** Every refusal spends the baton of an open transaction, so no node has to know what the holder has. The two kinds of refusal are gone. Release 0.7 reads that mark too, so the holder may run it.
+- **Fix:** Every refusal spends the baton of an open transaction, so no node has to know what the holder has. The two kinds of refusal are gone. That also holds with a holder of 0.7, which reads the mark. A refusal that a node of 0.7 makes itself still has the bug.
   After a request that broke off, the next with the same baton goes on only if the holder itself has confirmed the end.
   Marking only the bans would have kept the distinction, which each new path had to get right.
 - **Test:** `test_a_holder_that_has_heard_of_no_refusal_goes_on_with_nothing`, and the model's `needs_ban_spends_the_baton_too`.
