@@ -45,8 +45,11 @@ With those changes, af82fe8a failed no batch at full size, and a healthy till wa
 | Before | 4.1; 5.4 | 2.7 in the second |
 | The same with a cache of 400 MiB, to see what more in flight gains alone | 3.6 | 1.1 |
 | Misses may have a thirty-second of the memory in flight, up to half of the cache, and [replays read the present](bugs/replay-reads-the-past-page-by-page.md) | 3.3; 2.5 | 1.1; 0.7 |
+| The same with later commits, and the six cores mostly to itself | 2.7; 2.4 | |
 
 In the second row, the four last sales that we looked at were all waiting in runs that read the past. A node with the default cache has as much in flight as before.
+
+With interactive sales under a plain `BEGIN`, that small day's hot shop was behind before the cut, with a p99 of 1.3 s. 1,945 of its sales then failed, and none of the other shops'.
 
 Half of the 3 s goes before the takeover. To fetch in that time, nodes would need a list of segments and a choice of homes without a sequencer. We did not build that.
 A request that has entered a lost node before that knows it still gets no answer. Its till gives up after 3.3 s, and until then its shop has one till fewer.

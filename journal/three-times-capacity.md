@@ -55,11 +55,13 @@ A start on having open transactions use up a round's places, so that fewer begin
 
 ## What judges whether CPU is short
 
-Five mechanisms did. The pace of late feeds had a timer of its own, and now reads that of `lateness.rs`. Four are left.
+Five mechanisms did, and five still do. We had the pace of late feeds [read the timer of `lateness.rs`](patches/one-measure-of-lateness.patch), in place of its own. Its unit tests passed.
+But the simulator's `the_store_hangs_for_30_s` and `rush_on_thin_hubs` then failed, so we took that back. We did not find out why.
 
 | mechanism | its signal | what it decides | why it stays |
 |---|---|---|---|
-| `engine/src/lateness.rs` | How late a timer fires | Where homes and lanes go, the patience with peers, and the pace of late feeds | It is the node's one figure. |
-| `node/src/bounds/starts.rs` | How long a round of ready tasks takes | When new requests start, and which are refused | It must act within one round. Lateness is known only every 20 ms, and it keeps that low. |
+| `engine/src/lateness.rs` | How late a timer fires | Where homes and lanes go, and the patience with peers | It is the figure that nodes compare. |
+| `engine/src/feeds/pace.rs` | How long a task waits to run, every 5 ms | The rate of late feeds and long batches | The try above failed. |
+| `node/src/bounds/starts.rs` | How long a round of ready tasks takes | When new requests start, and which are refused | It must act within one round. Lateness is known only every 20 ms. |
 | `bucket/src/near_loop.rs` | The share of its time that each loop works | Which thread runs a task | One loop can be full on an idle machine. |
 | `sql/src/runner/cores.rs` | A long run's share of a core | Which long runs go on | Those run at a low priority, so they starve while timers are on time. |

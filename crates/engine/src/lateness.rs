@@ -1,13 +1,8 @@
 //! Measures for what share of the time this node's tasks cannot run, by how late a timer fires.
-//!
-//! That share moves homes and lanes. Work that must yield to sales within a moment, such as a late
-//! feed, goes by the single [delays](Lateness::delays).
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use fencepost_bucket::Host;
-use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{ticks::Ticks, transport::Detector};
@@ -34,9 +29,6 @@ pub enum Threads {
 pub struct Lateness {
     /// By [`Threads`].
     percents: [AtomicU8; 2],
-    /// How long a task waited to run at each look, on the pool and on a trip through the loop, which
-    /// is a sale's way. It is measured only while it has a receiver.
-    pub delays: watch::Sender<Duration>,
 }
 
 impl Lateness {
@@ -45,21 +37,13 @@ impl Lateness {
     }
 
     /// Measures the threads that it is run `on`, and tells the failure detector too. Never returns.
-    pub async fn measure(&self, on: Threads, host: &dyn Host, ticks: Ticks, detector: &Detector) {
+    pub async fn measure(&self, on: Threads, ticks: Ticks, detector: &Detector) {
         let (mut share, mut before, mut timely) = (0.0, Duration::ZERO, 0);
         loop {
             let began = Instant::now();
-            let is_watched = matches!(on, Threads::Pool) && self.delays.receiver_count() > 0;
-            let due = if is_watched || timely < TIMELY_LOOKS {
-                began + TIMER_GAP
-            } else {
-                ticks.next(QUIET_GAP)
-            };
+            let due = if timely < TIMELY_LOOKS { began + TIMER_GAP } else { ticks.next(QUIET_GAP) };
             sleep_until(due).await;
             let late = due.elapsed().saturating_sub(SLACK);
-            if is_watched {
-                self.delays.send_replace(late + trip_through_loop(host).await);
-            }
             timely = if late.is_zero() { TIMELY_LOOKS.min(timely + 1) } else { 0 };
             // One late timer was a pause, which is over.
             detector.note_lateness(late.min(std::mem::replace(&mut before, late)));
@@ -69,11 +53,4 @@ impl Lateness {
             self.percents[on as usize].store((share * 100.0_f64).round() as u8, Relaxed);
         }
     }
-}
-
-async fn trip_through_loop(host: &dyn Host) -> Duration {
-    let (began, (passed, has_passed)) = (Instant::now(), oneshot::channel());
-    host.spawn_on_loop(Box::pin(async move { _ = passed.send(()) }));
-    _ = has_passed.await;
-    began.elapsed()
 }

@@ -64,8 +64,8 @@ impl Feeds {
         let buffer_bytes = BUFFER_BYTES_MIN.max(env.config.cache_bytes / BUFFER_SHARE);
         let buffer_bytes = buffer_bytes.min(env.config.tuning.fetch_bytes_max / 2);
         let buffer = prefetch::PrefetchBuffer::new(buffer_bytes);
+        let pace = pace::Pace::new(env.host.clone());
         let keepers = keepers::Keepers::new(env.clone(), routes.clone());
-        let pace = pace::Pace::new(env.host.clone(), env.lateness.delays.clone());
         Arc::new(Self {
             env,
             routes,

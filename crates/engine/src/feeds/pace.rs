@@ -13,9 +13,10 @@ use std::{sync::Arc, time::Duration};
 
 use fencepost_bucket::Host;
 use fencepost_core::{Commit, Lsn, VolumeName};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{reads::READ_COMMITS, replicas::Replica};
@@ -29,8 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const GROWTH_MEMORY: Duration = Duration::from_secs(4);
 /// So many commits may be taken ahead of the rate.
 const BURST: f64 = 4_000.0;
-/// The rate settles where the node's [delay](crate::lateness::Lateness::delays) is this on
-/// average. A node with time to spare has about half of it.
+/// The rate settles where [`delay`] is this on average. A node with time to spare has about half of it.
 const DELAY_MAX: Duration = Duration::from_micros(1300);
 /// Without any delay the rate doubles in half a second. It must rise slowly, as a read's work comes
 /// only after the bucket has answered. It falls up to so many times as fast.
@@ -53,14 +53,14 @@ const STATEMENT_COMMITS: f64 = 4.0;
 /// count as more than so many commits, which keeps a lone loader's next batch from waiting long.
 const BATCH_PATIENCE: Duration = Duration::from_secs(1);
 const BATCH_COMMITS_MAX: f64 = 2.0 * BURST;
-/// The time between two payments of the debt.
-const TICK: Duration = Duration::from_millis(8);
+/// The time between two measurements, and how late a timer may be on an idle machine.
+const TICK: Duration = Duration::from_millis(5);
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 /// A longer pause of the process counts as this long.
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 pub struct Pace {
     host: Arc<dyn Host>,
-    delays: watch::Sender<Duration>,
     state: Mutex<State>,
 }
 
@@ -93,8 +93,8 @@ pub fn count(commits: &[Arc<Commit>]) -> f64 {
 }
 
 impl Pace {
-    pub fn new(host: Arc<dyn Host>, delays: watch::Sender<Duration>) -> Arc<Self> {
-        Arc::new(Self { host, delays, state: Mutex::default() })
+    pub fn new(host: Arc<dyn Host>) -> Arc<Self> {
+        Arc::new(Self { host, state: Mutex::default() })
     }
 
     /// Waits until so many commits may be sent. Feeds that wait at about the same place of a volume go
@@ -159,10 +159,9 @@ impl Pace {
     /// Ends once no feed is late, so that a quiet node is not woken.
     async fn run(self: Arc<Self>) {
         let (mut rate, mut crowded_for, mut growth) = (RATE_MIN, Duration::ZERO, 0.0);
-        let (mut delays, mut measured_at) = (self.delays.subscribe(), Instant::now());
         loop {
             let began = Instant::now();
-            sleep(TICK).await;
+            let delay = delay(&*self.host).await;
             let (passed, state) = (began.elapsed().min(PAUSE_MAX), &mut *self.state.lock());
             let is_used_up = state.debt > BURST / 2.0 || !state.order.is_empty();
             crowded_for = match is_used_up {
@@ -171,12 +170,7 @@ impl Pace {
             };
             growth = state.new_per_s.max(growth * (1.0 - passed.div_duration_f64(GROWTH_MEMORY)));
             let floor = RATE_MIN + growth * crowded_for.div_duration_f64(PATIENCE);
-            if delays.has_changed().is_ok_and(|it| it) {
-                let span = std::mem::replace(&mut measured_at, Instant::now()).elapsed();
-                rate =
-                    next_rate(rate, *delays.borrow_and_update(), span.min(PAUSE_MAX), is_used_up);
-            }
-            rate = rate.max(floor);
+            rate = next_rate(rate, delay, passed, is_used_up).max(floor);
             state.debt = (state.debt - rate * passed.as_secs_f64()).max(0.0);
             state.give_turns();
             if state.debt <= 0.0 && rate <= RATE_MIN {
@@ -209,6 +203,16 @@ impl State {
     }
 }
 
+/// Waits for a tick, and then passes the loop as a sale does. Gives how long it had to wait to run.
+async fn delay(host: &dyn Host) -> Duration {
+    let began = Instant::now();
+    sleep(TICK).await;
+    let (woke, (passed, has_passed)) = (Instant::now(), oneshot::channel());
+    host.spawn_on_loop(async move { _ = passed.send(()) }.boxed());
+    _ = has_passed.await;
+    (woke - began).saturating_sub(TICK + TIMER_SLACK) + woke.elapsed()
+}
+
 /// A rate that is not used up falls, as nothing shows that the machine could bear it.
 fn next_rate(rate: f64, delay: Duration, passed: Duration, is_used_up: bool) -> f64 {
     let room = (1.0 - delay.div_duration_f64(DELAY_MAX)).max(-FALL_MAX);
@@ -218,27 +222,48 @@ fn next_rate(rate: f64, delay: Duration, passed: Duration, is_used_up: bool) -> 
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
     use fencepost_bucket::SystemHost;
-    use futures::{FutureExt, future::join_all};
+    use fencepost_core::Timestamp;
+    use futures::future::{BoxFuture, join_all};
 
     use super::*;
 
-    /// That of a node whose tasks wait this long to run.
-    fn pace_at(delay_ms: u64) -> Arc<Pace> {
-        let pace = Pace::new(SystemHost::shared(), watch::Sender::default());
-        let delays = pace.delays.clone();
-        pace.host.spawn(Box::pin(async move {
-            loop {
-                sleep(Duration::from_millis(20)).await;
-                delays.send_replace(Duration::from_millis(delay_ms));
-            }
-        }));
-        pace
+    static REAL: LazyLock<Arc<dyn Host>> = LazyLock::new(SystemHost::shared);
+
+    /// Its loop takes this long to come to a task.
+    struct Late(Duration);
+
+    impl Host for Late {
+        fn spawn(&self, task: BoxFuture<'static, ()>) {
+            REAL.spawn(task);
+        }
+
+        fn spawn_on_loop(&self, task: BoxFuture<'static, ()>) {
+            self.spawn(sleep(self.0).then(|()| task).boxed());
+        }
+
+        fn offload(&self, _: Box<dyn FnOnce() + Send>) {
+            unreachable!("a pace computes nothing")
+        }
+
+        fn uptime(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn now(&self) -> Timestamp {
+            Timestamp(0)
+        }
+
+        fn random(&self) -> u64 {
+            REAL.random()
+        }
     }
 
     /// The seconds until 100 feeds have had a backlog, and all that has come meanwhile.
     async fn level_after(delay_ms: u64, backlog: f64, new_per_s: f64) -> f64 {
-        let pace = pace_at(delay_ms);
+        let pace = Pace::new(Arc::new(Late(Duration::from_millis(delay_ms))));
         let began = Instant::now();
         let feed = async |place| {
             let mut sent = 0.0;
@@ -260,7 +285,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn small_turns_and_large_ones_share_the_rate_of_a_late_node() {
-        let (pace, began) = (pace_at(3), Instant::now());
+        let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
         let pace = &pace;
         let feeds = |places: std::ops::Range<u64>, turns, commits| {
             let feed = move |place| async move {
@@ -277,7 +302,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_long_batch_gives_way_on_a_late_node_but_only_for_a_while() {
-        let (pace, began) = (pace_at(3), Instant::now());
+        let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
         let batches = (0..20).map(|_| pace.turn_to_run(1000).map(|()| began.elapsed()));
         let waits = join_all(batches).await;
         let early = waits.iter().filter(|wait| **wait < BATCH_PATIENCE).count();
@@ -287,7 +312,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_lone_feed_that_works_between_its_turns_catches_up_on_a_node_that_is_always_late() {
-        let (pace, began) = (pace_at(3), Instant::now());
+        let (pace, began) = (Pace::new(Arc::new(Late(Duration::from_millis(3)))), Instant::now());
         let (new_per_s, mut sent) = (1.5 * RATE_MIN, 0.0);
         while sent <= new_per_s * began.elapsed().as_secs_f64() + 1e5 {
             assert!(began.elapsed().as_secs() < 150, "it starves");

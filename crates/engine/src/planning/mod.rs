@@ -27,9 +27,8 @@ const LEFT_OUT_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(env: Arc<Env>, lanes: Arc<Lanes>, routes: Arc<Routes>) {
     let tuning = &env.config.tuning;
-    let measure = |env: Arc<Env>, on| async move {
-        env.lateness.measure(on, &*env.host, env.ticks, &env.detector).await
-    };
+    let measure =
+        |env: Arc<Env>, on| async move { env.lateness.measure(on, env.ticks, &env.detector).await };
     env.host.detach(measure(env.clone(), Threads::Pool));
     env.host.spawn_on_loop(Box::pin(measure(env.clone(), Threads::Loop)));
     let mut planner = StoredPlanner::default();
