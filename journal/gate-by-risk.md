@@ -19,7 +19,7 @@ A transaction goes in once its chances with all who are inside add up to no more
 | Only transactions that were open at once count, once there are 256 such samples. | One client's cart and its checkout lock the same rows, but never meet. |
 | After 0.5 s with no answer, one keeps out only those with whom it is known to deadlock. | [A pause would stop the shop](bugs/waiter-keeps-the-gate.md). |
 | A real deadlock under `BEGIN IMMEDIATE` counts too. | No pair of traces shows a cycle of three. |
-| Under a plain `BEGIN`, 64 of a request's claims stand for all. | A query of a few hundred rows had counted as locking the whole volume. In the bookings, the gate's 14 waiters fell to none, and the rate went from 250-337 to 343-391. |
+| Under a plain `BEGIN`, 64 of a request's claims stand for all. | A query of a few hundred rows had counted as locking the whole volume. In the bookings, the gate's 14 waiters fell to none, and the rate went from 250-337 to 304-391. |
 
 ## The other waits
 

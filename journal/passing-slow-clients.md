@@ -4,7 +4,7 @@
 
 Ids rise with the commits in each table. So an insert commits after every open transaction that has an id there, and keeps its locks meanwhile. With ten distant clients among 40, there is nearly always one of those.
 
-We sampled the scheduler every 25 ms in [the untuned shop](untuned-applications.md). Only 6 clients waited for ids or for the order, and 23 for locks. But about half of those locks' holders were among the 6.
+We sampled the scheduler every 25 ms in [the untuned shop](untuned-applications.md). Only 6 clients waited for ids or for the order, and 23 for locks. But about half of the waits for a lock's holder were for one of those 6.
 To find the most that could be gained, we had the clients make their own random ids. The shop went from 139 a second to 275.
 
 ## The options
@@ -25,7 +25,7 @@ To find the most that could be gained, we had the clients make their own random 
 
 ## What it gains by itself
 
-Runs of 15 s, with ten distant clients and a plain `BEGIN`, on four cores of a busy machine. They are from before the fix for starving.
+Runs of 15 s, with ten distant clients and a plain `BEGIN`, on four cores of a busy machine. They are from before the fix for starving. The shop made 149-233 in five later runs on a busier machine, and 193-214 with that fix, so we cannot tell what it costs.
 
 | a second | shop | bookings | help desk |
 |---|---|---|---|

@@ -95,13 +95,67 @@ On a serial volume, with `BEGIN IMMEDIATE`, eab9980c made 28, 31 and 24 a second
 
 A run has only a few pauses, so these figures vary widely. In the void run, PostgreSQL ran out of shared memory, probably for predicate locks, and failed most transactions.
 
-## What it shows
+## What that shows
 
 - With near clients, eab9980c is faster than 0.7.0 in every case, on a third of the CPU or so. But PostgreSQL at `READ COMMITTED` is about 1.5 times as fast in the shop, 5 times in the help desk, and 10 times in the bookings.
 - eab9980c waits, and does not compute: its nodes used at most 0.7 cores. On average 25-38 of the 40 clients were in the wait that the metrics call `gate`. The exception is the bookings under a plain `BEGIN`, where 27-37 waited for `locks`.
 - The waits are not confined to busy rows. In the bookings, a top-up of one guest among 5,000 takes about a second, as long as buying the busiest event's seats. On PostgreSQL, the slow kinds are those that touch the busy rows.
 - Ten distant clients cost eab9980c 30-90% of its rate, and the prompt clients' p99 rises to 2.5-4.5 s. It is then little faster than 0.7.0.
 - PostgreSQL has its own troubles. At `READ COMMITTED`, the p99 of a checkout or of buying tickets is 4-6 s. At `SERIALIZABLE` it gives up 4-21% of its transactions, which flatters its rate, as those are the contended ones.
+
+## After the work on speed
+
+That is [the gate by risk](gate-by-risk.md) and [passing](passing-slow-clients.md). These runs took 15 s each, under a plain `BEGIN`, with PostgreSQL at `READ COMMITTED`. Two or three ran at once on four cores, while the machine's load was 25 to 120.
+af82fe8a was a plain release build, and 78a40259 one without LTO. The builds did not take turns, and the same one varies by a fifth. Every audit passed.
+
+| a second | shop | bookings | help desk |
+|---|---|---|---|
+| **Ten distant clients** | | | |
+| eab9980c, from above | 72 | 32 | 37 |
+| af82fe8a | 120, 121, 128 | 188, 229, 249 | 52, 56, 61 |
+| 78a40259 | 193, 198, 214 | 348, 357, 421 | 72, 76, 79 |
+| PostgreSQL | 255, 261, 261, 294, 300 | 334, 361, 370, 372, 465 | 621, 630, 715 |
+| **All near** | | | |
+| af82fe8a | 330 | 420 | 122 |
+| 78a40259 | 453 | 599 | 127 |
+| PostgreSQL | 368 | 538 | 744 |
+
+**The target, twice PostgreSQL's rate with distant clients, is missed in all three.** The bookings are level with it, the shop makes three quarters of it, and the help desk an eighth.
+
+Where the 40 clients were on 78a40259, with ten distant:
+
+| | shop | bookings | help desk |
+|---|---|---|---|
+| Waiting for locks | 19-22 | 16-20 | 3-6 |
+| Waiting at the gate | 0-4 | 0 | 29-32 |
+| Waiting for ids or the order | 3-4 | 1-2 | 1 |
+| The nodes' cores | 0.5-0.6 | 0.7-0.8 | 0.3 |
+| The prompt clients' p50 and p99, ms | 42-55; 1,413-1,942 | 44-49; 1,585-2,122 | 127-269; 2,141-2,603 |
+| Their retries | 4, 1, 0 | 0, 0, 0 | 8, 12, 6 |
+| The same on a serial shop of af82fe8a, at 14-21 a second | 34 | 35 | 153 |
+
+### What stands in the way
+
+- **The bookings are bound by one row, on both databases.** The busiest event has 18% of the ticket sales, which read it and then change it. They made about 10 a second. In samples of the scheduler, its waiters spent half their time on a holder's commit, and half on a holder's round trips. Twice the rate would leave each 50 ms, which is the commit alone.
+- **In the shop, a cart reads a product's stock.** So it waits for that product's checkout, and a checkout for the carts. All its waits for locks that we sampled were on those rows. `READ COMMITTED` lets a cart read a stock that is about to change. With ids that the clients make, which takes the order away, the shop made 307.
+- **The help desk is bound by its queue of jobs.** A worker reads the first jobs, so it follows the last worker by a commit, and nobody adds a job while it is open. Workers made 5-9 a second, and are 7% of the mix. `SKIP LOCKED` is not serializable: without it PostgreSQL made 182. Without the workers we made 342, and PostgreSQL 642.
+  The gate's line is that queue too. With a wider gate, [the same clients waited for the lock](gate-by-risk.md#what-lost-more-through-the-gate).
+
+### Other cases
+
+These are single runs on 9a35ad4c, with ten distant clients. The prompt clients' errors are in brackets.
+
+| a second | shop | bookings | help desk |
+|---|---|---|---|
+| `BEGIN`, and two clients that pause | 157 (1) | 254 (0) | 48 (4) |
+| The same on a serial shop of af82fe8a | 15 (19) | 24 (42) | 15 (77) |
+| `BEGIN IMMEDIATE` | 106 (0) | 56 (0) | 37 (**1**) |
+| The same on a serial shop | 12 (0) | 16 (0) | 15 (0) |
+| `BEGIN IMMEDIATE`, and two clients that pause | 66 (0) | 59 (0) | 28 (**1**) |
+| The same on a serial shop | 10 (0) | 15 (0) | 13 (0) |
+
+- The help desk's error under `BEGIN IMMEDIATE` comes [while its home is new](gate-by-risk.md#what-is-left).
+- **Distant clients pay under a plain `BEGIN`.** One that reads for over 0.1 s before it writes loses its locks, so on a busy row its replay fails. They retried 20-40 times in a run of the shop or the bookings, and in some runs one failed ten times. That frees the row sooner, and so flatters our rate beside PostgreSQL's.
 
 ## What it does not show
 
