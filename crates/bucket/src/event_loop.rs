@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 
@@ -45,6 +46,9 @@ pub(crate) struct Rounds {
     ended: AtomicU64,
     /// The bits of the share as it was at that end.
     busy_share: AtomicU64,
+    /// The same without its waits for a core, and its thread's CPU time then.
+    computing_share: AtomicU64,
+    computed: AtomicU64,
 }
 
 thread_local! {
@@ -79,13 +83,12 @@ pub(crate) fn start() -> io::Result<Arc<Runtimes>> {
 
 impl Loop {
     fn start(number: usize, pool: Handle) -> io::Result<Self> {
-        let (began, ended, busy_share) = Default::default();
-        let rounds = Arc::new(Rounds { origin: Instant::now(), began, ended, busy_share });
+        let rounds = Arc::new(Rounds::new());
         let (waking, sleeping) = (rounds.clone(), rounds.clone());
         let runtime = Builder::new_current_thread()
             .enable_all()
             .on_thread_unpark(move || waking.began.store(waking.now(), Relaxed))
-            .on_thread_park(move || sleeping.end())
+            .on_thread_park(move || sleeping.end(sleeping.now(), thread_time()))
             .build()?;
         let handle = runtime.handle().clone();
         let name = if number == 0 { "loop" } else { "side-loop" };
@@ -98,6 +101,11 @@ impl Loop {
 }
 
 impl Rounds {
+    fn new() -> Self {
+        let (began, ended, busy_share, computing_share, computed) = Default::default();
+        Self { origin: Instant::now(), began, ended, busy_share, computing_share, computed }
+    }
+
     /// Its clock, in nanoseconds.
     pub fn now(&self) -> u64 {
         self.origin.elapsed().as_nanos() as u64
@@ -108,18 +116,60 @@ impl Rounds {
         f64::from_bits(self.busy_share.load(Relaxed))
     }
 
-    /// The same up to `now`, and the length of the round under way.
+    /// The share of its time that it has computed up to `now`, and the length of the round under way.
+    ///
+    /// Its earlier waits for a core do not count. They show that the machine is full, and work that is
+    /// then spread over more threads takes more CPU.
     pub fn load(&self, now: u64) -> (f64, Duration) {
-        let (began, ended) = (self.began.load(Relaxed), self.ended.load(Relaxed));
-        let since = |then| Duration::from_nanos(now.saturating_sub(then));
-        let worked = if began > ended { since(began) } else { Duration::ZERO };
-        let remembered = MEMORY.as_secs_f64() * self.last_busy_share();
-        ((remembered + worked.as_secs_f64()) / (MEMORY + since(ended)).as_secs_f64(), worked)
+        let round = self.round(now);
+        (self.mean(&self.computing_share, round, now), round)
     }
 
-    fn end(&self) {
-        let now = self.now();
-        self.busy_share.store(self.load(now).0.to_bits(), Relaxed);
+    fn round(&self, now: u64) -> Duration {
+        let (began, ended) = (self.began.load(Relaxed), self.ended.load(Relaxed));
+        Duration::from_nanos(if began > ended { now.saturating_sub(began) } else { 0 })
+    }
+
+    /// What a `share` has become by `now`, if it has `worked` so long since the last round's end.
+    fn mean(&self, share: &AtomicU64, worked: Duration, now: u64) -> f64 {
+        let since = Duration::from_nanos(now.saturating_sub(self.ended.load(Relaxed)));
+        let remembered = MEMORY.as_secs_f64() * f64::from_bits(share.load(Relaxed));
+        (remembered + worked.as_secs_f64()) / (MEMORY + since).as_secs_f64()
+    }
+
+    fn end(&self, now: u64, thread_time: u64) {
+        let computed = thread_time.saturating_sub(self.computed.swap(thread_time, Relaxed));
+        for (share, worked) in [
+            (&self.busy_share, self.round(now)),
+            (&self.computing_share, Duration::from_nanos(computed)),
+        ] {
+            share.store(self.mean(share, worked, now).to_bits(), Relaxed);
+        }
         self.ended.store(now, Relaxed);
+    }
+}
+
+/// The CPU time that this thread has had, in nanoseconds.
+fn thread_time() -> u64 {
+    let time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it starts at 0");
+    time.as_nanos() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loop_that_waits_for_a_core_is_busy_but_has_little_load() {
+        const MS: u64 = 1_000_000;
+        let rounds = Rounds::new();
+        for round in 1..=100 {
+            rounds.began.store((10 * round - 9) * MS, Relaxed);
+            rounds.end(10 * round * MS, 3 * round * MS);
+        }
+        assert!((rounds.last_busy_share() - 0.9).abs() < 0.01);
+        assert!((rounds.load(1000 * MS).0 - 0.3).abs() < 0.01);
+        rounds.began.store(1001 * MS, Relaxed);
+        assert!(rounds.load(1500 * MS).0 > 0.95, "one that is stuck in a round sheds its tasks");
     }
 }
