@@ -22,6 +22,9 @@ use crate::{cache::Cache, replicas::Replica};
 
 /// When no sibling had what was wanted, misses go to the bucket for this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
+/// A new replica knows no state before its first, and a sibling that has a relay reaches that a moment
+/// later. So for this long after they are listed, siblings are kept although they are behind.
+const LAG_EXCUSED: Duration = Duration::from_secs(1);
 /// Other pages of a volume come along: this many at first, and twice as many each time up to a limit.
 /// So a volume is warmed at the pace of its use.
 const ALONG_FIRST: usize = 8;
@@ -59,6 +62,13 @@ fn checksum(numbers: &[PageNo], pages: &[Option<Page>]) -> Checksum {
     hasher.finish()
 }
 
+/// What came of asking a sibling that has the pages.
+enum Copied {
+    Pages(Vec<Page>),
+    /// They are of a state before any that the asker knows.
+    TooOld,
+}
+
 /// What a replica knows of its siblings.
 #[derive(Default)]
 pub struct Siblings {
@@ -79,10 +89,16 @@ impl Pages {
         pages: &[PageNo],
     ) -> Option<Vec<Page>> {
         for address in self.siblings(replica).await? {
-            if let Some(copied) = self.copy_from(&address, replica, at, pages).await {
-                return Some(copied);
+            let is_behind = match self.copy_from(&address, replica, at, pages).await {
+                Some(Copied::Pages(copied)) => return Some(copied),
+                Some(Copied::TooOld) => true,
+                None => false,
+            };
+            let volume = self.volume(replica);
+            let known = &mut *volume.siblings.lock();
+            if !(is_behind && known.listed_at.is_some_and(|at| at.elapsed() < LAG_EXCUSED)) {
+                known.addresses.retain(|known| *known != address);
             }
-            self.volume(replica).siblings.lock().addresses.retain(|known| *known != address);
         }
         None
     }
@@ -144,7 +160,7 @@ impl Pages {
         replica: &Replica,
         at: Lsn,
         pages: &[PageNo],
-    ) -> Option<Vec<Page>> {
+    ) -> Option<Copied> {
         let _turn = timeout(PATIENCE, self.copying.acquire()).await.ok()?;
         // The miss before it may have found that this sibling is cold too.
         if !self.volume(replica).siblings.lock().addresses.iter().any(|known| known == address) {
@@ -157,6 +173,10 @@ impl Pages {
         let answer = ask_cache(&self.env.detector, address, &call).await?;
         let copies = decode::<Option<Copies>>(&answer)??;
         let own = replica.state_at(copies.state.lsn).filter(|own| own.lsn <= at);
+        let has_all = copies.pages.iter().take(pages.len()).all(Option::is_some);
+        if own.is_none() && copies.state.lsn < at && has_all {
+            return Some(Copied::TooOld);
+        }
         let Copies { state, pages: copies, .. } =
             copies.are_sound(&asked, own).then_some(copies)?;
         let found =
@@ -168,7 +188,7 @@ impl Pages {
         let (history, since) = (&self.env.history, replica.between(state.lsn, at)?);
         let rolled =
             history.roll_forward(&replica.volume, pages, &mut wanted, &since, Priority::Live);
-        rolled.await.ok().map(|()| wanted)
+        rolled.await.ok().map(|()| Copied::Pages(wanted))
     }
 
     /// A large volume is warmed from the bucket, which spares the sibling's network link.

@@ -54,8 +54,13 @@ pub fn watch_uploads(clients: &Clients) -> Trap {
 
 /// Reads pages one by one, and gives the requests that the bucket got for them.
 pub async fn bucket_reads(clients: &Clients, pages: Range<u32>) -> usize {
+    reads_of_uploads(clients, 0, pages).await
+}
+
+/// The same on any node.
+async fn reads_of_uploads(clients: &Clients, node: usize, pages: Range<u32>) -> usize {
     let reads = watch_uploads(clients);
-    read(clients, 0, &shop(), pages).await;
+    read(clients, node, &shop(), pages).await;
     reads.release().await;
     reads.keys().len()
 }
@@ -96,6 +101,27 @@ fn a_cold_node_copies_pages_from_another_writer_in_a_few_calls() {
         let (_, calls) = read(&clients, cold, &shop(), PAGES).await;
         assert_eq!((calls, segments.keys()), (4, Vec::new()));
         segments.release().await;
+    });
+}
+
+#[test]
+fn a_writer_that_was_a_moment_behind_a_cold_node_is_asked_again() {
+    script(three_nodes, async |clients| {
+        let (cluster, (sequencer, others)) = (&clients.cluster, open_shop(&clients).await);
+        let (warm, cold) = (others[0], others[1]);
+        clients.commit(&cluster.node(warm), &whole_pages(&clients, LARGE)).await.unwrap().unwrap();
+        cluster.kill(cold);
+        cluster.start(cold).await.unwrap();
+        sleep(ms(12_000)).await;
+        read(&clients, warm, &shop(), LARGE).await;
+        sell(&clients, warm).await;
+
+        cluster.cut(&[warm], &[sequencer]);
+        sell(&clients, sequencer).await;
+        assert_ne!(reads_of_uploads(&clients, cold, 50..51).await, 0);
+        cluster.mend(&[warm], &[sequencer]);
+        sleep(ms(1500)).await;
+        assert_eq!(reads_of_uploads(&clients, cold, LARGE).await, 0);
     });
 }
 
