@@ -52,3 +52,4 @@ Each was seen once, or only by reading, by a model. None is shown to be fixed. B
 - On a busy machine, a burst of 96 MB in commits of 400 kB got `overloaded` in 1 of 25 runs, and in none of 25 on 0.5.
 - On a full machine, up to 199 of the Rust client's sales got `overloaded` within 2 s of the bucket's return. `an_edge_loses_every_peer` took 2.06 s of its 2 at a load of 50.
 - On Python 3.15, `test_a_block_is_whole_or_absent_and_the_next_is_saved` leaves the connection's lock held. Its injected exception probably falls between that lock's `__enter__` and its block, where no real signal does: of 58,785 that raised in a loop over `with lock:` on 3.15.1, none left it held. `test_a_stack_that_is_dropped_loses_nothing_in_silence` fails there too, which was not looked into.
+- A tester of the locks saw two things that nobody has traced. A plain `BEGIN` that reads the time first can shut distant tills out. And about one `BEGIN IMMEDIATE` in 300 was told that another commit had changed what it read, when it deleted or rolled back its own new rows.
