@@ -105,3 +105,14 @@ def test_no_mutex_is_taken_after_a_commit_in_its_request(stream, begin):
     till.run(*FIRST[1], begin)
     till.run(mutex, "COMMIT")
     assert till.one("SELECT sum(n) FROM fees") == 2
+
+
+def test_a_row_is_held_if_a_later_update_tests_its_primary_key_in_a_unique_index(
+    cluster, volume, stream
+):
+    stream().script(
+        f"""CREATE TABLE dues(code UNIQUE, state, month, n, PRIMARY KEY (state, month))
+        WITHOUT ROWID; {COUNT_TO.format(9)} INSERT INTO dues SELECT i, 'due', i, 0 FROM n"""
+    )
+    update = ["UPDATE dues SET n = n + 1 WHERE code = {0} AND state = 'due'"]
+    assert rival_waits(cluster, volume, stream, [*FIRST, update], [*SECOND, update])

@@ -101,6 +101,8 @@ static int isWithin(Index *pNarrow, Index *pWide){
 /* Whether a search by so many fields says who a row is, and tests nothing else of it. */
 static int namesRow(Index *pIndex, int nField){
   if( !IsUniqueIndex(pIndex) || pIndex->pPartIdxWhere || nField<pIndex->nKeyCol ) return 0;
+  /* Its entries have the primary key's columns too, and no call tells of a test of those. */
+  if( !HasRowid(pIndex->pTable) && !IsPrimaryKeyIndex(pIndex) ) return 0;
   for(int i=0; i<pIndex->nKeyCol && pIndex->nKeyCol>1; i++){
     if( pIndex->aiColumn[i]==XN_ROWID || pIndex->aiColumn[i]==pIndex->pTable->iPKey ) return 0;
   }
