@@ -8,6 +8,7 @@ import threading
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 
@@ -519,3 +520,46 @@ def test_a_transaction_of_several_requests_may_follow_a_change_of_the_schema(com
     script = f"CREATE TABLE t(a); ALTER TABLE t ADD b; BEGIN;\n{rows}COMMIT;"
     commands.values(script)
     assert commands.values("SELECT sum(b) FROM t") == [150]
+
+
+BLOCKS = [("BEGIN;", "COMMIT;"), ("BEGIN IMMEDIATE;", "END;"), ("SAVEPOINT s;", "RELEASE s;")]
+
+
+@pytest.mark.parametrize(("begin", "commit"), BLOCKS)
+@pytest.mark.parametrize("copy", [MOVE, f"BEGIN; <pause> {MOVE} COMMIT;"], ids=["lone", "paused"])
+def test_or_a_copy_of_what_it_clears(commands, copy, begin, commit):
+    move = f"DELETE FROM prices; <pause> INSERT INTO prices SELECT * FROM kept; {commit}"
+    assert run_with_pauses(commands, f"{copy} {begin} {move}") == (0, "")
+
+
+@pytest.mark.parametrize(("begin", "commit"), BLOCKS)
+def test_but_it_fails_if_a_sale_comes_between_their_requests(commands, cluster, begin, commit):
+    commands.values(f"{SHOP}; CREATE TABLE kept(cents);")
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if b"DELETE" in body:
+                commands.values(RAISE)
+            with urlopen(cluster.urls[0] + self.path, body, timeout=60) as answer:
+                self.send_response(answer.status)
+                self.end_headers()
+                self.wfile.write(answer.read())
+
+    with HTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        script = f"{MOVE} {begin} DELETE FROM prices;\n{commit.rstrip(';')}"
+        node = f"http://127.0.0.1:{proxy.server_port}"
+        code, printed = commands.run("sql", commands.volume, script, "--node", node)
+        proxy.shutdown()
+    assert code == 1 and "first statement committed" in printed, printed
+    assert (commands.values(CENTS), commands.values("SELECT * FROM kept")) == ([101], [100])
+
+
+@pytest.mark.parametrize(
+    "first", [MOVE, "CREATE TABLE new(n); ALTER TABLE new ADD vat;"], ids=["copy", "schema"]
+)
+def test_an_error_is_told_though_its_transaction_cannot_have_its_own_request(commands, first):
+    script = f"{first} BEGIN; DELETE FROM prices;\nSELECT * FROM nowhere;\nROLLBACK;"
+    code, errors = run_with_pauses(commands, script)
+    assert code == 1 and "line 2" in errors and "nowhere" in errors and "stays saved" in errors

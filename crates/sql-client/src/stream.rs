@@ -9,8 +9,8 @@ use fencepost_client::Token;
 use fencepost_client::{At, ErrorKind, Options, Timestamp, VolumeName, node_urls};
 use fencepost_dbfile::words::{starts_with, starts_with_any, tokens};
 use fencepost_sql::hrana::{
-    self, Batch, PipelineReqBody, PipelineRespBody, Stmt, StmtResult, StreamRequest,
-    StreamResponse, StreamResult,
+    self, Batch, BatchCond, BatchStep, PipelineReqBody, PipelineRespBody, Stmt, StmtResult,
+    StreamRequest, StreamResponse, StreamResult,
 };
 use futures::{FutureExt, future::select_ok};
 use jiff::fmt::rfc2822::DateTimeParser;
@@ -231,16 +231,26 @@ impl Stream {
         &mut self,
         statements: impl Iterator<Item = &str>,
     ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
-        self.send_batch(statements.map(|sql| Stmt::new(sql, true))).await
+        self.send_batch(statements.map(|sql| Stmt::new(sql, true)).collect()).await
     }
 
-    /// The same for statements with arguments.
-    pub async fn send_batch(
+    /// The same, but a failure leaves no transaction open.
+    pub async fn batch_or_roll_back(
         &mut self,
-        statements: impl Iterator<Item = Stmt>,
+        statements: impl Iterator<Item = &str>,
+    ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        let mut batch = Batch::from_iter(statements.map(|sql| Stmt::new(sql, true)));
+        let cond = BatchCond::Ok { step: batch.steps.len().saturating_sub(1).try_into()? }.into();
+        let stmt = Stmt::new("ROLLBACK", false);
+        batch.steps.push(BatchStep { condition: Some(BatchCond::Not { cond }), stmt });
+        self.send_batch(batch).await
+    }
+
+    async fn send_batch(
+        &mut self,
+        batch: Batch,
     ) -> anyhow::Result<(Vec<StmtResult>, Option<hrana::Error>)> {
         self.recover().await.map_err(of_a_read)?;
-        let batch = Batch::from_iter(statements);
         let mut texts = batch.steps.iter().map(|step| step.stmt.sql.as_deref().unwrap_or_default());
         let only_reads = self.place.contains("/at/") || texts.all(is_query);
         let batch = StreamRequest::Batch(hrana::BatchStreamReq { batch });
@@ -369,7 +379,7 @@ pub fn may_pass(code: &str) -> bool {
 
 fn up_to_error(result: hrana::BatchResult) -> (Vec<StmtResult>, Option<hrana::Error>) {
     let error = result.step_errors.into_iter().flatten().next();
-    (result.step_results.into_iter().flatten().collect(), error)
+    (result.step_results.into_iter().map_while(|it| it).collect(), error)
 }
 
 /// Once a request may have left, only a node can say that it saved nothing. A proxy may answer in

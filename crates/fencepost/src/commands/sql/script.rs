@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use fencepost_dbfile::words::{starts_with, tokens};
+use fencepost_sql::hrana::{self, StmtResult};
 use fencepost_sql::{Nesting, alters};
 use fencepost_sql_client::{Stream, may_pass};
 
+use super::effects::has;
 use super::print::Printer;
 use super::rebuilds::may_start_rebuild;
 use crate::commands::connect::{Refusal, error_code};
@@ -21,6 +23,8 @@ pub const ABORTED: &str = "the transaction has failed, so nothing runs until you
 const REFUSED_SHARE: usize = 8;
 /// After an answer within this, it gets twice as many.
 const QUICK: Duration = Duration::from_secs(1);
+/// Fixes the state of a transaction that has only begun.
+const FIRST_READ: &str = "SELECT 1 FROM sqlite_schema LIMIT 0";
 
 pub struct Statement {
     pub sql: String,
@@ -55,7 +59,7 @@ impl Script {
 
     /// Runs statements up to the first error.
     pub async fn run(&mut self, statements: &[Statement]) -> Result<(), Stop> {
-        let (cuts, ends_open) = cuts(statements, self.nesting.clone());
+        let Cuts { cuts, ends_open, ends_tied } = cuts(statements, self.nesting.clone());
         let naming = Vec::from_iter((0..statements.len()).filter(|at| names(&statements[*at].sql)));
         let (mut start, mut cuts, mut tries) = (0, &cuts[..], self.stream.tries());
         while !cuts.is_empty() {
@@ -68,7 +72,8 @@ impl Script {
             let plain = cuts.partition_point(|cut| next_named.is_none_or(|at| cut <= at));
             let count = most.min(plain).min(cuts.len() - usize::from(ends_open)).max(1);
             let (batch, began) = (&statements[start..cuts[count - 1]], Instant::now());
-            match self.stream.batch(batch.iter().map(|it| it.sql.as_str())).await {
+            let stops_at_begin = ends_tied && count + 1 == cuts.len();
+            match self.send(batch, count == 1, stops_at_begin).await {
                 Ok((results, error)) => {
                     self.printer.print_or_go_on(&results);
                     batch.iter().take(results.len()).for_each(|it| self.note(it));
@@ -99,6 +104,26 @@ impl Script {
             }
         }
         Ok(())
+    }
+
+    /// A node refuses a request that commits and then leaves a write open, as an error may. So one
+    /// that `is_least`, and cannot go again in parts, rolls back after its error.
+    async fn send(
+        &mut self,
+        batch: &[Statement],
+        is_least: bool,
+        stops_at_begin: bool,
+    ) -> Result<(Vec<StmtResult>, Option<hrana::Error>)> {
+        let locks = |sql| has("IMMEDIATE", sql) || has("EXCLUSIVE", sql);
+        let last = batch.last().map_or("", |it| &it.sql);
+        let reads = stops_at_begin && !(starts_with(last, &["BEGIN"]) && locks(last));
+        let texts = batch.iter().map(|it| it.sql.as_str()).chain(reads.then_some(FIRST_READ));
+        let (mut results, error) = match is_least && begins_again(batch, self.nesting.clone()) {
+            true => self.stream.batch_or_roll_back(texts).await?,
+            false => self.stream.batch(texts).await?,
+        };
+        results.truncate(batch.len());
+        Ok((results, error))
     }
 
     fn note(&mut self, done: &Statement) {
@@ -176,10 +201,33 @@ pub fn is_note(sql: &str) -> bool {
     starts_with(sql, &["SELECT", "fencepost_note"])
 }
 
-/// After how many statements a request may end, and whether the last leaves a transaction open.
-fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
+/// Whether a transaction begins after another has ended.
+fn begins_again(statements: &[Statement], mut nesting: Nesting) -> bool {
+    let mut has_ended = false;
+    statements.iter().any(|Statement { sql, .. }| {
+        nesting.follow(sql);
+        has_ended |= !nesting.is_open() && !is_note(sql);
+        has_ended && nesting.is_open()
+    })
+}
+
+struct Cuts {
+    /// After how many statements a request may end.
+    cuts: Vec<usize>,
+    /// Whether the last statement leaves a transaction open.
+    ends_open: bool,
+    /// Whether that clears what an earlier one has copied. It then begins in the copy's request, on
+    /// the state that this leaves, and its statements go in the next. A node never moves such a
+    /// transaction to a later state, so it fails if a sale comes between.
+    ends_tied: bool,
+}
+
+fn cuts(statements: &[Statement], mut nesting: Nesting) -> Cuts {
     let (mut cuts, mut first_of_schema, mut has_altered) = (Vec::new(), None, false);
+    // The last cut that was made, and where the statement is that has begun the open transaction.
+    let (mut before_open, mut begin) = (None, 0);
     for (at, Statement { sql, tied, .. }) in statements.iter().enumerate() {
+        begin = if nesting.is_open() { begin } else { at };
         nesting.follow(sql);
         while cuts.pop_if(|cut| *cut + tied > at).is_some() {
             has_altered = true;
@@ -192,12 +240,16 @@ fn cuts(statements: &[Statement], mut nesting: Nesting) -> (Vec<usize>, bool) {
             first_of_schema.get_or_insert(at);
         }
         cuts.push(at + 1);
+        before_open = Some(at + 1);
     }
     // No sale may come in the middle of a rebuild.
     let last = first_of_schema.filter(|_| has_altered).unwrap_or(usize::MAX);
     // But a request that commits cannot leave a write open.
-    let before_open = cuts.last().copied().filter(|_| nesting.is_open());
+    let ends_open = nesting.is_open();
+    let ends_tied = ends_open && cuts.last().copied() != before_open;
+    before_open.take_if(|_| !ends_open);
     cuts.retain(|cut| (*cut <= last || Some(*cut) == before_open) && *cut < statements.len());
+    cuts.extend(ends_tied.then_some(begin + 1));
     cuts.extend((!statements.is_empty()).then_some(statements.len()));
-    (cuts, nesting.is_open())
+    Cuts { cuts, ends_open, ends_tied }
 }
