@@ -31,6 +31,19 @@ Two checks of locks in a row each found a new way past one. If a third does, `BE
 
 A record of SQL on three new seeds, with 11,462 commits, broke no promise. That was before the mends of locks and leases.
 
+## Of the work on speed
+
+Four more testers, each a model, ran it as it was written. Each find has a script and a control.
+
+| part | build | finds | what became of them |
+|---|---|---|---|
+| Locks | af82fe8a | 6 | Two let a second till past a lock, two saved a time after a later one, and two were needless waits. All are fixed, but for one wait that is only stated in the manual. |
+| Faults and crowds | af82fe8a | 4 | A `COMMIT` succeeded after a refusal with nothing saved, as in 0.7. The others refused or failed sales, and two of those were new. All are fixed. |
+| The order of ids and times, after those mends | 973c9f00 | 3 | A time still went back. Two were new with the mends: near tills starved distant ones, and the shell sent requests that a node refuses. All are fixed. |
+| Refusals and overload, after those mends | 00d5dbf9 | 3 | A slow shop went on refusing after a crowd had left, and a crowd on one row stopped its shop's other rows. Both were new. A reader was told an LSN and then shown a later row, as in 0.7. None was fixed at 8c97757d. |
+
+None reported the loss of a saved sale. Both checks of mends found bugs that the mends had made.
+
 ## Leads
 
 Each was seen once, or only by reading.
@@ -89,3 +102,25 @@ Another model, which had written none of it, read each change to an existing tes
 | Three planted faults of the old gate | The old code is gone. Four faults in the new gate and order take their place. |
 
 On a release build of af82fe8a, 71 of the 73 outside scripts of losses, wrong answers and leaks passed. The other two are those that wait for `revert` to send `COMMIT`. Copies that wait for its commit's note instead passed too.
+
+### In the fixes after it
+
+A third model read each change to an existing test or model from af82fe8a to 8c97757d. It had written none of them.
+
+| tests | verdict |
+|---|---|
+| `test_a_request_may_commit_and_leave_a_transaction_open` | Weaker at first. It no longer showed that an open write stays hidden beside its request's commit, nor what becomes of the old request. Both are restored: that is refused, and saves nothing. |
+| `test_random_sql_gives_the_answers_of_a_local_database` | Looser than the new rule needed. It left no write open after a query or a `ROLLBACK` either. It now cuts only a request that may commit. |
+| `test_no_mutex_is_taken_after_a_commit_in_its_request` | Stricter: eight writes under three kinds of beginning. |
+| `test_it_does_not_renumber_rows_under_an_index` | Stricter. The refusal went with its reason, and the rowids must now hold with no index to keep them. The refusal for a node of 0.7 has its own test. |
+| Three of `revert` | As strict, since a till's `VACUUM` still renumbers. But none had a table without a key under a node's, and a new test does. The random histories now have only a till's. |
+| The model `streams` | Stricter. A refusal may now only ban the commit, and the `COMMIT` of a sale that has lost a part must fail even if it saves nothing. |
+| The model `cancelled`, and the story of a lost statement | As strict. No `COMMIT` follows a refusal any more. The model's other start still sends one against the ban, at any time. |
+| The client's tests of overload | Stricter: a queue of 200 for 2,400, gone in 1 s for 12. The test of a full queue fills it another way, and demands the same. |
+| The scheduler's model and its planted faults | Stricter. Its checks stay, with three more kinds of step and five more faults. Two ways to ask now exclude each other only about one key, and a new case bounds that from both sides. |
+| `a_turn_is_ordinary_if_its_waiters_share_no_page` | Only renamed. A new case shows the new rule. |
+| The upgrade from 0.7 | Stricter, as above. |
+| `test_a_sink_goes_on_beside_a_segment_that_goes_while_its_node_runs` | As strict. It waits for a first file, and must still fail by an assertion. |
+| Of holds, schedules of faults, lanes and places | They only gained cases, or share a helper. |
+
+`test_sql_overload.py` has not changed.

@@ -328,6 +328,15 @@ def test_a_full_text_index_follows_by_its_triggers_or_is_refused(shop):
     assert "virtual table f" in shop.refusal(note="direct")
 
 
+def test_a_row_without_a_key_is_found_after_a_nodes_vacuum(shop):
+    shop.sql("CREATE TABLE t(name, price); INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 0)")
+    shop.push("UPDATE t SET price = 0 WHERE name = 'b'")
+    shop.sql("DELETE FROM t WHERE name = 'a'")
+    shop.sql("VACUUM")
+    assert shop.revert()[0] == 0
+    assert shop.sql("SELECT name || price FROM t") == ["b2", "c0"]
+
+
 def test_a_rowid_that_has_gone_to_another_row_is_not_trusted(shop, extension):
     shop.sql("CREATE TABLE t(name, price); INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 0)")
     shop.push("UPDATE t SET price = 0 WHERE name = 'b'")

@@ -25,12 +25,17 @@ def test_each_result_of_a_batch_has_its_lsn(till):
 
 def test_a_request_may_commit_and_leave_a_transaction_open(till, stream):
     till.run(SELL, "BEGIN", TEA)
+    till.run(SELL)
     assert stream(1).one(TEA) == 9
-    till.run(SELL, "COMMIT", SELL, "BEGIN", TEA)
+    till.run("COMMIT", SELL, "BEGIN", TEA)
     stream(1).run(SELL)
     with pytest.raises(SqlError, match="SQLITE_BUSY"):
         till.run(SELL, "COMMIT")
-    assert stream().one(TEA) == 6
+    assert till.one(TEA) == 6
+    till.run("BEGIN", SELL)
+    with pytest.raises(SqlError, match="start a new request"):
+        till.run("COMMIT", SELL, "BEGIN", SELL)
+    assert stream(1).one(TEA) == 6
 
 
 def test_a_stream_goes_on_through_any_node(till, cluster):
@@ -154,15 +159,19 @@ def test_random_sql_gives_the_answers_of_a_local_database(stream, seed):
     look = [f"SELECT count(*), sum(key * length(text)) FROM {table}" for table in "ab"]
     tables = ["a(key PRIMARY KEY, text)", "b(key PRIMARY KEY, text) WITHOUT ROWID"]
     statements = [f"CREATE TABLE {table}" for table in tables]
-    statements += [sql for _ in range(60) for sql in transaction() + look]
+    commits = [True] * len(statements)
+    for drawn in (transaction() for _ in range(60)):
+        statements += drawn + look
+        commits += [sql == "COMMIT" or len(drawn) == 1 for sql in drawn] + [False] * len(look)
     till = stream()
     while statements:
         count = draws.randint(2, 12)
         begins = [at for at, sql in enumerate(statements[: count - 1]) if sql == "BEGIN"]
         # A request that may commit cannot leave a write open.
-        if begins and not {"COMMIT", "ROLLBACK"} & {*statements[begins[-1] : count]}:
-            count = begins[-1] + 1 if begins[-1] else count
-        request, statements = statements[:count], statements[count:]
+        stays_open = begins and not {"COMMIT", "ROLLBACK"} & {*statements[begins[-1] : count]}
+        if stays_open and any(commits[: begins[-1]]):
+            count = begins[-1] + 1
+        request, statements, commits = statements[:count], statements[count:], commits[count:]
         till.node = stream(draws.randrange(3)).node
         assert till.run(*request) == [local.execute(sql).fetchall() for sql in request]
     assert stream(1).one("PRAGMA integrity_check") == "ok"
