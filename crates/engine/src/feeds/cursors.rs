@@ -440,7 +440,10 @@ impl Cursors {
                     volume.progress = Progress::InTable;
                     volume.replica.unwatch(&self.alerts);
                 }
-                self.make_way(number);
+                // One whose commits have yet to reach the replica would be due again at once.
+                if self.is_current(number) {
+                    self.make_way(number);
+                }
                 Ok(None)
             }
             After::Commits(commits, reaches_head) => {
