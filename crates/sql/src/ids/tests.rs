@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use fencepost_core::{Base, Checksum, Page, PageNo, PageSet, Proposal, VolumeName};
@@ -206,5 +207,12 @@ async fn the_commits_under_a_turn_count_until_it_ends() {
     let source = Source::in_turn(Box::new(turn)).await.unwrap();
     assert!(node_bytes() > 8 * MIB, "they do not count");
     let _sent = source.turn.unwrap().into_transaction();
-    assert!(node_bytes() < 8 * MIB, "each sale on its way would count all those before it");
+    // The count is the whole process's, so it also has the searches of tests that are still running.
+    let others_have_ended = async {
+        while node_bytes() >= 8 * MIB {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let fell = tokio::time::timeout(Duration::from_secs(120), others_have_ended).await;
+    assert!(fell.is_ok(), "each sale on its way would count all those before it");
 }
