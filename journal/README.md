@@ -4,7 +4,7 @@ Each entry has one decision: the problem, the options with their numbers, and wh
 describe the code when they were written. The [manual](../README.md#manual) describes it now.
 
 Each bug has a note of its own, and [their index](bugs/README.md) sorts them by cause.
-The fixes of 0.8 had [ten independent checks](checks-of-0.8.md). The first fixes of 0.7 had [two independent checks](first-checks-of-0.7.md), and its manual had [a second reader](second-reader-of-the-manual.md).
+The fixes of 0.8 had [fourteen independent checks](checks-of-0.8.md). The first fixes of 0.7 had [two independent checks](first-checks-of-0.7.md), and its manual had [a second reader](second-reader-of-the-manual.md).
 See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) cost, the last checks [of 0.4](final-checks.md) and [of 0.5](outside-check-of-0.5.md), [where the manual disagreed with itself](disagreements.md), [what became of its warnings](warnings.md) and [of 0.5's weaker promises](promises-settled.md), [what steers load](load-mechanisms.md), the second reading of [loosened tests](loosened-tests.md) and of [four faults](faults-of-the-sql-tests.md), [tests with their fixes taken out](fixes-taken-out.md), and [the leads that are left](open-leads.md).
 
 ## The log and its commits
@@ -150,6 +150,8 @@ See also what the fixes [of 0.5](cost-of-fixes.md) and [of 0.6](cost-of-0.6.md) 
 - [A gate that goes by the chance of a deadlock](gate-by-risk.md)
 - [Applications that nobody tuned](untuned-applications.md)
 - [Losses and wrong answers that stay, after another look](losses-that-stay.md)
+- [The cost of an interactive sale, and why hot shops still fall behind](cost-of-a-sale.md)
+- [Near clients pass distant ones](passing-slow-clients.md)
 
 ## Feeds
 

@@ -50,7 +50,6 @@ Each was seen once, or only by reading.
 
 - A plain `BEGIN` that uses its first `UPDATE` as a mutex takes no lease on a busy shop. Once it was answered after a rival had got in.
 - One prompt `BEGIN IMMEDIATE` in a load like an ORM's failed its replay with no fault.
-- About 78% of sales conflicted when their first request had `PRAGMA foreign_keys=ON` before its `BEGIN`.
 - If a stopping sequencer's successor stops too, it waits for open transactions twice. One such stop took 12.2 s, and a sale failed.
 - A frozen sequencer was replaced only after 4.2 to 4.7 s in four of six freezes in a row.
 - A change of log buckets loses SQL's locks as a crash does.
@@ -58,7 +57,7 @@ Each was seen once, or only by reading.
 - While a manifest is damaged, `backup` goes on copying consumers. After a recovery, `--confirm-all` says that all may go on, and their feeds get `diverged`.
 - Twelve `erase` commands at once gave the advice on `--gone` for healthy nodes.
 
-The observer in the nodes' SQLite has changed, and `scripts/test-sqlite` has not run since.
+The observer in the nodes' SQLite has changed, and so has its `VACUUM`. `scripts/test-sqlite` has not run since.
 
 ## Tests that changed
 

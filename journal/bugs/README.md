@@ -476,9 +476,11 @@ Files and buckets have other writers, so a reader needs their lock, or must look
 Whatever a client can make a node hold or compute must be counted, and refused past a limit.
 
 - [Large busy volumes grew a node without end](ages-of-pages-grow-without-end.md)
+- [Answers from a larger home passed a node's memory](answers-from-a-larger-home-pass-the-memory.md)
 - [A crowd on one row stalled every shop of its node](crowd-on-one-row.md)
 - [A home went through a whole table for rows that it did not keep](home-decodes-a-new-column-in-vain.md)
 - [Idle connections used up a node's open files](idle-connections-take-all-files.md)
+- [A very large feed spun on volumes whose commits were late](large-feed-spins-on-late-volumes.md)
 - [A Python feed gathered a whole large fork in memory](python-feed-gathers-a-fork.md)
 - [An open attempt kept commits that nothing counted](attempts-keep-uncounted-commits.md)
 - [A proxy's limit on bodies stopped every shop](body-limit-stops-every-shop.md)
@@ -540,17 +542,20 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Sessions in frames kept their largest answer's buffer](frames-keep-their-buffers.md)
 - [`fencepost consumers` could not show a consumer of a million volumes](large-consumers-cannot-be-listed.md)
 - [`verify` failed beside many large consumers](verify-fails-beside-large-consumers.md)
+- [`BEGIN` got `SQLITE_NOMEM` from a node whose memory was nearly free](waiting-transactions-count-as-memory.md)
 
 ## One kind of work that starved another
 
 A shared queue, link or turn goes to whoever asks most, unless each kind of work has its own share.
 
 - [Busy volumes keep their places in a very large feed](busy-volumes-keep-their-places.md)
+- [A cold node stalled a contended page](cold-node-stalls-a-contended-page.md)
 - [Cold shops stalled a warm shop's sales](cold-shops-stall-warm-ones.md)
 - [A full lane held concurrent transactions back at their COMMIT](commit-waits-at-a-full-lanes-gate.md)
 - [An insert with a default time waited for a pause in any table](default-time-waits-for-any-id.md)
 - [A busy node dropped its new pages, and never recovered](eviction-behind-the-pool.md)
 - [A backlog failed sales that the nodes had time for](backlog-fails-its-sales.md)
+- [Near tills starved distant ones](near-clients-starve-a-distant-one.md)
 - [One shop's overload had its node refuse all shops](one-shop-fills-the-nodes-queue.md)
 - [Sales that had begun were refused for want of a connection](open-transactions-find-no-connection.md)
 - [An overloaded client saved nothing](overloaded-client-saves-nothing.md)
@@ -602,6 +607,7 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A long listing never ended while the bucket throttled](throttled-listing-never-ends.md)
 - [A plain commit broke into a turn after 3 s](turn-passed-after-3s.md)
 - [Turns that a statement did not need held up writers](turns-that-were-not-needed.md)
+- [Waits for a core spread the work over more threads](waits-for-a-core-spread-the-work.md)
 - [A worker kept all shops while any large commit was open](worker-keeps-all-shops.md)
 - [Subscribers that catch up make sales fail](catching-up-fails-sales.md)
 - [A crowd of sales with old ids held up a cold writer](old-ids-hold-up-a-cold-writer.md)
@@ -832,6 +838,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [The Kafka sink had only Zstandard](kafka-sink-has-one-codec.md)
 - [After an idle connection, the Kafka sink advised skipping a sound row](idle-connection-blames-a-row.md)
 - [Without a login, the Kafka sink waited for ever](kafka-sink-lacks-a-login.md)
+- [The shell sent requests that a node now refuses](shell-leaves-a-write-open-after-a-commit.md)
 - [A sink gave wrong advice, or none, to get past a hook](sink-gives-no-way-in.md)
 - [A target that was moved to a folder could not start](sink-trial-in-a-moved-target.md)
 - [`skip --sink` printed a web hook's password](skip-prints-a-password.md)
@@ -914,4 +921,5 @@ A failing test is a bug in the product until the test itself is shown to be at f
 - [Load tests that were ignored or loosened (partly open)](load-tests-that-miss.md)
 - [The test of upgrades failed when its own tills stood still](paused-tills-fail-the-upgrade-test.md)
 - [The test of a closed pipe failed now and then](closed-pipe-test-races-bash.md)
+- [A test counted the memory of the tests beside it](test-counts-other-tests-memory.md)
 - [The test of a lost lock raced the transaction's time limit](test-of-a-lost-lock-races-its-time-limit.md)
