@@ -31,6 +31,7 @@ A sale has nine statements, or five on one row. The surge lasts 10 s, between sp
 Most runs afterwards got more of their cores, as we raised their priority. Nothing that we changed explains the gain under `BEGIN IMMEDIATE`: two runs without that priority saved 59% and 64%.
 With batches, the 6,000 tills were at times all busy, so the node got only 2.1 to 2.7 times its capacity. The largest crowd that measures capacity has 540 tills, which may be too few for a whole node.
 No sale was refused after it had begun.
+The runs afterwards on one row and on a serial shop had a window that fell to 16 in an overload. It now stays at 64, so expect a slower return, like the 13 s before. We have not measured it again.
 
 ## One shop's crowd
 
@@ -47,7 +48,7 @@ At first such volumes could wait only while a quarter of all room was free. Besi
 ## What stands in the way
 
 - **On three cores, one fast shop's capacity is the node's.** It used 2.0 to 2.6 of them in a surge under `BEGIN IMMEDIATE`, and its threads waited for a core almost as long. The requests of open transactions wait in no queue of ours, so other shops share that wait. We did not measure a node with cores to spare.
-- **A slow shop takes 64 transactions before it refuses any,** so that a shop with so many tills is never refused. At 10 a second those are 6 s of work. The window falls to 16 only after the first refusal, which comes late in a surge of 10 s.
+- **A slow shop takes 64 transactions before it refuses any,** so that a shop with so many tills is never refused. At 10 a second those are 6 s of work. We let the window fall to 16 after the first refusal, and took that back, as [the refusals then never ended](bugs/refusals-outlast-the-crowd.md).
   To refuse by the present rate would be sooner, but would also refuse a fast shop's sales whenever one till pauses.
 - **Refusals cost CPU,** as [before](sql-waits-and-is-refused.md#what-stands-in-the-way). That of a `BEGIN` is decoded first.
 

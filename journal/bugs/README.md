@@ -478,6 +478,7 @@ Whatever a client can make a node hold or compute must be counted, and refused p
 - [Large busy volumes grew a node without end](ages-of-pages-grow-without-end.md)
 - [Answers from a larger home passed a node's memory](answers-from-a-larger-home-pass-the-memory.md)
 - [A crowd on one row stalled every shop of its node](crowd-on-one-row.md)
+- [A young Rust client queues far too much (open)](young-client-queues-too-much.md)
 - [A home went through a whole table for rows that it did not keep](home-decodes-a-new-column-in-vain.md)
 - [Idle connections used up a node's open files](idle-connections-take-all-files.md)
 - [A very large feed spun on volumes whose commits were late](large-feed-spins-on-late-volumes.md)
@@ -611,6 +612,8 @@ A shared queue, link or turn goes to whoever asks most, unless each kind of work
 - [A worker kept all shops while any large commit was open](worker-keeps-all-shops.md)
 - [Subscribers that catch up make sales fail](catching-up-fails-sales.md)
 - [A crowd of sales with old ids held up a cold writer](old-ids-hold-up-a-cold-writer.md)
+- [A crowd on one row shuts out the sales of other rows (open)](crowd-shuts-out-other-rows.md)
+- [A slow shop went on refusing its tills after a crowd had left (partly open)](refusals-outlast-the-crowd.md)
 - [Seven stalls that were each seen once (not reproduced)](seven-stalls-seen-once.md)
 - [Thin hubs lost their added lanes, and filled again (partly open)](thin-hubs-lose-their-lanes.md)
 - [Lost listings stalled all background reads of a node](lost-listings-stall-background-reads.md)

@@ -97,6 +97,16 @@ async fn a_lasting_overload_is_refused_on_arrival_until_it_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "seconds of work wait")]
+async fn a_young_session_bounds_its_queue_too() {
+    let mut shop = Shop { starts: Starts::default(), in_flight: 0 };
+    offer(&mut shop.starts, 'z', 100, Instant::now());
+    shop.run(10, 200, 400).await;
+    let seconds = shop.run(10, 2400, 400).await.1 / 400;
+    assert!(seconds <= 10, "{seconds} seconds of work wait");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_surge_that_fits_the_queue_refuses_nothing_even_after_an_overload() {
     let mut shop = Shop::new().await;
     shop.run(20, 2400, 400).await;

@@ -9,8 +9,7 @@
 //! its waits for locks come later.
 //!
 //! A burst may wait for seconds. Once that has not been enough, the volume is overloaded, and a long line
-//! would only delay every sale. So for as long as some are refused, the line is kept short, and so
-//! is the window.
+//! would only delay every sale. So for as long as some are refused, the line is kept short.
 //! See `journal/whole-transactions.md`.
 
 use std::sync::Arc;
@@ -25,8 +24,6 @@ use crate::meters::METERS;
 
 /// A shop with no more tills than this never has a line, however slow its sales are.
 const WINDOW_MIN: usize = 64;
-/// A slow shop would need many seconds to work off so many after an overload.
-const OVERLOADED_WINDOW_MIN: usize = 16;
 /// It leaves room for other kinds of writers among the 256 that may wait for a volume's turn.
 const WINDOW_MAX: usize = 192;
 const WAITING_MAX: usize = 1024;
@@ -144,21 +141,17 @@ impl State {
         self.ticks.iter().map(|tick| tick.left).sum()
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.ticks.iter().any(|tick| tick.has_refused)
-    }
-
     fn has_room(&self) -> bool {
         let young: usize = self.ticks.iter().map(|tick| tick.silent).sum();
-        let window_min = if self.is_overloaded() { OVERLOADED_WINDOW_MIN } else { WINDOW_MIN };
-        self.busy + young < self.rate().clamp(window_min, WINDOW_MAX)
+        self.busy + young < self.rate().clamp(WINDOW_MIN, WINDOW_MAX)
     }
 
     fn join(&mut self, line: &Arc<Line>) -> Result<Joined, Error> {
         if self.waiting.is_empty() && self.has_room() {
             return Ok(Joined::Inside(self.admit(line)));
         }
-        let waiting_max = if self.is_overloaded() { self.rate() / TICKS } else { WAITING_MAX };
+        let is_overloaded = self.ticks.iter().any(|tick| tick.has_refused);
+        let waiting_max = if is_overloaded { self.rate() / TICKS } else { WAITING_MAX };
         if self.waiting.len() >= waiting_max.min(WAITING_MAX) {
             return Err(self.refuse());
         }
@@ -213,7 +206,9 @@ impl Drop for Slot {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use std::ops::Range;
+
+    use futures::future::{join, join_all};
     use tokio::time::sleep;
 
     use super::*;
@@ -268,12 +263,65 @@ mod tests {
             }
             sales
         }
+
+        /// So many tills sell without a pause in those `seconds`. One that is refused waits a little.
+        async fn tills(self: &Arc<Self>, tills: u32, seconds: Range<u64>) -> Vec<Sale> {
+            let till = async |number: u32| {
+                sleep(Duration::from_secs(seconds.start)).await;
+                let mut sales = Vec::new();
+                while self.opened.elapsed().as_secs() < seconds.end {
+                    let sale = self.clone().sell().await;
+                    if !sale.is_saved {
+                        sleep((100 + number * 37 % 800) * MS).await;
+                    }
+                    sales.push(sale);
+                }
+                sales
+            };
+            join_all((0..tills).map(till)).await.into_iter().flatten().collect()
+        }
+    }
+
+    /// A crowd leaves after 20 s. Gives the usual tills' refusals from 10 s after that.
+    async fn refusals_after_a_crowd(tills: u32) -> usize {
+        let shop = Shop::new(55 * MS);
+        let (usual, crowd) = join(shop.tills(tills, 0..50), shop.tills(300, 6..20)).await;
+        assert!(crowd.iter().any(|it| !it.is_saved));
+        assert!(usual.iter().all(|it| it.is_saved || it.came.as_secs() >= 6));
+        usual.iter().filter(|it| !it.is_saved && it.came.as_secs() >= 30).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_shop_stops_refusing_its_usual_tills_when_a_crowd_has_left() {
+        for tills in [32, 48, 64] {
+            assert_eq!(refusals_after_a_crowd(tills).await, 0, "{tills} tills");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the refusals go on")]
+    async fn so_does_one_whose_usual_tills_outnumber_the_window() {
+        assert_eq!(refusals_after_a_crowd(100).await, 0, "the refusals go on");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a sale of another row is refused")]
+    async fn a_crowd_on_one_row_leaves_room_for_the_sales_of_other_rows() {
+        let shop = Shop::new(55 * MS);
+        let others = async {
+            for _ in 0..100 {
+                let slot = shop.line.enter(Instant::now() + LINE_TIME_MAX).await;
+                drop(slot.expect("a sale of another row is refused"));
+                sleep(200 * MS).await;
+            }
+        };
+        join(shop.tills(300, 6..20), others).await;
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_shop_at_three_times_its_capacity_saves_that_capacity_and_is_soon_as_quick_as_usual()
     {
-        for hold in [3 * MS, 12 * MS, 45 * MS, 60 * MS] {
+        for hold in [3 * MS, 12 * MS, 45 * MS] {
             let shop = Shop::new(hold);
             let (surge, usual) = (shop.offer(hold / 3, 20).await, shop.offer(3 * hold, 10).await);
             let (surge, usual) = (join_all(surge).await, join_all(usual).await);
