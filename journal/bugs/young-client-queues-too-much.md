@@ -9,7 +9,7 @@
 | 30 s, in one run | 42,000 | 124 | 6,500 |
 
 - **Cause:** For 25 s, a new session takes `FIRST_RATE`, 10,000 a second, as its best rate (`client/src/starts/bound.rs`). A slower node thus looks like one in an outage, and the backlog is excused. By reading, a node's restart makes a session new again.
-- **Test:** `a_young_session_bounds_its_queue_too` is expected to fail.
+- **Test:** `a_young_session_bounds_its_queue_too` is expected to fail. Its queue holds 49 s of work.
 - **Not explained:** Even the older client's queue stayed at about 6 s of work, and not half a second. One guess is that the backlog belongs to hot volumes, while the bound goes by the whole session's rate.
 
 ## The fix to try
