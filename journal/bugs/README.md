@@ -138,6 +138,7 @@ SQLite keeps cursors, schemas and pages between statements, and each must be dro
 - [`deserialize` inside a read gets past the check of attachments (open under a program's own authorizer)](deserialize-passes-the-check-of-attachments.md)
 - [A pooled connection kept parts of its last transaction](connection-keeps-its-last-transaction.md)
 - [A reader was told an LSN, and then read at a later one](reader-told-an-lsn-that-it-leaves.md)
+- [A reader was told an LSN before its first lock, and then read at a later one](reader-told-an-lsn-before-its-first-lock.md)
 - [A node confirmed an erasure, and went on serving the customer](node-serves-an-erased-state.md)
 - [An erased customer stayed in a running node's cache folder](erased-customer-stays-on-a-disk.md)
 - [An error that rolled back came from an old state](rolling-back-error-from-an-old-state.md)
@@ -827,6 +828,7 @@ Real names, scripts, stores and folders are odder than a test's, and each must w
 - [A node waited for ever on a store's bad certificate](node-waits-on-a-store-certificate.md)
 - [A revoked token went on committing through a node that had lost the bucket](node-without-the-bucket-hears-of-no-revocation.md)
 - [A transaction with a note could not bring a deleted volume back](note-refused-on-a-deleted-volume.md)
+- [In a busy shop, a note hid the error that had rolled its sale back](note-hides-the-error-of-its-sale.md)
 - [One thread could not write to one name in two clusters](one-name-in-two-clusters.md)
 - [An outage was reported as "no such table"](outage-called-no-such-table.md)
 - [A query of the past left out shops that had closed since](past-query-leaves-out-closed-shops.md)

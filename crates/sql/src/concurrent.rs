@@ -370,6 +370,9 @@ impl Concurrent {
                 if let Some(snapshot) = state.read_on.filter(|_| state.has_written) {
                     self.lock_reads(state, true, snapshot)?;
                 }
+                if has_ended && state.has_written {
+                    session.drop_note();
+                }
                 session.transaction.concurrent = None;
             }
             Stage::OnSnapshot => {

@@ -435,6 +435,11 @@ impl Session {
         Ok(())
     }
 
+    /// For a request whose writes on a snapshot are rolled back. Its note goes with them, as in a turn.
+    pub fn drop_note(&mut self) {
+        self.note = None;
+    }
+
     /// The note for the request's commit. If it makes none, a loose note passes to the transaction
     /// that it leaves open.
     fn take_note(&mut self, commits: bool) -> Result<String, Failure> {
@@ -574,9 +579,8 @@ impl Session {
         if changed.is_some() && Instant::now() >= self.deadline {
             return Err(Failure::too_slow());
         }
-        // A transaction that locks what it reads may be replayed on a later snapshot, so it has no LSN yet.
-        let may_move =
-            is_locked && self.transaction.concurrent.as_ref().is_some_and(|it| it.is_member());
+        // Any later query of a concurrent transaction may move it to a later snapshot, so it has no LSN yet.
+        let may_move = is_locked && self.transaction.concurrent.is_some();
         let (ending, turn) = match (turn, changed) {
             (None, _) if self.is_on_snapshot && (is_writing || may_move) => (Ending::Nothing, None),
             (None, _) => (Ending::Read(head), None),

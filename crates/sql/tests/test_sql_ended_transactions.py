@@ -70,6 +70,22 @@ def test_a_reader_is_told_only_the_lsn_that_fits_all_its_rows(shop, stream):
     assert (count == 2) == (reader.lsn == office.lsn)
 
 
+def test_a_reader_is_told_no_lsn_that_a_later_lock_takes_it_from(shop, stream):
+    price = "SELECT cents FROM prices"
+    stream().run("CREATE TABLE prices(cents)", "INSERT INTO prices VALUES (250)")
+    # Writers change only the second query's row, so the reader's first query takes no lock.
+    for sql in ["BEGIN", price, TEA, SELL, "COMMIT"] * 3:
+        shop.run(sql)
+    reader, office = stream(), stream()
+    reader.run("BEGIN", price)
+    first = reader.lsn
+    office.run("UPDATE stock SET count = 100")
+    count, second = reader.one(TEA), reader.lsn
+    reader.run("COMMIT")
+    assert {first, second} - {-1} <= {reader.lsn}
+    assert (count == 100) == (reader.lsn == office.lsn)
+
+
 def test_a_waiting_request_hears_that_an_operator_has_ended_it(cluster, volume):
     first, second = Stream(cluster.urls[0], volume).script(SHOP), Stream(cluster.urls[0], volume)
     second.run("BEGIN", TEA)

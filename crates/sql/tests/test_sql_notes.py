@@ -39,6 +39,20 @@ def test_a_note_ends_with_its_transaction(till):
     assert notes(till) == ["", ""]
 
 
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN IMMEDIATE"])
+@pytest.mark.parametrize("end", [[], ["ROLLBACK"], ["COMMIT"]])
+def test_a_note_does_not_hide_the_error_that_rolled_its_sale_back(
+    till, cluster, volume, begin, end
+):
+    cluster.make_busy(volume)
+    before = notes(till)
+    till.run(begin)
+    with pytest.raises(SqlError, match="SQLITE_CONSTRAINT"):
+        till.run("INSERT OR ROLLBACK INTO stock SELECT * FROM stock", NOTE, *end)
+    till.run("BEGIN", SELL, "COMMIT")
+    assert notes(till) == [*before, ""]
+
+
 def test_a_note_that_cannot_be_saved_is_refused(till):
     for arguments in ["printf('%.1025c', 'x')", "x'ff'", "", "'a', 'b'"]:
         with pytest.raises(SqlError, match=r"INVALID.*at most 1024 bytes"):
