@@ -40,7 +40,7 @@ Four more testers, each a model, ran it as it was written. Each find has a scrip
 | Locks | af82fe8a | 6 | Two let a second till past a lock, two saved a time after a later one, and two were needless waits. All are fixed, but for one wait that is only stated in the manual. |
 | Faults and crowds | af82fe8a | 4 | A `COMMIT` succeeded after a refusal with nothing saved, as in 0.7. The others refused or failed sales, and two of those were new. All are fixed. |
 | The order of ids and times, after those mends | 973c9f00 | 3 | A time still went back. Two were new with the mends: near tills starved distant ones, and the shell sent requests that a node refuses. All are fixed. |
-| Refusals and overload, after those mends | 00d5dbf9 | 5 | A slow shop went on refusing after a crowd had left, and a crowd on one row stopped its shop's other rows. Both were new. As in 0.7, a reader was told an LSN and then shown a later row, a young Rust client queued 45 s of work, and a note hid the error that had undone its sale. None was fixed at 8c97757d. |
+| Refusals and overload, after those mends | 00d5dbf9 | 5 | A slow shop went on refusing after a crowd had left, and a crowd on one row stopped its shop's other rows. Both were new. As in 0.7, a reader was told an LSN and then shown a later row, a young Rust client queued 45 s of work, and a note hid the error that had undone its sale. None was fixed at 8c97757d. [The reader](bugs/reader-told-an-lsn-before-its-first-lock.md) and [the note](bugs/note-hides-the-error-of-its-sale.md) have been fixed since. |
 
 None reported the loss of a saved sale. Both checks of mends found bugs that the mends had made.
 
