@@ -40,9 +40,12 @@ Four more testers, each a model, ran it as it was written. Each find has a scrip
 | Locks | af82fe8a | 6 | Two let a second till past a lock, two saved a time after a later one, and two were needless waits. All are fixed, but for one wait that is only stated in the manual. |
 | Faults and crowds | af82fe8a | 4 | A `COMMIT` succeeded after a refusal with nothing saved, as in 0.7. The others refused or failed sales, and two of those were new. All are fixed. |
 | The order of ids and times, after those mends | 973c9f00 | 3 | A time still went back. Two were new with the mends: near tills starved distant ones, and the shell sent requests that a node refuses. All are fixed. |
-| Refusals and overload, after those mends | 00d5dbf9 | 5 | A slow shop went on refusing after a crowd had left, and a crowd on one row stopped its shop's other rows. Both were new. As in 0.7, a reader was told an LSN and then shown a later row, a young Rust client queued 45 s of work, and a note hid the error that had undone its sale. None was fixed at 8c97757d. [The reader](bugs/reader-told-an-lsn-before-its-first-lock.md) and [the note](bugs/note-hides-the-error-of-its-sale.md) have been fixed since. |
+| Refusals and overload, after those mends | 00d5dbf9 | 5 | A slow shop went on refusing after a crowd had left, and a crowd on one row stopped its shop's other rows. Both were new. As in 0.7, a reader was told an LSN and then shown a later row, a young Rust client queued 45 s of work, and a note hid the error that had undone its sale. [The reader](bugs/reader-told-an-lsn-before-its-first-lock.md) and [the note](bugs/note-hides-the-error-of-its-sale.md) are fixed, and [the slow shop](bugs/refusals-outlast-the-crowd.md) in part. [The crowd](bugs/crowd-shuts-out-other-rows.md) and [the client](bugs/young-client-queues-too-much.md) are open. |
 
 None reported the loss of a saved sale. Both checks of mends found bugs that the mends had made.
+
+No tester has tried the mends of those last two checks, a loop's load by CPU time, or the fixes for [a cold node](bugs/cold-node-stalls-a-contended-page.md) and [a spinning feed](bugs/large-feed-spins-on-late-volumes.md). Only one seed of the simulator guards the latter.
+The outside record of clients' requests ran on twelve new seeds of 00d5dbf9. Seven passed, four showed the reader, and one the note. It has not run since their fixes.
 
 ## Leads
 
@@ -53,6 +56,10 @@ Each was seen once, or only by reading.
 - If a stopping sequencer's successor stops too, it waits for open transactions twice. One such stop took 12.2 s, and a sale failed.
 - A frozen sequencer was replaced only after 4.2 to 4.7 s in four of six freezes in a row.
 - A change of log buckets loses SQL's locks as a crash does.
+- `fencepost_id`, after an error that rolled its transaction back in the same request, may hide that error as a note did.
+- `tests/independent/bank_checks.py` reads a withheld LSN as 0, so it may count too many transfers as passed by a commit.
+- A warm Rust client held 6 s of work through an overload, where the manual says half a second.
+- When a crowd arrived at a fast shop, 28 to 92 sales that had begun failed with `UNAVAILABLE`.
 - With several Kafka brokers, a sink may blame a small row for "too large".
 - While a manifest is damaged, `backup` goes on copying consumers. After a recovery, `--confirm-all` says that all may go on, and their feeds get `diverged`.
 - Twelve `erase` commands at once gave the advice on `--gone` for healthy nodes.
