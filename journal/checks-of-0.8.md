@@ -137,7 +137,7 @@ A fourth model read each change to an existing test from 8c97757d to 2f262ea1, a
 
 | tests | verdict |
 |---|---|
-| `a_shop_at_three_times_its_capacity_saves_that_capacity_and_is_soon_as_quick_as_usual` | **Weaker.** It lost its case of 60 ms a sale, because such a shop [misses the target of 5 s again](bugs/refusals-outlast-the-crowd.md). The target stands, and no test is expected to fail for it. That case also demanded full capacity and refusals on arrival in a lasting overload, which no test of the line now does above 45 ms. |
+| `a_shop_at_three_times_its_capacity_saves_that_capacity_and_is_soon_as_quick_as_usual` | Weaker at first. It lost its case of 60 ms a sale, because such a shop [misses the target of 5 s again](bugs/refusals-outlast-the-crowd.md). The case is back as a test of its own, which must meet the other demands and is expected to fail only that one. |
 | `the_commits_under_a_turn_count_until_it_ends` | As strict. It keeps its sent transaction while it waits, so a charge that stayed would fail it after 120 s. As before, other tests' memory can satisfy its first assertion. |
 | `test_a_request_may_commit_and_leave_a_transaction_open`, as restored | Stricter. Another stream sees neither the open write nor any part of the refused request. |
 | `test_random_sql_gives_the_answers_of_a_local_database`, as restored | Stricter. It cuts a request only if a `COMMIT` or a lone statement that it drew comes before the open `BEGIN`. |

@@ -5,7 +5,7 @@
 - **Cause:** For a second after any refusal, the window of [the line](../whole-transactions.md) fell from 64 to 16. The usual tills did not fit that, so their own refusals kept it small.
 - **Fix:** The smaller window is gone. In the tester's script, the refusals now end within 4 s of the crowd.
 - **Test:** `a_slow_shop_stops_refusing_its_usual_tills_when_a_crowd_has_left`. Without the fix, 32 tills were refused 578 times in its last 20 s.
-- **Cost:** After an overload, a slow shop has 64 transactions to work off, and not 16. So one that makes under about 20 sales a second misses [the target of 5 s](../three-times-capacity.md) for its return. The test of that target has lost its case of 60 ms a sale, which came with the smaller window.
+- **Cost:** After an overload, a slow shop has 64 transactions to work off, and not 16. So one that makes under about 20 sales a second misses [the target of 5 s](../three-times-capacity.md) for its return. That target's case of 60 ms a sale is now `so_is_a_shop_that_makes_under_twenty_sales_a_second`, which is expected to fail.
 
 ## What stays open
 

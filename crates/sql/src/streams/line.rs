@@ -318,21 +318,31 @@ mod tests {
         join(shop.tills(300, 6..20), others).await;
     }
 
+    async fn offer_three_times_capacity(hold: Duration) {
+        let shop = Shop::new(hold);
+        let (surge, usual) = (shop.offer(hold / 3, 20).await, shop.offer(3 * hold, 10).await);
+        let (surge, usual) = (join_all(surge).await, join_all(usual).await);
+        let is_in_time = |it: &&Sale| it.is_saved && (it.came + it.took).as_secs() < 20;
+        assert!((surge.iter().filter(is_in_time).count() as u32 * hold).as_secs_f64() > 19.9);
+        let mut late_refusals = surge.iter().filter(|it| !it.is_saved && it.came.as_secs() >= 12);
+        assert!(late_refusals.all(|it| it.took.is_zero()), "they are refused on arrival");
+        let mut after = usual.iter().filter(|it| it.came.as_secs() >= 25);
+        let is_back = after.all(|it| it.is_saved && it.took <= hold + 10 * MS);
+        assert!(is_back, "it is still slow after 5 s, at {hold:?} a sale");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_shop_at_three_times_its_capacity_saves_that_capacity_and_is_soon_as_quick_as_usual()
     {
         for hold in [3 * MS, 12 * MS, 45 * MS] {
-            let shop = Shop::new(hold);
-            let (surge, usual) = (shop.offer(hold / 3, 20).await, shop.offer(3 * hold, 10).await);
-            let (surge, usual) = (join_all(surge).await, join_all(usual).await);
-            let is_in_time = |it: &&Sale| it.is_saved && (it.came + it.took).as_secs() < 20;
-            assert!((surge.iter().filter(is_in_time).count() as u32 * hold).as_secs_f64() > 19.9);
-            let mut late_refusals =
-                surge.iter().filter(|it| !it.is_saved && it.came.as_secs() >= 12);
-            assert!(late_refusals.all(|it| it.took.is_zero()), "they are refused on arrival");
-            let mut after = usual.iter().filter(|it| it.came.as_secs() >= 25);
-            assert!(after.all(|it| it.is_saved && it.took <= hold + 10 * MS), "{hold:?}");
+            offer_three_times_capacity(hold).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it is still slow after 5 s")]
+    async fn so_is_a_shop_that_makes_under_twenty_sales_a_second() {
+        offer_three_times_capacity(60 * MS).await;
     }
 
     #[tokio::test(start_paused = true)]
