@@ -1,6 +1,8 @@
 # What the fixes of 0.8 cost
 
-The main job and nearby tills kept about their speed. **Distant tills did not.** From 10 ms away, a shop makes 23-50% of 0.7.0's sales under a plain `BEGIN`, where the aim was 95%, and 14% under `BEGIN IMMEDIATE`.
+[After the work on speed](#after-the-work-on-speed), distant tills have 0.7.0's rate again under a plain `BEGIN`, and a sixth of it under `BEGIN IMMEDIATE`. The other sections are from before that work.
+
+The main job and nearby tills kept about their speed. **Distant tills did not.** From 10 ms away, a shop made 23-50% of 0.7.0's sales under a plain `BEGIN`, where the aim was 95%, and 14% under `BEGIN IMMEDIATE`.
 
 ## Method
 
@@ -56,3 +58,34 @@ No transaction failed in any run, every audit passed, and no poller missed a row
 - `D`, and `A` with `--stalling 2`, for which there was no time. So the price of a silent till's 5 s has no figure here.
 - Django's sale, the extension, many shops in SQL, saturation, failures, log buckets, and builds with a profile.
 - The commits after `4ee6c457`. Among them, `1d2aa690` and `0c322b28` change locks.
+
+## After the work on speed
+
+0.8 is now `757ec505`, and the method is the same. The six runs of the peak came first, after one minute of another load. Each release ran its own generator there. No sale failed in any run, no answer was wrong, and no poller missed a row.
+
+| the peak | 0.7.0 | 0.8 |
+|---|---|---|
+| Share of the CPU that the host withheld, % | 0.0; 0.0; 0.0 | 2.8; 0.0; 0.1 |
+| Commits a second | 59,906; 60,077; 60,053 | 60,038; 60,204; 60,012 |
+| p50 | 50.8; 50.7; 51.4 | 54.0; 51.4; 51.6 |
+| p99 | 81.4; 81.5; 81.3 | 92.7; 82.1; 82.2 |
+| p99.9 | 101; 122; 92 | 130; 93; 92 |
+| Nodes' CPU for a commit, µs | 184; 184; 192 | 199; 189; 195 |
+
+The target was to be no worse. It is **narrowly missed:** 0.8 is behind in each pair, in the two quiet ones by under 1 ms of p99 and 2-3% of CPU.
+
+There was no time for 0.7.0's third round on one shop. The cores waited for their host for 0.1 and 69 s in 0.7.0's rounds, and for 0.1, 6.7 and 7.1 s in 0.8's. So the share is that of the first pair, the only quiet one.
+
+| options | 0.7.0, a second | 0.8, a second | share | aim | 0.7.0, p99 | 0.8, p99 | 0.7.0, ms of CPU | 0.8, ms of CPU |
+|---|---|---|---|---|---|---|---|---|
+| `--deferred A` | 600; 570 | 560; 495; 463 | **93%** | 95%, **missed** | 105; 125 | 119; 134; 126 | 1.91; 2.31 | 2.12; 2.87; 3.21 |
+| `--deferred C` | 510; 530 | 504; 468; 477 | 99% | 95%, met in that pair only | 120; 115 | 127; 128; 119 | 2.38; 2.87 | 2.27; 3.22; 3.28 |
+| `--deferred --rtt 10 --tills 64 A` | 312; 306 | 310; 308; 309 | 99% | 95%, met | 249; 255 | 251; 247; 257 | 2.25; 2.98 | 2.46; 2.67; 2.85 |
+| `--deferred --rtt 10 --tills 64 C` | 316; 229 | 315; 313; 309 | 100% | 95%, met | 303; 2,412 | 252; 254; 251 | 2.36; 5.29 | 2.47; 2.61; 2.70 |
+| `batch` | 747; 586 | 741; 760; 772 | **99%** | 100%, **missed** in that pair only | 87; 113 | 90; 85; 86 | 0.48; 1.07 | 0.54; 0.70; 0.49 |
+| `A` | 577; 218 | 589; 533; 581 | 102% | none | 114; 355 | 145; 199; 129 | 2.24; 5.54 | 2.35; 2.47; 2.37 |
+| `--rtt 10 --tills 64 A` | 316; 173 | 53; 53; 56 | 17% | none | 471; 2,751 | 3,340; 2,970; 3,265 | 2.59; 5.99 | 4.49; 6.63; 4.68 |
+
+- The distant tills' stall under a plain `BEGIN` is gone: no sale took over 273 ms.
+- Nearby tills under a plain `BEGIN` were slower than 0.7.0's in every run. The host may explain the last two rounds, but these runs cannot show that.
+- Under `BEGIN IMMEDIATE`, a distant sale waits 630-670 ms for locks, and 220-440 at the gate.

@@ -1,6 +1,6 @@
 # The figures of 0.7, beside 0.6 and its peers
 
-[Performance](../docs/performance.md) has the results. This entry has the plan, the choices that make the comparisons fair or unfair, and the raw figures. Every run that was begun for it is here.
+[Performance](../docs/performance.md) has those results that are still the latest. This entry has the plan, the choices that make the comparisons fair or unfair, and the raw figures. Every run that was begun for it is here.
 
 ## The plan
 
@@ -139,3 +139,28 @@ All are of bd66b6d9, before the last fixes of `revert`. More shops at once did n
 The shops' history was 25 s long. `revert` reads all of it unless it has `--since`, so a real chain's takes longer.
 
 The benchmark's audit fails in these runs, as it finds commits that none of its clients sent. In each profiled run it counted 2,000, which is the two commands' commits, and all that it printed were of that kind.
+
+## Two tables from 0.7's manual
+
+Times are in milliseconds, and † marks a host that withheld over 2% of the CPU. The first is the peak in pages.
+
+The released code, `736c8687`, took turns with 0.6, both in plain builds without a profile:
+
+| | 0.7 | 0.6 | target |
+|---|---|---|---|
+| p50 | 51.4; 52.5; 59.2† | 51.1; 50.7; 58.4† | |
+| p99 | **83.8; 84.8; 108.9†** | 81.9; 80.6; 200.8† | 82 |
+| p99.9 | 146; 119; 167† | 96; 90; 985† | |
+| Nodes' CPU for a commit, µs | **192; 207; 214†** | 189; 185; 210† | 155 |
+
+The second is the worst day with batches, in one run of a plain build of ff5c6814.
+
+| phase | the worst second's p99 | failed |
+|---|---|---|
+| Usual sales | 102 | 0 |
+| The push of prices | **609** | 0 |
+| The subscribers' return, which had not ended after 180 s | **647** | 0 |
+| The loss of a zone | | **59,675** |
+| The zone's return | | **36,606** |
+
+All but 2,370 of those failures were at hot shops.

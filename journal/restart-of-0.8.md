@@ -70,3 +70,17 @@ No sale is saved for two seconds, and few for four more, so the oldest has waite
 Six seconds of sales then take 12 to 20 s more. A backlog of 15 s needs loading at about twice its speed, or cores to spare.
 
 Two things were not tried. The takeover's 1.3 s are round trips to the bucket with idle cores, but its order is what makes it safe. And a node starts to write the volumes that it has just loaded to its disk while the backlog lasts, which took up to 0.8 of the four cores for a second.
+
+## At full size
+
+`--scenario stampede --scale 1 --warmup 30 --seconds 15` ran once on each of two plain release builds, each with its own generator, on 32 cores of an AMD EPYC. The host withheld 0.03% of the CPU. No sale failed, and no answer was wrong. Times are in seconds.
+
+| | 0.7, bd66b6d9 | 0.8, 757ec505 | target |
+|---|---|---|---|
+| The longest sale | 10.9 | 10.3 | 6, **missed** |
+| The backlog; its peak, in sales | 29.4; 401,618 | 26.5; 430,396 | 15, **missed** |
+| p99.9: ordinary; hot; contended volumes | 7.9; 9.3; 6.9 | 8.6; 8.9; 8.8 | |
+| Until subscribers are current | 42.4 | 40.5 | |
+| The bucket's reads for each subscriber | 7.7 | 8.8 | |
+
+Hot volumes now wait about as long as ordinary ones. But those, and the contended ones, waited longer than in 0.7. The whole is within the spread of 0.7's earlier runs, so **this pair shows no gain.**
